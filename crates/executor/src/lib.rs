@@ -1,0 +1,51 @@
+//! Runs a chain's rules, a WebAssembly module, so that every machine reaches the same verdict.
+//!
+//! Fuel, stack depth, memory growth and floating point are all deterministic (R1). Whatever goes
+//! wrong because of the module is an [`Invalid`] outcome. Whatever goes wrong because of this
+//! machine is a [`Fault`], and is no verdict.
+//!
+//! A module has no imports, and exports:
+//!
+//! | export | meaning |
+//! |---|---|
+//! | `memory` | its linear memory |
+//! | `alloc(len) -> ptr` | room for `len` bytes; called for the parent head, then the bundle |
+//! | `validate(parent_head, bundle, bundle_len) -> ptr` | the 32-byte new head; a trap is invalid |
+//!
+//! ```
+//! use lattice_executor::{Executor, Limits, Outcome, toy};
+//!
+//! let limits = Limits { fuel: 1_000_000, memory_bytes: 1 << 20 };
+//! let program = Executor::new().compile(&toy::module(7), limits).unwrap();
+//! let mut bundle = vec![1; 100];
+//! toy::set_cost(&mut bundle, 50);
+//! let expected = toy::head(7, [0; 32], &bundle);
+//! let outcome = program.run([0; 32], bundle.into()).unwrap();
+//! assert!(matches!(outcome, Outcome::Head { head, .. } if head == expected));
+//! ```
+
+#![warn(missing_docs)]
+
+mod admit;
+mod engine;
+mod frame;
+mod growth;
+mod instrument;
+mod outcome;
+mod prices;
+mod run;
+pub mod toy;
+
+pub use admit::{MAX_MODULE_BYTES, Refused, admit, to_binary};
+pub use engine::{Executor, Program};
+pub use outcome::{Fault, Invalid, Outcome};
+pub use run::{Run, SLICE_FUEL};
+
+/// What one block of a chain may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Roughly, WebAssembly instructions. Slow ones cost more.
+    pub fuel: u64,
+    /// The most linear memory, in bytes.
+    pub memory_bytes: u64,
+}

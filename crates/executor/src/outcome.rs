@@ -1,0 +1,46 @@
+//! The two kinds of ending: a verdict on the block, or a fault of this machine.
+
+/// What the rules made of a bundle. It is the same on every machine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The rules accepted the bundle.
+    Head {
+        /// The chain's new head.
+        head: [u8; 32],
+        /// The least fuel limit under which this block is valid.
+        fuel_used: u64,
+    },
+    /// The rules refused the bundle, or broke a limit.
+    Invalid(Invalid),
+}
+
+/// Why the rules gave no head.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    /// The module trapped, which is how rules refuse a block.
+    #[error("the rules trapped: {0}")]
+    Trap(String),
+    /// The module used more fuel than its limit.
+    #[error("the rules ran out of fuel")]
+    OutOfFuel,
+    /// The module's calls nested too deeply.
+    #[error("the rules overflowed their stack")]
+    Stack,
+    /// The module failed after it had been refused more memory than its limit.
+    #[error("the rules ran out of memory")]
+    Memory,
+    /// `alloc` or `validate` answered with a place outside the module's memory.
+    #[error("the rules returned a pointer outside their memory")]
+    BadPointer,
+}
+
+/// This machine could not run the rules, for want of memory, say. It is never a verdict (R1).
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the rules could not be run here: {0}")]
+pub struct Fault(String);
+
+impl Fault {
+    pub(crate) fn new(cause: impl std::fmt::Display) -> Self {
+        Self(format!("{cause:#}"))
+    }
+}

@@ -1,0 +1,84 @@
+//! The toy chain, which stands in for real chains in devnets, drills and tests.
+//!
+//! Its head mixes the parent head with every byte of the bundle. The bundle's first four bytes say
+//! how many rounds of further mixing the block costs, so **call [`set_cost`] on every bundle**:
+//! random bytes there ask for up to four billion rounds. The mixing is not cryptographic.
+
+use std::time::Duration;
+
+use crate::{Executor, Limits};
+
+const SOURCE: &str = include_str!("../../../chains/toy/toy.wat");
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The toy's rules as a binary module. Each variant is another module, and gives other heads.
+pub fn module(variant: u64) -> Vec<u8> {
+    let declaration = |variant| format!("(global $variant i64 (i64.const {variant}))");
+    let text = SOURCE.replace(&declaration(0), &declaration(variant));
+    wat::parse_str(text).expect("the toy's source is well formed")
+}
+
+/// Writes a block's cost into its bundle. A bundle of under four bytes gets the most that fits.
+pub fn set_cost(bundle: &mut [u8], rounds: u32) {
+    let room = bundle.len().min(4);
+    let rounds = u64::from(rounds).min((1 << (8 * room)) - 1);
+    bundle[..room].copy_from_slice(&rounds.to_le_bytes()[..room]);
+}
+
+/// Fuel that suffices for a block.
+pub fn fuel_for(rounds: u32, bundle_len: usize) -> u64 {
+    2_000 + 40 * u64::from(rounds) + 3 * bundle_len as u64
+}
+
+/// The head that [`module`] gives, computed natively. It takes about as long.
+pub fn head(variant: u64, parent_head: [u8; 32], bundle: &[u8]) -> [u8; 32] {
+    let mut lanes = words(&parent_head);
+    lanes[0] ^= variant;
+    lanes[1] ^= bundle.len() as u64;
+    for block in bundle.chunks(32) {
+        for (lane, word) in lanes.iter_mut().zip(words(block)) {
+            *lane = (*lane ^ word).wrapping_mul(ODD).rotate_left(29);
+        }
+    }
+    let rounds = words(&bundle[..bundle.len().min(4)])[0];
+    for _ in 0..rounds + 2 {
+        for i in 0..4 {
+            lanes[i] = (lanes[i] ^ lanes[(i + 3) % 4]).wrapping_mul(ODD).rotate_left(29);
+        }
+    }
+    let mut head = [0; 32];
+    head.copy_from_slice(lanes.map(u64::to_le_bytes).as_flattened());
+    head
+}
+
+/// Up to 32 bytes as four words, padded with zeros.
+fn words(bytes: &[u8]) -> [u64; 4] {
+    let mut block = [[0; 8]; 4];
+    block.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+    block.map(u64::from_le_bytes)
+}
+
+/// How many rounds this machine runs in a millisecond of CPU time. Measuring takes about 30 ms.
+///
+/// # Panics
+/// If this machine cannot run rules at all.
+pub fn rounds_per_ms(executor: &Executor) -> u32 {
+    const ROUNDS: u32 = 1_000_000;
+    let limits = Limits { fuel: fuel_for(ROUNDS, 4), memory_bytes: 1 << 20 };
+    let program = executor.compile(&module(0), limits).expect("the toy compiles");
+    let mut times = [(); 5].map(|()| {
+        let before = thread_cpu_time();
+        program.run([0; 32], ROUNDS.to_le_bytes().to_vec().into()).expect("the toy runs");
+        thread_cpu_time() - before
+    });
+    times.sort();
+    (u128::from(ROUNDS) * 1_000 / times[2].as_micros().max(1)).max(1) as u32
+}
+
+#[allow(unsafe_code)]
+fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`, which outlives it.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
