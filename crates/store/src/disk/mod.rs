@@ -1,0 +1,145 @@
+//! A simulated disk for one validator, and a runtime context that uses it.
+//!
+//! The deterministic runtime can only cut everyone's power at once. With a [`SimDisk`] each,
+//! validators crash one by one: abort the validator's task, call [`SimDisk::crash`], and start it
+//! again on a new [`WithDisk`].
+
+mod context;
+mod file;
+mod state;
+mod storage;
+
+pub use context::WithDisk;
+pub use storage::SimBlob;
+
+use file::File;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::RngExt;
+use state::{Name, State};
+use std::{collections::BTreeMap, sync::Arc};
+
+type Pause = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// An in-memory [`commonware_runtime::Storage`] that fails on demand. Clones share the disk.
+///
+/// Where a fault takes an `n`, 1 means the next one from now.
+#[derive(Clone)]
+pub struct SimDisk {
+    state: Arc<Mutex<State>>,
+    /// If set, this handle dies with that run of the validator.
+    run: Option<u64>,
+}
+
+/// What a disk held when it was copied.
+#[derive(Clone, Default)]
+pub struct Image(BTreeMap<Name, Vec<u8>>);
+
+impl SimDisk {
+    /// An empty disk. The seed decides what crashes tear and which bits flip.
+    pub fn new(seed: u64) -> Self {
+        Self { state: Arc::new(Mutex::new(State::new(seed))), run: None }
+    }
+
+    /// Cuts the power and restores it. Each unsynced write is kept, lost or torn, and every blob
+    /// handle and [`WithDisk`] from before is dead. Pending faults are cancelled.
+    pub fn crash(&self) {
+        let mut state = self.state.lock();
+        let State { files, rng, .. } = &mut *state;
+        files.values().for_each(|file| file.lock().lose_power(rng));
+        state.next_run();
+    }
+
+    /// Kills the process but not the machine: unsynced writes stay readable, and stay unsynced.
+    /// That is harsher than commonware's runtimes, which sync everything when they start.
+    pub fn kill(&self) {
+        self.state.lock().next_run();
+    }
+
+    /// A copy of all that is synced.
+    pub fn copy(&self) -> Image {
+        let state = self.state.lock();
+        Image(state.files.iter().map(|(name, file)| (name.clone(), file.lock().synced())).collect())
+    }
+
+    /// Stops the disk's user as [`crash`](Self::crash) does, and puts an old copy in its place.
+    pub fn restore(&self, image: &Image) {
+        let mut state = self.state.lock();
+        let file = |bytes: &Vec<u8>| Arc::new(Mutex::new(File::holding(bytes.clone())));
+        state.files = image.0.iter().map(|(name, bytes)| (name.clone(), file(bytes))).collect();
+        state.next_run();
+    }
+
+    /// Stops the disk's user, and empties the disk.
+    pub fn wipe(&self) {
+        self.restore(&Image::default());
+    }
+
+    /// Flips one random bit. False if the disk is empty.
+    pub fn flip_bit(&self) -> bool {
+        self.flip_bit_in("")
+    }
+
+    /// Flips one random bit in the partitions whose names start with `prefix`.
+    pub fn flip_bit_in(&self, prefix: &str) -> bool {
+        let mut state = self.state.lock();
+        let bits = 8 * state.used_bytes(prefix);
+        let bit = state.rng.random_range(0..bits.max(1));
+        state.flip(prefix, bit)
+    }
+
+    /// Flips the given bit, counting through all files in order. False if there is no such bit.
+    pub fn flip_bit_at(&self, bit: u64) -> bool {
+        self.state.lock().flip("", bit)
+    }
+
+    /// Makes the nth write fail, part done.
+    pub fn fail_write(&self, n: u64) {
+        self.state.lock().failing_write.set(n);
+    }
+
+    /// Makes the nth sync fail. As on Linux, what it covered stays readable, yet no later sync
+    /// saves it.
+    pub fn fail_sync(&self, n: u64) {
+        self.state.lock().failing_sync.set(n);
+    }
+
+    /// Cuts the power just before the nth operation: an open, write, resize, sync or removal.
+    /// Everything then fails until [`crash`](Self::crash) or [`kill`](Self::kill).
+    pub fn crash_at(&self, n: u64) {
+        self.state.lock().last_operation.set(n);
+    }
+
+    /// Whether [`crash_at`](Self::crash_at) has struck.
+    pub fn is_down(&self) -> bool {
+        self.state.lock().is_down
+    }
+
+    /// Limits the total length of all files, or lifts the limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state.lock().capacity_bytes = bytes;
+    }
+
+    /// Makes every sync first await `pause()`, such as a sleep on the runtime's clock.
+    pub fn set_sync_latency<F>(&self, pause: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.state.lock().sync_pause = Some(Arc::new(move || Box::pin(pause())));
+    }
+
+    /// The total length of all files.
+    pub fn used_bytes(&self) -> u64 {
+        self.state.lock().used_bytes("")
+    }
+
+    /// How many operations it has begun.
+    pub fn operations(&self) -> u64 {
+        self.state.lock().operations
+    }
+
+    /// How many syncs it has completed.
+    pub fn syncs(&self) -> u64 {
+        self.state.lock().syncs
+    }
+}

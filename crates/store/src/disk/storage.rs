@@ -1,0 +1,186 @@
+//! The runtime's storage traits, on a simulated disk.
+
+use super::{
+    SimDisk,
+    file::{Change, File},
+};
+use bytes::Bytes;
+use commonware_runtime::{
+    Blob, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
+    WriteOptions,
+};
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
+
+/// An open file on a [`SimDisk`].
+pub struct SimBlob {
+    disk: SimDisk,
+    file: Arc<Mutex<File>>,
+}
+
+impl Storage for SimDisk {
+    type Blob = SimBlob;
+
+    /// Versions are not recorded: a simulation runs one build.
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(SimBlob, u64, BlobVersion), Error> {
+        if !partition.chars().all(|c| c.is_ascii_alphanumeric() || c == '-' || c == '_') {
+            return Err(Error::PartitionNameInvalid(partition.into()));
+        }
+        let mut state = self.state.lock();
+        state.begin(self.run)?;
+        let run = Some(state.run);
+        let shared = state.files.entry((partition.into(), name.into())).or_default();
+        let mut file = shared.lock();
+        if file.opened_in == run {
+            if file.is_open {
+                return Err(Error::BlobAlreadyOpen(partition.into(), format!("{name:02x?}")));
+            }
+            // The real runtimes sync what an earlier handle of this process left unsynced.
+            let changes = file.changes();
+            file.sync(changes);
+        }
+        (file.opened_in, file.is_open) = (run, true);
+        let blob = SimBlob { disk: Self { state: self.state.clone(), run }, file: shared.clone() };
+        Ok((blob, file.contents().len() as u64, *versions.end()))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let mut state = self.state.lock();
+        state.begin(self.run)?;
+        let before = state.files.len();
+        state.files.retain(|at, _| at.0 != partition || name.is_some_and(|name| name != at.1));
+        match name {
+            _ if state.files.len() < before => Ok(()),
+            Some(name) => Err(Error::BlobMissing(partition.into(), format!("{name:02x?}"))),
+            None => Err(Error::PartitionMissing(partition.into())),
+        }
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let state = self.state.lock();
+        state.check_alive(self.run)?;
+        let names = state.files.keys().filter(|at| at.0 == partition).map(|at| at.1.clone());
+        let names: Vec<_> = names.collect();
+        if names.is_empty() { Err(Error::PartitionMissing(partition.into())) } else { Ok(names) }
+    }
+}
+
+impl SimBlob {
+    /// Makes an unsynced change, or part of one if it fails, and returns its number.
+    fn change(&self, change: Change) -> Result<u64, Error> {
+        let mut state = self.disk.state.lock();
+        state.begin(self.disk.run)?;
+        let room = state.capacity_bytes.map(|bytes| bytes.saturating_sub(state.used_bytes("")));
+        let mut file = self.file.lock();
+        let len = file.contents().len();
+        let limit = room.map_or(usize::MAX, |room| len.saturating_add(room as usize));
+        let (end, failure) = match change.len_after(len) {
+            end if end > limit => (limit, io::ErrorKind::StorageFull),
+            end if state.failing_write.tick() => {
+                (state.rng.random_range(0..=end), io::ErrorKind::Other)
+            }
+            _ => return Ok(file.change(change)),
+        };
+        if let Change::Write { offset, bytes } = change
+            && end > offset
+        {
+            let bytes = bytes.slice(..bytes.len().min(end - offset));
+            file.change(Change::Write { offset, bytes });
+        }
+        Err(io::Error::from(failure).into())
+    }
+
+    fn sync_changes(&self, changes: Range<u64>) -> impl Future<Output = Result<(), Error>> + use<> {
+        let (disk, file) = (self.disk.clone(), self.file.clone());
+        let pause = disk.state.lock().sync_pause.clone();
+        let pause = pause.map(|pause| pause());
+        async move {
+            if let Some(pause) = pause {
+                pause.await;
+            }
+            let mut state = disk.state.lock();
+            state.begin(disk.run)?;
+            if state.failing_sync.tick() {
+                file.lock().fail_sync(changes);
+                return Err(io::Error::other("the simulated sync failed").into());
+            }
+            file.lock().sync(changes);
+            state.syncs += 1;
+            Ok(())
+        }
+    }
+
+    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
+        self.disk.state.lock().check_alive(self.disk.run)?;
+        let file = self.file.lock();
+        let bytes = file.contents().get(offset as usize..).and_then(|rest| rest.get(..len));
+        bytes.map(Vec::from).ok_or(Error::BlobInsufficientLength)
+    }
+}
+
+impl Blob for SimBlob {
+    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        Ok(IoBufMut::from(self.read(offset, len)?).into())
+    }
+
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        _: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        // Filling the caller's buffers would take unsafe code, and only saves an allocation.
+        self.read_at(offset, len, options).await
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        bufs: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        let bytes = Bytes::from(bufs.into().coalesce());
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let number = self.change(Change::Write { offset: offset as usize, bytes })?;
+        if options.contains(WriteOptions::SYNC) {
+            self.sync_changes(number..number + 1).await?;
+        }
+        Ok(())
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), Error> {
+        self.change(Change::Resize(len as usize)).map(drop)
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        let changes = self.file.lock().changes();
+        self.sync_changes(changes).await
+    }
+
+    /// With no task of its own to finish the sync, the disk finishes it before returning.
+    async fn start_sync(&self) -> Handle<()> {
+        Handle::ready(self.sync().await)
+    }
+}
+
+impl Drop for SimBlob {
+    fn drop(&mut self) {
+        let mut file = self.file.lock();
+        if file.opened_in == self.disk.run {
+            file.is_open = false;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! A shelf's files, and reading them without naming the runtime's types.
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, Clock, Error, ReadOptions, Storage};
+use futures::future::BoxFuture;
+use std::{sync::Arc, time::Duration};
+
+/// A shorter segment gets no index file. It is read, and so checked, at every opening.
+pub const INDEXED_FROM_BYTES: u32 = 1 << 20;
+
+const REOPEN_PAUSE: Duration = Duration::from_millis(10);
+const REOPEN_TRIES: u32 = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum File {
+    Segment(u32),
+    Index(u32),
+}
+
+impl File {
+    fn name(self) -> Vec<u8> {
+        let (number, suffix) = match self {
+            Self::Segment(number) => (number, 0),
+            Self::Index(number) => (number, 1),
+        };
+        [&number.to_be_bytes()[..], &[suffix]].concat()
+    }
+
+    fn parse(name: &[u8]) -> Option<Self> {
+        match name.split_first_chunk()? {
+            (number, [0]) => Some(Self::Segment(u32::from_be_bytes(*number))),
+            (number, [1]) => Some(Self::Index(u32::from_be_bytes(*number))),
+            _ => None,
+        }
+    }
+}
+
+/// One shelf's partition.
+pub struct Files<E> {
+    pub context: E,
+    pub partition: String,
+}
+
+impl<E: Storage + Clock> Files<E> {
+    /// Segments in order, then index files in order.
+    pub async fn list(&self) -> Result<Vec<File>, Error> {
+        let names = match self.context.scan(&self.partition).await {
+            Err(Error::PartitionMissing(_)) => Vec::new(),
+            names => names?,
+        };
+        let mut files: Vec<_> = names.iter().filter_map(|name| File::parse(name)).collect();
+        files.sort();
+        Ok(files)
+    }
+
+    /// Opens or creates a file. A shelf that was just dropped gets time to let go of it.
+    pub async fn open(&self, file: File) -> Result<(Arc<E::Blob>, u64), Error> {
+        let mut tries = 0;
+        loop {
+            match self.context.open(&self.partition, &file.name()).await {
+                Err(Error::BlobAlreadyOpen(..)) if tries < REOPEN_TRIES => tries += 1,
+                opened => return opened.map(|(blob, len)| (Arc::new(blob), len)),
+            }
+            self.context.sleep(REOPEN_PAUSE).await;
+        }
+    }
+
+    pub async fn remove(&self, file: File) -> Result<(), Error> {
+        self.context.remove(&self.partition, Some(&file.name())).await
+    }
+}
+
+/// A blob of any runtime, for reading.
+pub trait Source: Send + Sync {
+    fn read(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Bytes, Error>>;
+}
+
+impl<B: Blob> Source for B {
+    fn read(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async move {
+            let read = self.read_at(offset.into(), len as usize, ReadOptions::default()).await?;
+            Ok(read.coalesce().freeze().into())
+        })
+    }
+}

@@ -1,0 +1,231 @@
+//! What a shelf holds and where: 48 bytes a record in log order, and a table that points at them.
+
+use crate::{
+    Cursor, Key,
+    files::Source,
+    record::{HEADER_BYTES, Header, Kind, Position},
+};
+use hashbrown::HashTable;
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
+
+/// The open segment is not retired for less waste than this while anything in it is alive.
+const WORTH_MOVING_BYTES: u64 = 64 << 10;
+
+struct Entry {
+    key: Key,
+    deadline_ms: u64,
+    offset: u32,
+    /// Of the whole record. Zero once it is replaced, expired or damaged.
+    bytes: u32,
+}
+
+struct Segment {
+    number: u32,
+    source: Arc<dyn Source>,
+    entries: Vec<Entry>,
+    bytes: u64,
+    live_bytes: u64,
+    /// No live entry has an earlier deadline.
+    earliest_ms: u64,
+}
+
+/// Which entry of which segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Slot {
+    segment: u32,
+    entry: u32,
+}
+
+/// All that is needed to read a record without holding the index.
+pub struct Found {
+    pub key: Key,
+    pub at: Position,
+    pub bytes: u32,
+    pub deadline_ms: u64,
+    pub source: Arc<dyn Source>,
+}
+
+#[derive(Default)]
+pub struct Index {
+    /// Oldest first.
+    segments: VecDeque<Segment>,
+    /// Never iterated, so its random seed, which guards against chosen keys, shows nowhere.
+    table: HashTable<Slot>,
+    hasher: RandomState,
+}
+
+fn rank(segments: &VecDeque<Segment>, number: u32) -> usize {
+    let rank = segments.binary_search_by_key(&number, |segment| segment.number);
+    rank.expect("a slot names a segment that exists")
+}
+
+fn entry(segments: &VecDeque<Segment>, slot: Slot) -> &Entry {
+    &segments[rank(segments, slot.segment)].entries[slot.entry as usize]
+}
+
+impl Index {
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn oldest_segment(&self) -> Option<u32> {
+        self.segments.front().map(|segment| segment.number)
+    }
+
+    fn slot(&self, key: &Key) -> Option<Slot> {
+        let is_key = |slot: &Slot| entry(&self.segments, *slot).key == *key;
+        self.table.find(self.hasher.hash_one(key), is_key).copied()
+    }
+
+    pub fn deadline_ms(&self, key: &Key) -> Option<u64> {
+        Some(entry(&self.segments, self.slot(key)?).deadline_ms)
+    }
+
+    pub fn find(&self, key: &Key) -> Option<Found> {
+        let slot = self.slot(key)?;
+        let segment = &self.segments[rank(&self.segments, slot.segment)];
+        Some(segment.found(&segment.entries[slot.entry as usize]))
+    }
+
+    pub fn add_segment(&mut self, number: u32, source: Arc<dyn Source>) {
+        if let Some(sealed) = self.segments.back_mut() {
+            sealed.entries.shrink_to_fit();
+        }
+        self.segments.push_back(Segment {
+            number,
+            source,
+            entries: Vec::new(),
+            bytes: 0,
+            live_bytes: 0,
+            earliest_ms: u64::MAX,
+        });
+    }
+
+    /// Takes in the next record of the newest segment. Returns whether its key is present now.
+    pub fn apply(&mut self, offset: u32, header: &Header) -> bool {
+        let Header { key, deadline_ms, .. } = *header;
+        let bytes = header.record_bytes();
+        self.segments.back_mut().expect("records follow their segment").bytes += u64::from(bytes);
+        if header.kind == Kind::Extend {
+            let Some(slot) = self.slot(&key) else { return false };
+            let rank = rank(&self.segments, slot.segment);
+            let entry = &mut self.segments[rank].entries[slot.entry as usize];
+            entry.deadline_ms = entry.deadline_ms.max(deadline_ms);
+            return true;
+        }
+        self.remove(&key);
+        let segment = self.segments.back_mut().expect("records follow their segment");
+        let slot = Slot { segment: segment.number, entry: segment.entries.len() as u32 };
+        segment.entries.push(Entry { key, deadline_ms, offset, bytes });
+        segment.live_bytes += u64::from(bytes);
+        segment.earliest_ms = segment.earliest_ms.min(deadline_ms);
+        let rehash = |slot: &Slot| self.hasher.hash_one(entry(&self.segments, *slot).key);
+        self.table.insert_unique(self.hasher.hash_one(key), slot, rehash);
+        true
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        let is_key = |slot: &Slot| entry(&self.segments, *slot).key == *key;
+        let Ok(found) = self.table.find_entry(self.hasher.hash_one(key), is_key) else { return };
+        let (slot, _) = found.remove();
+        let rank = rank(&self.segments, slot.segment);
+        let segment = &mut self.segments[rank];
+        let bytes = std::mem::take(&mut segment.entries[slot.entry as usize].bytes);
+        segment.live_bytes -= u64::from(bytes);
+    }
+
+    /// Forgets every record whose deadline is before `now_ms`.
+    pub fn expire(&mut self, now_ms: u64) {
+        let mut expired = Vec::new();
+        for segment in self.segments.iter_mut().filter(|segment| segment.earliest_ms < now_ms) {
+            expired.extend(segment.live().filter(|e| e.deadline_ms < now_ms).map(|e| e.key));
+            let kept = segment.live().map(|e| e.deadline_ms).filter(|ms| *ms >= now_ms);
+            segment.earliest_ms = kept.min().unwrap_or(u64::MAX);
+        }
+        expired.iter().for_each(|key| self.remove(key));
+    }
+
+    /// The last of the oldest segments that are worth retiring. Their live records will be copied,
+    /// so at least half must be waste, and none about to expire (by `soon_ms`) anyway.
+    pub fn worth_retiring(&self, soon_ms: u64) -> Option<u32> {
+        let (mut bytes, mut live_bytes, mut last) = (0, 0, None);
+        for (rank, segment) in self.segments.iter().enumerate() {
+            if segment.earliest_ms <= soon_ms && segment.live().any(|e| e.deadline_ms <= soon_ms) {
+                break;
+            }
+            let is_open = rank + 1 == self.segments.len();
+            let is_slight = segment.live_bytes > 0 && segment.bytes < WORTH_MOVING_BYTES;
+            if is_open && (segment.bytes == 0 || is_slight) {
+                break;
+            }
+            bytes += segment.bytes;
+            live_bytes += segment.live_bytes;
+            if 2 * live_bytes <= bytes && 2 * segment.live_bytes <= segment.bytes {
+                last = Some(segment.number);
+            }
+        }
+        last
+    }
+
+    pub fn live_in_oldest(&self) -> Vec<Found> {
+        let oldest = self.segments.front().into_iter();
+        oldest.flat_map(|segment| segment.live().map(|entry| segment.found(entry))).collect()
+    }
+
+    /// Drops the oldest segment, and returns its length.
+    pub fn remove_oldest(&mut self) -> u64 {
+        let Some(oldest) = self.segments.pop_front() else { return 0 };
+        assert_eq!(oldest.live_bytes, 0, "a retired segment holds nothing alive");
+        oldest.bytes
+    }
+
+    pub fn list(&self, before: Option<Cursor>, limit: usize) -> (Vec<Key>, Option<Cursor>) {
+        let before = before.map_or(u64::MAX, |cursor| cursor.0);
+        let mut older = self.segments.iter().rev().flat_map(|segment| {
+            let place = |e: &Entry| Position { segment: segment.number, offset: e.offset }.pack();
+            let end = segment.entries.partition_point(|entry| place(entry) < before);
+            let live = segment.entries[..end].iter().rev().filter(|entry| entry.bytes > 0);
+            live.map(move |entry| (entry.key, place(entry)))
+        });
+        let (mut keys, mut last) = (Vec::new(), before);
+        for (key, place) in older.by_ref().take(limit) {
+            keys.push(key);
+            last = place;
+        }
+        (keys, older.next().map(|_| Cursor(last)))
+    }
+}
+
+impl Segment {
+    fn live(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.bytes > 0)
+    }
+
+    fn found(&self, entry: &Entry) -> Found {
+        Found {
+            key: entry.key,
+            at: Position { segment: self.number, offset: entry.offset },
+            bytes: entry.bytes,
+            deadline_ms: entry.deadline_ms,
+            source: self.source.clone(),
+        }
+    }
+}
+
+impl Found {
+    /// The record's value, or `None` if it is damaged.
+    pub async fn read(&self) -> Result<Option<bytes::Bytes>, commonware_runtime::Error> {
+        let record = self.source.read(self.at.offset, self.bytes).await?;
+        let value = record.slice(HEADER_BYTES..);
+        let header = Header::decode(&record, self.at);
+        Ok(header.filter(|header| header.key == self.key && header.matches(&value)).map(|_| value))
+    }
+}

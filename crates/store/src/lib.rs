@@ -1,0 +1,70 @@
+//! A keyed, expiring, append-only store: the [`Shelf`].
+//!
+//! A shelf is a row of numbered *segments*. Records are appended to the last one, and segments
+//! are removed from the front, so an older value of a key can never outlive a newer one. The whole
+//! index is in memory. A large sealed segment has an index file, so opening does not read it.
+//!
+//! It runs on any commonware runtime. [`disk`] has a simulated disk that can crash and rot.
+
+pub mod disk;
+mod files;
+mod index;
+mod record;
+mod recover;
+mod shelf;
+mod writer;
+
+pub use shelf::Shelf;
+
+/// The name of a record.
+pub type Key = [u8; 32];
+
+/// The largest value that a shelf takes.
+pub const MAX_VALUE_BYTES: usize = 1 << 30;
+
+/// Where a shelf lives, and how it is cut into segments.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The storage partition: letters, digits, `-` and `_`.
+    pub name: String,
+    /// A segment is sealed once it is this long (1 GiB at most).
+    pub segment_bytes: u64,
+    /// A segment is also sealed before it takes a deadline this much later than its first.
+    pub segment_ms: u64,
+}
+
+/// A place in [`Shelf::list`]. It stays valid across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cursor(pub u64);
+
+/// Why a shelf could not do what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The record failed its checksum, and is now absent.
+    #[error("a stored record is damaged and has been dropped")]
+    Damaged,
+    /// The disk refused an operation. After a write or a sync, every later write fails too,
+    /// because nobody knows what reached the disk.
+    #[error(
+        "the disk failed under the store `{shelf}` ({cause}); free some space or repair the disk \
+         that holds the data directory, then restart: nothing confirmed as saved is lost"
+    )]
+    Disk {
+        /// The shelf's [`Config::name`].
+        shelf: String,
+        /// What the runtime reported.
+        cause: String,
+    },
+    /// The value is longer than [`MAX_VALUE_BYTES`].
+    #[error("a value of {0} bytes is too large to store")]
+    TooLarge(usize),
+    /// The shelf was closed, or its runtime is stopping.
+    #[error("the store is closed")]
+    Closed,
+}
+
+impl Error {
+    fn disk(shelf: &str, cause: &commonware_runtime::Error) -> Self {
+        Self::Disk { shelf: shelf.to_owned(), cause: cause.to_string() }
+    }
+}

@@ -1,0 +1,194 @@
+//! Opening a shelf: rebuilding the index, and telling damage from a torn tail (R11, R12).
+//!
+//! Damage is left where it lies, so a crash straight after opening cannot hide it.
+
+use crate::{
+    Key,
+    files::{File, Files, Source},
+    index::Index,
+    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
+    writer::OpenSegment,
+};
+use bytes::Bytes;
+use commonware_runtime::{Blob, Clock, Error, Storage};
+use std::collections::BTreeSet;
+
+/// How much of a segment is read at once.
+const WINDOW_BYTES: u32 = 1 << 20;
+
+pub struct Recovered<B> {
+    pub index: Index,
+    pub open: OpenSegment<B>,
+    /// The segments that have an index file.
+    pub indexed: BTreeSet<u32>,
+    pub damage: u64,
+}
+
+struct Record {
+    offset: u32,
+    header: Header,
+    is_sound: bool,
+}
+
+struct Contents {
+    records: Vec<Record>,
+    /// Where the records end.
+    end: u32,
+    /// How much of the segment is known to have been synced.
+    synced: u32,
+}
+
+#[derive(Default)]
+struct Replay {
+    index: Index,
+    /// Keys whose newest value is damaged.
+    damaged: BTreeSet<Key>,
+    /// Stretches of synced data that are gone or unreadable. Each held one record at least.
+    holes: u64,
+}
+
+impl Replay {
+    fn apply(&mut self, contents: &Contents) {
+        for Record { offset, header, is_sound } in &contents.records {
+            self.index.apply(*offset, header);
+            if !is_sound {
+                self.index.remove(&header.key);
+                self.damaged.insert(header.key);
+            } else if header.kind == Kind::Put {
+                self.damaged.remove(&header.key);
+            }
+        }
+        self.holes += u64::from(contents.end < contents.synced);
+    }
+}
+
+pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E::Blob>, Error> {
+    let (mut numbers, mut indexed) = (Vec::new(), BTreeSet::new());
+    for file in files.list().await? {
+        match file {
+            File::Segment(number) => numbers.push(number),
+            File::Index(number) => _ = indexed.insert(number),
+        }
+    }
+    let mut replay = Replay::default();
+    // Segments are numbered without gaps, and an index file goes before its segment does.
+    let known: BTreeSet<u32> = numbers.iter().chain(&indexed).copied().collect();
+    if let (Some(first), Some(last)) = (known.first(), known.last()) {
+        replay.holes += u64::from(last - first) + 1 - numbers.len() as u64;
+    }
+    let last = match (numbers.last().copied(), known.last().copied()) {
+        (Some(segment), Some(any)) if segment == any => segment,
+        (_, any) => any.map_or(0, |number| number + 1),
+    };
+    for number in numbers.into_iter().filter(|number| *number != last) {
+        let (blob, len) = files.open(File::Segment(number)).await?;
+        let len = u32::try_from(len).unwrap_or(u32::MAX);
+        let listed =
+            if indexed.contains(&number) { read_index(files, number, len).await? } else { None };
+        let mut contents = match listed {
+            Some(contents) => contents,
+            None => read_segment(&*blob, number, len).await?,
+        };
+        // A segment is synced to its end before the next one is made.
+        contents.synced = contents.synced.max(len);
+        replay.index.add_segment(number, blob);
+        replay.apply(&contents);
+    }
+    let open = recover_last(files, last, &mut replay).await?;
+    let damage = replay.holes + replay.damaged.len() as u64;
+    Ok(Recovered { index: replay.index, open, indexed, damage })
+}
+
+/// Cuts off the torn tail, and syncs the rest: it may have been read from the page cache.
+async fn recover_last<E: Storage + Clock>(
+    files: &Files<E>,
+    number: u32,
+    replay: &mut Replay,
+) -> Result<OpenSegment<E::Blob>, Error> {
+    let (blob, len) = files.open(File::Segment(number)).await?;
+    let len = u32::try_from(len).unwrap_or(u32::MAX);
+    let mut contents = read_segment(&*blob, number, len).await?;
+    let is_torn = |record: &Record| !record.is_sound && record.offset >= contents.synced;
+    if let Some(torn) = contents.records.iter().position(is_torn) {
+        contents.end = contents.records[torn].offset;
+        contents.records.truncate(torn);
+    }
+    replay.index.add_segment(number, blob.clone());
+    replay.apply(&contents);
+    if len > 0 {
+        blob.resize(contents.end.max(contents.synced).into()).await?;
+        blob.sync().await?;
+    }
+    if contents.end < contents.synced {
+        // Nothing written after a hole could be found again.
+        let (blob, _) = files.open(File::Segment(number + 1)).await?;
+        replay.index.add_segment(number + 1, blob.clone());
+        return Ok(OpenSegment::new(number + 1, blob, []));
+    }
+    Ok(OpenSegment::new(number, blob, contents.records.iter().map(|record| record.header)))
+}
+
+/// A sealed segment's records, if its index file accounts for every byte of it.
+async fn read_index<E: Storage + Clock>(
+    files: &Files<E>,
+    segment: u32,
+    segment_len: u32,
+) -> Result<Option<Contents>, Error> {
+    let (blob, len) = match files.open(File::Index(segment)).await {
+        Err(
+            Error::BlobCorrupt(..)
+            | Error::BlobVersionMismatch { .. }
+            | Error::BlobLayoutMismatch { .. },
+        ) => return Ok(None),
+        opened => opened?,
+    };
+    let bytes = blob.read(0, len.min(segment_len.into()) as u32).await?;
+    let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
+    for bytes in bytes.chunks(HEADER_BYTES) {
+        let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
+        records.push(Record { offset, header, is_sound: true });
+        offset += header.record_bytes();
+    }
+    Ok((offset == segment_len).then_some(Contents { records, end: offset, synced: offset }))
+}
+
+/// Reads and checks records until one has no legible header.
+async fn read_segment(source: &dyn Source, segment: u32, len: u32) -> Result<Contents, Error> {
+    let mut window = Window { source, len, start: 0, bytes: Bytes::new() };
+    let mut synced = decode_marks(segment, window.read(0, FIRST_OFFSET).await?);
+    let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
+    loop {
+        let bytes = window.read(offset, HEADER_BYTES as u32).await?;
+        let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
+        synced = synced.max(header.synced);
+        if offset + header.record_bytes() > len {
+            break;
+        }
+        let value = window.read(offset + HEADER_BYTES as u32, header.value_bytes).await?;
+        records.push(Record { offset, header, is_sound: header.matches(value) });
+        offset += header.record_bytes();
+    }
+    Ok(Contents { records, end: offset, synced })
+}
+
+/// Reads a file from front to back in large pieces.
+struct Window<'a> {
+    source: &'a dyn Source,
+    len: u32,
+    start: u32,
+    bytes: Bytes,
+}
+
+impl Window<'_> {
+    /// Up to `count` bytes; fewer at the end of the file.
+    async fn read(&mut self, offset: u32, count: u32) -> Result<&[u8], Error> {
+        let offset = offset.min(self.len);
+        let count = count.min(self.len - offset);
+        if offset + count > self.start + self.bytes.len() as u32 {
+            let ahead = count.max(WINDOW_BYTES).min(self.len - offset);
+            self.bytes = self.source.read(offset, ahead).await?;
+            self.start = offset;
+        }
+        Ok(&self.bytes[(offset - self.start) as usize..][..count as usize])
+    }
+}

@@ -1,0 +1,309 @@
+//! The one task that changes a shelf's files. Whatever queues up during a sync shares the next.
+
+use crate::{
+    Config, Error, Key,
+    files::{File, Files, INDEXED_FROM_BYTES},
+    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, MARK_BYTES, Position, encode_mark},
+    shelf::Shared,
+};
+use bytes::Bytes;
+use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::sync::{mpsc, oneshot};
+
+/// With their headers, this many records still fit one vectored write.
+const BATCH_RECORDS: usize = 500;
+const BATCH_BYTES: u64 = 4 << 20;
+/// Bounds the headers that are kept in memory for the index file.
+const SEGMENT_RECORDS: usize = 1 << 15;
+/// Leaves room for one more batch below 2³².
+const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+
+pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
+
+pub enum Request {
+    /// Answers whether the record's key is present afterwards.
+    Append { record: Option<Record>, sync: bool, reply: Reply<bool> },
+    /// Forgets expired records, and answers with the last segment that is worth retiring.
+    Expire { now_ms: u64, reply: Reply<Option<u32>> },
+    /// Retires the oldest segment unless it comes after `through`, and answers with the bytes freed.
+    Retire { through: u32, reply: Reply<Option<u64>> },
+}
+
+pub struct Record {
+    header: Header,
+    value: Bytes,
+}
+
+impl Record {
+    pub fn new(kind: Kind, key: Key, value: Bytes, deadline_ms: u64) -> Self {
+        let (value_bytes, value_checksum) = (value.len() as u32, crc32fast::hash(&value));
+        let header = Header { kind, key, deadline_ms, value_bytes, value_checksum, synced: 0 };
+        Self { header, value }
+    }
+}
+
+/// The segment that takes new records.
+pub struct OpenSegment<B> {
+    number: u32,
+    blob: Arc<B>,
+    len: u32,
+    synced: u32,
+    /// The highest mark written since opening.
+    marked: u32,
+    marks_written: u64,
+    /// Its index file so far.
+    headers: Vec<u8>,
+    first_deadline_ms: Option<u64>,
+}
+
+impl<B: Blob> OpenSegment<B> {
+    /// A segment that holds `headers`' records, all synced.
+    pub fn new(number: u32, blob: Arc<B>, headers: impl IntoIterator<Item = Header>) -> Self {
+        let mut open = Self {
+            number,
+            blob,
+            len: FIRST_OFFSET,
+            synced: FIRST_OFFSET,
+            marked: FIRST_OFFSET,
+            marks_written: 0,
+            headers: Vec::new(),
+            first_deadline_ms: None,
+        };
+        headers.into_iter().for_each(|header| _ = open.place(&header));
+        open.synced = open.len;
+        open
+    }
+
+    /// Gives the next record its room, and returns its encoded header.
+    fn place(&mut self, header: &Header) -> [u8; HEADER_BYTES] {
+        let encoded = header.encode(Position { segment: self.number, offset: self.len });
+        self.headers.extend(encoded);
+        self.len += header.record_bytes();
+        if header.kind == Kind::Put {
+            self.first_deadline_ms.get_or_insert(header.deadline_ms);
+        }
+        encoded
+    }
+
+    fn has_room(&self, config: &Config, records: &[Record]) -> bool {
+        let first_ms = self.first_deadline_ms.unwrap_or(u64::MAX);
+        let fits = |Record { header, .. }: &Record| {
+            header.kind != Kind::Put
+                || header.deadline_ms <= first_ms.saturating_add(config.segment_ms)
+        };
+        self.headers.is_empty()
+            || u64::from(self.len) < config.segment_bytes.min(MAX_SEGMENT_BYTES)
+                && self.headers.len() < SEGMENT_RECORDS * HEADER_BYTES
+                && records.iter().all(fits)
+    }
+
+    /// Writes `records`. If nothing older awaits a sync, writing and syncing are one system call.
+    async fn write(&mut self, records: &[Record], sync: bool) -> Result<(), DiskError> {
+        let (offset, fused) = (self.len, sync && self.synced == self.len);
+        let mut parts = Vec::with_capacity(2 * records.len());
+        for record in records {
+            let header = Header { synced: self.synced, ..record.header };
+            parts.push(IoBuf::from(self.place(&header).to_vec()));
+            parts.push(IoBuf::from(record.value.clone()));
+        }
+        let options = if fused { WriteOptions::SYNC } else { WriteOptions::default() };
+        self.blob.write_at(offset.into(), parts, options).await?;
+        if fused {
+            self.synced = self.len;
+        }
+        Ok(())
+    }
+
+    async fn sync(&mut self) -> Result<(), DiskError> {
+        if self.synced < self.len {
+            self.blob.sync().await?;
+            self.synced = self.len;
+        }
+        Ok(())
+    }
+
+    /// Notes how much is synced. The note itself needs no sync: it is true whenever it lands.
+    async fn mark(&mut self) -> Result<(), DiskError> {
+        if self.marked < self.synced {
+            let offset = self.marks_written % 2 * MARK_BYTES as u64;
+            let mark = encode_mark(self.number, self.synced).to_vec();
+            self.blob.write_at(offset, mark, WriteOptions::default()).await?;
+            self.marked = self.synced;
+            self.marks_written += 1;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    bytes: u64,
+    sync: bool,
+    /// Each with its record's place in `records`.
+    replies: Vec<(Option<usize>, Reply<bool>)>,
+}
+
+impl Batch {
+    fn push(&mut self, record: Record) -> usize {
+        self.bytes += u64::from(record.header.record_bytes());
+        self.records.push(record);
+        self.records.len() - 1
+    }
+
+    fn is_full(&self, config: &Config) -> bool {
+        self.records.len().max(self.replies.len()) >= BATCH_RECORDS
+            || self.bytes >= BATCH_BYTES.min(config.segment_bytes).max(1)
+    }
+}
+
+pub struct Writer<E: Storage> {
+    pub files: Files<E>,
+    pub config: Config,
+    pub shared: Arc<Shared>,
+    pub open: OpenSegment<E::Blob>,
+    pub indexed: BTreeSet<u32>,
+    /// The first failure. Nothing is written after it.
+    pub failure: Option<Error>,
+}
+
+impl<E: Storage + Clock> Writer<E> {
+    /// Serves requests until every handle on the shelf is gone.
+    pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
+        let mut batch = Batch::default();
+        loop {
+            let request = match requests.try_recv() {
+                Ok(request) => request,
+                Err(_) if !batch.replies.is_empty() => {
+                    self.commit(&mut batch).await;
+                    continue;
+                }
+                Err(_) => {
+                    _ = self.attempt(async |writer| writer.open.mark().await).await;
+                    let Some(request) = requests.recv().await else { return };
+                    request
+                }
+            };
+            self.shared.metrics.queued.set(requests.len() as i64);
+            self.serve(request, &mut batch).await;
+        }
+    }
+
+    async fn serve(&mut self, request: Request, batch: &mut Batch) {
+        match request {
+            Request::Append { record, sync, reply } => {
+                let place = record.map(|record| batch.push(record));
+                batch.replies.push((place, reply));
+                batch.sync |= sync;
+                if batch.is_full(&self.config) {
+                    self.commit(batch).await;
+                }
+            }
+            Request::Expire { now_ms, reply } => {
+                self.commit(batch).await;
+                let mut index = self.shared.index.lock();
+                index.expire(now_ms);
+                let soon_ms = now_ms.saturating_add(self.config.segment_ms).min(u64::MAX - 1);
+                _ = reply.send(Ok(index.worth_retiring(soon_ms)));
+            }
+            Request::Retire { through, reply } => {
+                self.commit(batch).await;
+                _ = reply.send(self.attempt(async move |w| w.retire(through).await).await);
+            }
+        }
+    }
+
+    /// Runs `change` unless one has failed before. A failed sync may have lost pages that a second
+    /// sync would then report as written, so there is no retry.
+    async fn attempt<T>(
+        &mut self,
+        change: impl AsyncFnOnce(&mut Self) -> Result<T, DiskError>,
+    ) -> Result<T, Error> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        change(self).await.map_err(|cause| {
+            let failure = Error::disk(&self.config.name, &cause);
+            tracing::error!("{failure}");
+            self.failure.insert(failure).clone()
+        })
+    }
+
+    async fn commit(&mut self, batch: &mut Batch) {
+        let Batch { records, sync, replies, .. } = std::mem::take(batch);
+        let present = self.attempt(async move |writer| writer.append(&records, sync).await).await;
+        for (place, reply) in replies {
+            let answer = present.as_ref().map(|present| place.is_none_or(|place| present[place]));
+            _ = reply.send(answer.map_err(Error::clone));
+        }
+    }
+
+    /// Writes, syncs, and only then shows the records to readers (R3).
+    async fn append(&mut self, records: &[Record], sync: bool) -> Result<Vec<bool>, DiskError> {
+        if !records.is_empty() && !self.open.has_room(&self.config, records) {
+            self.seal().await?;
+        }
+        let mut offset = self.open.len;
+        if !records.is_empty() {
+            self.open.write(records, sync).await?;
+        }
+        if sync {
+            self.open.sync().await?;
+            self.shared.metrics.syncs.inc();
+        }
+        let mut index = self.shared.index.lock();
+        let apply = |Record { header, .. }: &Record| {
+            let present = index.apply(offset, header);
+            offset += header.record_bytes();
+            present
+        };
+        Ok(records.iter().map(apply).collect())
+    }
+
+    /// Finishes the open segment and starts the next.
+    async fn seal(&mut self) -> Result<(), DiskError> {
+        self.open.sync().await?;
+        self.open.mark().await?;
+        let number = self.open.number;
+        if self.open.len >= INDEXED_FROM_BYTES {
+            let (index, _) = self.files.open(File::Index(number)).await?;
+            self.indexed.insert(number);
+            let headers = std::mem::take(&mut self.open.headers);
+            index.write_at(0, headers, WriteOptions::SYNC).await?;
+        }
+        let (blob, _) = self.files.open(File::Segment(number + 1)).await?;
+        self.shared.index.lock().add_segment(number + 1, blob.clone());
+        self.open = OpenSegment::new(number + 1, blob, []);
+        Ok(())
+    }
+
+    /// Copies the oldest segment's live records to the newest, and removes it.
+    async fn retire(&mut self, through: u32) -> Result<Option<u64>, DiskError> {
+        let oldest = self.shared.index.lock().oldest_segment();
+        let Some(oldest) = oldest.filter(|oldest| *oldest <= through) else { return Ok(None) };
+        if oldest == self.open.number {
+            self.seal().await?;
+        }
+        let live = self.shared.index.lock().live_in_oldest();
+        let (mut batch, mut moved_bytes) = (Batch::default(), 0);
+        for found in live {
+            let Some(value) = found.read().await? else {
+                self.shared.drop_damaged(&found);
+                continue;
+            };
+            moved_bytes += u64::from(found.bytes);
+            batch.push(Record::new(Kind::Put, found.key, value, found.deadline_ms));
+            if batch.is_full(&self.config) {
+                self.append(&std::mem::take(&mut batch).records, false).await?;
+            }
+        }
+        // Also syncs any unsynced put that replaced a record which is about to go.
+        self.append(&batch.records, true).await?;
+        if self.indexed.remove(&oldest) {
+            self.files.remove(File::Index(oldest)).await?;
+        }
+        self.files.remove(File::Segment(oldest)).await?;
+        Ok(Some(self.shared.index.lock().remove_oldest() - moved_bytes))
+    }
+}

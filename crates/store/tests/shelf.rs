@@ -1,0 +1,105 @@
+//! A shelf's everyday behaviour.
+
+mod common;
+
+use bytes::Bytes;
+use common::{config, key, open, simulate, value};
+use commonware_runtime::{Clock, Runner, Supervisor, tokio};
+use futures::future::try_join_all;
+use lattice_store::{Shelf, disk::SimDisk};
+use std::time::Duration;
+
+#[test]
+fn the_newest_put_wins_on_a_real_disk_and_after_reopening() {
+    let dir = tempfile::tempdir().unwrap();
+    let runtime = tokio::Config::new().with_storage_directory(dir.path());
+    tokio::Runner::new(runtime).start(|context| async move {
+        let shelf = Shelf::open(context.child("first"), config(1 << 20)).await.unwrap();
+        for n in 0..100 {
+            shelf.put_unsynced(key(n), value(n, 26_000), 500).await.unwrap();
+        }
+        shelf.put(key(3), Bytes::new(), 600).await.unwrap();
+        drop(shelf);
+        let shelf = Shelf::open(context.child("second"), config(1 << 20)).await.unwrap();
+        assert_eq!((shelf.len(), shelf.damage_at_open()), (100, 0));
+        assert_eq!(shelf.get(key(3)).await, Ok(Some(Bytes::new())));
+        assert_eq!(shelf.get(key(4)).await, Ok(Some(value(4, 26_000))));
+        assert_eq!(shelf.get(key(100)).await, Ok(None));
+        let bytes = shelf.bytes();
+        assert_eq!(shelf.prune(601).await, Ok(bytes));
+    });
+}
+
+#[test]
+fn concurrent_puts_share_a_sync_and_show_only_after_it() {
+    simulate(|context| async move {
+        let (disk, clock) = (SimDisk::new(0), context.child("disk"));
+        disk.set_sync_latency(move || clock.sleep(Duration::from_millis(100)));
+        let shelf = open(&context, &disk, 1 << 20).await.unwrap();
+        let puts = try_join_all((0..200).map(|n| shelf.put(key(n), value(n, 100), 1)));
+        let watch = async {
+            context.sleep(Duration::from_millis(50)).await;
+            assert!(shelf.is_empty());
+        };
+        futures::join!(puts, watch).0.unwrap();
+        assert_eq!((shelf.len(), disk.syncs()), (200, 1));
+    });
+}
+
+#[test]
+fn pruning_frees_what_has_expired_and_keeps_what_was_extended() {
+    simulate(|context| async move {
+        let disk = SimDisk::new(0);
+        let shelf = open(&context, &disk, 10_000).await.unwrap();
+        for n in 0..100 {
+            shelf.put(key(n), value(n, 1000), 1000 + n).await.unwrap();
+        }
+        assert_eq!(shelf.keep_until(key(0), 9000).await, Ok(true));
+        assert_eq!(shelf.keep_until(key(0), 5).await, Ok(true));
+        assert_eq!(shelf.keep_until(key(100), 9000).await, Ok(false));
+        assert_eq!((shelf.prune(1001).await, shelf.len()), (Ok(0), 100));
+        disk.crash();
+        let shelf = open(&context, &disk, 10_000).await.unwrap();
+        assert!(shelf.prune(2000).await.unwrap() > 99_000);
+        assert!(disk.used_bytes() < 2000);
+        disk.crash();
+        let shelf = open(&context, &disk, 10_000).await.unwrap();
+        assert_eq!((shelf.len(), shelf.kept_until(key(0))), (1, Some(9000)));
+        assert_eq!(shelf.get(key(0)).await, Ok(Some(value(0, 1000))));
+    });
+}
+
+#[test]
+fn records_kept_for_ever_do_not_pin_the_space_of_the_others() {
+    simulate(|context| async move {
+        let disk = SimDisk::new(0);
+        let shelf = open(&context, &disk, 10_000).await.unwrap();
+        for n in 0..20 {
+            shelf.put(key(n), value(n, 1000), u64::MAX).await.unwrap();
+        }
+        for now in 100..1000 {
+            shelf.put(key(0), value(now, 1000), u64::MAX).await.unwrap();
+            shelf.put(key(now), value(now, 1000), now + 10).await.unwrap();
+            shelf.prune(now).await.unwrap();
+            assert!(disk.used_bytes() < 120_000, "{} bytes at {now}", disk.used_bytes());
+        }
+        assert_eq!(shelf.get(key(0)).await, Ok(Some(value(999, 1000))));
+        assert_eq!(shelf.get(key(7)).await, Ok(Some(value(7, 1000))));
+    });
+}
+
+#[test]
+fn listing_goes_from_newest_to_oldest_across_a_restart() {
+    simulate(|context| async move {
+        let disk = SimDisk::new(0);
+        let shelf = open(&context, &disk, 300).await.unwrap();
+        for n in [0, 1, 2, 3, 4, 5, 2] {
+            shelf.put(key(n), value(n, 100), 1).await.unwrap();
+        }
+        let (keys, next) = shelf.list(None, 3).await.unwrap();
+        assert_eq!(keys, [2, 5, 4].map(key));
+        disk.crash();
+        let shelf = open(&context, &disk, 300).await.unwrap();
+        assert_eq!(shelf.list(next, 3).await, Ok(([3, 1, 0].map(key).to_vec(), None)));
+    });
+}
