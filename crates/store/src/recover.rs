@@ -10,7 +10,7 @@ use crate::{
     writer::OpenSegment,
 };
 use bytes::Bytes;
-use commonware_runtime::{Blob, Clock, Error, Storage};
+use commonware_runtime::{Blob, Clock, Error, Storage, WriteOptions};
 use std::collections::BTreeSet;
 
 /// How much of a segment is read at once.
@@ -116,7 +116,13 @@ async fn recover_last<E: Storage + Clock>(
     replay.index.add_segment(number, blob.clone());
     replay.apply(&contents);
     if len > 0 {
-        blob.resize(contents.end.max(contents.synced).into()).await?;
+        // After a failed sync Linux keeps the pages readable but calls them clean, so a sync alone
+        // would not save them.
+        for offset in (contents.synced..contents.end).step_by(WINDOW_BYTES as usize) {
+            let bytes = blob.read(offset, WINDOW_BYTES.min(contents.end - offset)).await?;
+            blob.write_at(offset.into(), bytes, WriteOptions::default()).await?;
+        }
+        blob.resize(contents.end.max(contents.synced).min(len).into()).await?;
         blob.sync().await?;
     }
     if contents.end < contents.synced {
