@@ -1,1 +1,43 @@
-//! Protocol.
+//! The words of Lattice Relay: ids, headers, signed statements, thresholds and proofs.
+//!
+//! Nothing here does I/O. `docs/protocol.md` states the rules (R1 to R12) that the comments cite.
+
+mod beacon;
+mod bls;
+mod chain;
+mod committee;
+mod digest;
+mod entry;
+mod founding;
+mod genesis;
+mod keys;
+pub mod merkle;
+mod needs;
+mod proof;
+mod roster;
+mod saved;
+mod signed;
+mod statements;
+mod ticket;
+mod timeline;
+
+pub use beacon::{Beacon, BeaconShare, BeaconShares};
+pub use bls::{BlsKey, BlsSignature};
+pub use chain::{
+    BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_PRODUCERS, Order, Registration,
+    Rules, SignedHeader, SignedOrder, Tip, WINDOW,
+};
+pub use committee::{Committee, MAX_VALIDATORS, Signers, ValidatorIndex};
+pub use digest::{BlockId, Digest, Head, decode, encode};
+pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
+pub use founding::{Founded, deal};
+pub use genesis::{Genesis, GenesisError, Member, Params};
+pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
+pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
+pub use proof::{Finalization, Proof, ProofError, Ruling, RulingKind, Seal};
+pub use roster::{EngineDigest, EngineFinalization, EngineScheme, Roster};
+pub use saved::{Receipt, Receipts, SavedCertificate};
+pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement, Verified};
+pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
+pub use ticket::{Approval, BOOK_PAGES, BOOK_TICKETS, Book, Claim, Preimage, Serial, Tickets};
+pub use timeline::Timeline;

@@ -1,0 +1,96 @@
+//! Threads for work that would hold up the validator's event loop.
+
+use futures::channel::oneshot;
+use std::{
+    io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+    thread,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Milliseconds of cryptography that the log or a certificate waits for.
+    Prompt,
+    /// A slice of a check: coding, compiling or running a chain's rules.
+    Check,
+}
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs jobs in the order given. Callers bound how many they have under way.
+pub trait Workers: Send + Sync + 'static {
+    fn submit(&self, urgency: Urgency, job: Job);
+
+    /// How many [`Urgency::Check`] jobs run at once.
+    fn checkers(&self) -> usize;
+}
+
+/// Starts `work` at once. The result is `None` if the workers have stopped.
+pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+    workers: &dyn Workers,
+    urgency: Urgency,
+    work: W,
+) -> impl Future<Output = Option<T>> + Send + use<T, W> {
+    let (done, result) = oneshot::channel();
+    workers.submit(urgency, Box::new(move || drop(done.send(work()))));
+    async move { result.await.ok() }
+}
+
+/// Real threads. Checks run at a low priority, so that they never starve the log.
+pub struct Threads {
+    prompt: mpsc::Sender<Job>,
+    check: mpsc::Sender<Job>,
+    checkers: usize,
+}
+
+impl Threads {
+    const PROMPT_THREADS: usize = 2;
+    const CHECK_NICENESS: i32 = 10;
+
+    pub fn start(checkers: usize) -> io::Result<Self> {
+        let checkers = checkers.max(1);
+        let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
+        Ok(Self { prompt, check: pool("check", checkers, Self::CHECK_NICENESS)?, checkers })
+    }
+}
+
+impl Workers for Threads {
+    fn submit(&self, urgency: Urgency, job: Job) {
+        let pool = if urgency == Urgency::Prompt { &self.prompt } else { &self.check };
+        // The threads end only when this sender is dropped.
+        let _ = pool.send(job);
+    }
+
+    fn checkers(&self) -> usize {
+        self.checkers
+    }
+}
+
+fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<Job>> {
+    let (sender, receiver) = mpsc::channel::<Job>();
+    let receiver = Arc::new(parking_lot::Mutex::new(receiver));
+    for _ in 0..threads {
+        let receiver = receiver.clone();
+        thread::Builder::new().name(name.into()).spawn(move || {
+            lower_priority(niceness);
+            let next = || receiver.lock().recv().ok();
+            while let Some(job) = next() {
+                // A broken invariant must stop the validator, not leave it half alive.
+                if catch_unwind(AssertUnwindSafe(job)).is_err() {
+                    std::process::abort();
+                }
+            }
+        })?;
+    }
+    Ok(sender)
+}
+
+#[allow(unsafe_code)]
+fn lower_priority(niceness: i32) {
+    // Only Linux keeps a priority for each thread.
+    if cfg!(target_os = "linux") {
+        // SAFETY: `nice` touches no memory of ours.
+        unsafe { libc::nice(niceness) };
+    }
+}

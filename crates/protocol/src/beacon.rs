@@ -1,0 +1,113 @@
+//! R5: the beacon, a threshold signature on a relay height. Nobody can know it early or change it.
+
+use crate::{BadSignature, BlsSignature, Digest, Roster, ValidatorIndex, ValidatorKeys, bls};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt, Encode};
+use commonware_cryptography::bls12381::primitives::{
+    group::G1,
+    ops::threshold,
+    variant::{MinSig, PartialSignature},
+};
+use commonware_parallel::Sequential;
+use commonware_utils::Participant;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+fn message(roster: &Roster, height: u64) -> Digest {
+    roster.message("beacon", &height)
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Beacon {
+    pub height: u64,
+    pub signature: BlsSignature,
+}
+
+impl Beacon {
+    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
+        let message = message(roster, self.height);
+        let holds = roster.remembering(&(message, self.signature), || {
+            // One point must have one spelling, or a leader could choose between draws.
+            let point = self.signature.point().filter(|point| point.compress() == self.signature.0);
+            point.is_some_and(|point| bls::verify(roster.beacon_key(), &message, &point))
+        });
+        holds.then_some(()).ok_or(BadSignature("beacon"))
+    }
+
+    /// The randomness that it carries.
+    pub fn seed(&self) -> Digest {
+        Digest::of("beacon seed", self)
+    }
+}
+
+/// One validator's part of a beacon. The sender of the message is its signer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BeaconShare {
+    pub height: u64,
+    pub signature: BlsSignature,
+}
+
+impl BeaconShare {
+    /// `None` if the share in `keys` is no scalar.
+    pub fn new(roster: &Roster, keys: &ValidatorKeys, height: u64) -> Option<Self> {
+        let key = bls::SecretKey::from_bytes(&keys.share.0).ok()?;
+        Some(Self { height, signature: bls::sign(&key, &message(roster, height)) })
+    }
+}
+
+/// Unchecked shares of one height's beacon.
+#[derive(Clone, Debug)]
+pub struct BeaconShares {
+    height: u64,
+    signatures: BTreeMap<ValidatorIndex, BlsSignature>,
+}
+
+impl BeaconShares {
+    pub fn new(height: u64) -> Self {
+        Self { height, signatures: BTreeMap::new() }
+    }
+
+    /// Keeps `share` if it is for this height.
+    pub fn add(&mut self, signer: ValidatorIndex, share: &BeaconShare) {
+        if share.height == self.height {
+            self.signatures.entry(signer).or_insert(share.signature);
+        }
+    }
+
+    pub fn remove(&mut self, signer: ValidatorIndex) {
+        self.signatures.remove(&signer);
+    }
+
+    pub fn count(&self) -> usize {
+        self.signatures.len()
+    }
+
+    /// Joins a quorum of shares and checks the result. If that fails, names the bad signers.
+    pub fn recover(&self, roster: &Roster) -> Result<Beacon, Vec<ValidatorIndex>> {
+        self.join(roster).filter(|beacon| beacon.check(roster).is_ok()).ok_or_else(|| {
+            let (mut parts, mut malformed) = (Vec::new(), Vec::new());
+            for (&signer, signature) in &self.signatures {
+                let key = roster.member(signer).and_then(|member| member.beacon.point());
+                match key.zip(signature.point()) {
+                    Some((key, point)) => parts.push((signer, key, point)),
+                    None => malformed.push(signer),
+                }
+            }
+            [malformed, bls::culprits(&message(roster, self.height), &parts)].concat()
+        })
+    }
+
+    fn join(&self, roster: &Roster) -> Option<Beacon> {
+        let parse = |(&signer, signature): (&ValidatorIndex, &BlsSignature)| {
+            let value = G1::decode(Copying(&signature.0)).ok()?;
+            Some(PartialSignature::<MinSig> { index: Participant::new(signer.into()), value })
+        };
+        let quorum = roster.committee().quorum();
+        let partials: Vec<_> = self.signatures.iter().filter_map(parse).take(quorum).collect();
+        let joined = threshold::recover(roster.sharing()?, &partials, &Sequential).ok()?;
+        let signature = BlsSignature(joined.encode()[..].try_into().ok()?);
+        Some(Beacon { height: self.height, signature })
+    }
+}

@@ -1,0 +1,65 @@
+//! The relay log: blocks of small facts. Bundles never enter it.
+
+use crate::{
+    Approval, Backing, Beacon, Book, Claim, Digest, Nonce, SavedCertificate, Signed, SignedHeader,
+    SignedOrder, Votes,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// A block that is backed and saved, and asks to be included (R4).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Candidate {
+    pub header: SignedHeader,
+    pub backings: [Signed<Backing>; 2],
+    pub saved: SavedCertificate,
+}
+
+/// One fact on the log. Each carries its own proof, so anyone may pass it on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    Order(Box<SignedOrder>),
+    Book(Box<Signed<Book>>),
+    Beacon(Beacon),
+    Votes(Signed<Votes>),
+    Claim(Box<Claim>),
+    Approval(Approval),
+    Candidate(Box<Candidate>),
+    Nonce(Signed<Nonce>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RelayHeader {
+    pub height: u64,
+    /// The engine's view in which it was proposed.
+    pub view: u64,
+    pub parent: Digest,
+    /// Log time: the leader's clock, in milliseconds since 1970. It only rises.
+    pub time_ms: u64,
+    /// See [`RelayBlock::entries_hash`].
+    pub entries: Digest,
+    /// Commits to the state after these entries.
+    pub state: Digest,
+    /// The Merkle root of the [`Ruling`](crate::Ruling)s that these entries caused.
+    pub rulings: Digest,
+}
+
+impl RelayHeader {
+    /// What the engine votes on.
+    pub fn digest(&self) -> Digest {
+        Digest::of("relay header", self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RelayBlock {
+    pub header: RelayHeader,
+    pub entries: Vec<Entry>,
+}
+
+impl RelayBlock {
+    pub fn entries_hash(entries: &[Entry]) -> Digest {
+        Digest::of("entries", entries)
+    }
+}

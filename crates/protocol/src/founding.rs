@@ -1,0 +1,59 @@
+//! Founding a test network with a dealer, who knows every secret. Real networks hold a ceremony.
+
+use crate::{
+    BlsKey, Digest, Genesis, Params, Registration, Seed, SigningKey, ValidatorIndex, ValidatorKeys,
+};
+use commonware_codec::Encode;
+use commonware_cryptography::bls12381::{
+    dkg::feldman_desmedt::deal_anonymous,
+    primitives::{sharing::Mode, variant::MinSig},
+};
+use commonware_utils::N3f1;
+use rand_core::CryptoRng;
+use std::num::NonZeroU32;
+
+/// A genesis with all its secrets.
+pub struct Founded {
+    pub genesis: Genesis,
+    /// In the genesis's order.
+    pub validators: Vec<ValidatorKeys>,
+    pub registrar: Seed,
+}
+
+/// Makes a network of `size` validators. `place` gives each one's mesh address and API URL.
+///
+/// # Panics
+///
+/// If `size` is zero.
+pub fn deal(
+    rng: &mut impl CryptoRng,
+    size: ValidatorIndex,
+    params: Params,
+    chains: Vec<Registration>,
+    mut place: impl FnMut(ValidatorIndex) -> (String, String),
+) -> Founded {
+    let mut seeds: Vec<_> = (0..size).map(|_| Seed::random(rng)).collect();
+    seeds.sort_by_cached_key(|seed| seed.identity().public());
+    let total = NonZeroU32::new(size.into()).expect("a network has validators");
+    let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(&mut *rng, Mode::NonZeroCounter, total);
+    let mut validators = Vec::new();
+    let mut members = Vec::new();
+    for ((index, seed), share) in (0..).zip(seeds).zip(shares) {
+        let share = Seed(share.private.encode()[..].try_into().expect("a scalar has 32 bytes"));
+        let keys = ValidatorKeys { seed, share };
+        let (address, api) = place(index);
+        members.push(keys.seed.member(keys.beacon_key().expect("a dealt share"), address, api));
+        validators.push(keys);
+    }
+    let registrar = Seed::random(rng);
+    let genesis = Genesis {
+        nonce: Digest(Seed::random(rng).0),
+        params,
+        registrar: SigningKey::new(&registrar).public(),
+        validators: members,
+        beacon_key: BlsKey(sharing.public().encode()[..].try_into().expect("a key has 96 bytes")),
+        beacon_sharing: sharing.encode(),
+        chains,
+    };
+    Founded { genesis, validators, registrar }
+}

@@ -1,0 +1,158 @@
+//! The genesis: everything that the members of a network, and its clients, agree on in advance.
+
+use crate::{
+    BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_VALIDATORS, PublicKey,
+    Registration, bls, chain::hex_blob,
+};
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    #[error("the genesis is not well formed: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("a network has 4 to {MAX_VALIDATORS} validators, not {0}")]
+    Size(usize),
+    #[error("validators must be listed once each, in order of identity key")]
+    Order,
+    #[error("validator {0} has a malformed or repeated key")]
+    Key(usize),
+    #[error("validator {0} has not proven that it holds its voting key")]
+    Possession(usize),
+    #[error("the beacon's public key is malformed")]
+    Beacon,
+    #[error("the parameter {0} is out of range")]
+    Param(&'static str),
+}
+
+/// One validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub identity: PublicKey,
+    /// Signs the log's votes, and receipts.
+    pub voting: BlsKey,
+    /// Shows that it knows the voting key's secret, so that it cannot cancel others' keys.
+    pub possession: BlsSignature,
+    /// The public half of its share of the beacon's key.
+    pub beacon: BlsKey,
+    /// `host:port` for other validators. It is only a hint, so the genesis hash leaves it out.
+    #[borsh(skip)]
+    pub address: String,
+    /// The URL of its HTTP API, also only a hint.
+    #[borsh(skip)]
+    pub api: String,
+}
+
+impl Member {
+    pub(crate) fn possession(identity: &PublicKey, voting: &BlsKey) -> Digest {
+        Digest::of("possession", &(identity, voting))
+    }
+
+    /// Whether the keys are sound and the proof of possession holds.
+    pub fn holds_its_key(&self) -> bool {
+        let key = bls::PublicKey::key_validate(&self.voting.0).ok();
+        let message = Self::possession(&self.identity, &self.voting);
+        key.zip(self.possession.point())
+            .is_some_and(|(key, proof)| bls::verify(&key, &message, &proof))
+    }
+}
+
+/// Settings that every validator must share. None of them weakens safety.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Params {
+    /// The least time between two relay blocks.
+    pub pace_ms: u32,
+    /// How long, beyond the pace, a leader is waited for.
+    pub patience_ms: u32,
+    /// Relay heights for which backing groups stay the same.
+    pub period_heights: u64,
+    /// How long chunks are kept (R3).
+    pub retention_ms: u64,
+    /// The most that a chain's limits may be.
+    pub caps: Limits,
+}
+
+impl Params {
+    /// The usual settings for a log with this pace.
+    pub fn paced(pace_ms: u32) -> Self {
+        Self {
+            pace_ms,
+            patience_ms: 1000 + pace_ms,
+            period_heights: u64::from(60_000 / pace_ms.max(1)).max(1),
+            retention_ms: 24 * 3600 * 1000,
+            caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
+        }
+    }
+
+    fn check(&self) -> Result<(), GenesisError> {
+        let ranges = [
+            ("pace_ms", (1..=60_000).contains(&self.pace_ms)),
+            ("patience_ms", (1..=60_000).contains(&self.patience_ms)),
+            ("period_heights", self.period_heights > 0),
+            ("retention_ms", (1..1 << 48).contains(&self.retention_ms)),
+            ("caps.bundle_bytes", self.caps.bundle_bytes <= MAX_BUNDLE_BYTES),
+        ];
+        ranges.iter().find(|range| !range.1).map_or(Ok(()), |bad| Err(GenesisError::Param(bad.0)))
+    }
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self::paced(250)
+    }
+}
+
+/// The contents of `genesis.json`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Makes the hash of each network new.
+    pub nonce: Digest,
+    pub params: Params,
+    /// Authorises new chains.
+    pub registrar: PublicKey,
+    pub validators: Vec<Member>,
+    /// Verifies beacons.
+    pub beacon_key: BlsKey,
+    /// The public polynomial behind `beacon_key`, as commonware encodes a `Sharing`.
+    #[serde(with = "hex_blob")]
+    pub beacon_sharing: Bytes,
+    pub chains: Vec<Registration>,
+}
+
+impl Genesis {
+    pub fn hash(&self) -> Digest {
+        Digest::of("genesis", self)
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every field has a JSON form")
+    }
+
+    /// The checks that are cheap enough for every start.
+    pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
+        if !(4..=MAX_VALIDATORS).contains(&self.validators.len()) {
+            return Err(GenesisError::Size(self.validators.len()));
+        }
+        if !self.validators.is_sorted_by(|a, b| a.identity < b.identity) {
+            return Err(GenesisError::Order);
+        }
+        let mut seen = BTreeSet::new();
+        let unsound = |m: &Member| !seen.insert(m.voting) || m.identity.parsed().is_none();
+        match self.validators.iter().position(unsound) {
+            Some(index) => Err(GenesisError::Key(index)),
+            None => self.params.check(),
+        }
+    }
+
+    /// Checks every proof of possession, at about a millisecond each. Do this once, before
+    /// trusting a genesis: founding a validator and `lattice verify` both do.
+    pub fn check_possession(&self) -> Result<(), GenesisError> {
+        let cheat = self.validators.iter().position(|member| !member.holds_its_key());
+        cheat.map_or(Ok(()), |index| Err(GenesisError::Possession(index)))
+    }
+}

@@ -1,0 +1,152 @@
+//! Proofs of what the log decided about a block. They are checked offline, against the genesis.
+
+use crate::{
+    BlockId, Digest, EngineFinalization, EngineScheme, Header, RelayHeader, Roster, Serial,
+    chain::hex_blob, merkle::climb,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use commonware_parallel::Sequential;
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("the proof is from another genesis")]
+    OtherGenesis,
+    #[error("the ruling is about another block than the proof's header")]
+    OtherBlock,
+    #[error("the relay header does not hold this ruling")]
+    NotRuled,
+    #[error("the relay headers do not form a chain")]
+    BrokenChain,
+    #[error("no quorum of this genesis finalized the relay header")]
+    NotFinalized,
+    #[error("the proof is genuine, but says that the block is {0:?}, not final")]
+    NotFinal(RulingKind),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum RulingKind {
+    /// R8.
+    Final,
+    /// A dispute found it invalid (R7).
+    Invalid,
+    /// A dispute found it valid. It may still become final or be orphaned.
+    Upheld,
+    /// An ancestor was found invalid.
+    Orphaned,
+}
+
+/// A decision of the log about an included block.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Ruling {
+    pub block: BlockId,
+    pub serial: Serial,
+    pub kind: RulingKind,
+}
+
+impl Ruling {
+    /// Its leaf under [`RelayHeader::rulings`].
+    pub fn leaf(&self) -> Digest {
+        Digest::of("ruling", self)
+    }
+}
+
+/// The engine's certificate that a relay block is final, in the engine's own encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Finalization(#[serde(with = "hex_blob")] pub Bytes);
+
+impl Finalization {
+    pub fn new(finalization: &EngineFinalization) -> Self {
+        Self(finalization.encode())
+    }
+
+    /// Decodes it without checking the signature.
+    pub fn parsed(&self, roster: &Roster) -> Option<EngineFinalization> {
+        EngineFinalization::decode_cfg(self.0.clone(), &roster.committee().size()).ok()
+    }
+
+    /// Whether a quorum finalized the relay header with this digest.
+    pub fn finalizes(&self, roster: &Roster, digest: &Digest) -> bool {
+        roster.remembering(&roster.message("finalization", &(digest, self)), || {
+            let Some((finalization, keys)) = self.parsed(roster).zip(roster.engine_keys()) else {
+                return false;
+            };
+            let scheme = EngineScheme::verifier(&roster.namespace(), keys.clone());
+            // Checking one multi-signature draws no random numbers.
+            let mut unused = ChaCha20Rng::from_seed(digest.0);
+            finalization.proposal.payload.0 == digest.0
+                && finalization.verify(&mut unused, &scheme, &Sequential)
+        })
+    }
+}
+
+/// Shows that a relay header is final. A header without a certificate of its own is followed by
+/// its descendants, up to the first that has one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    pub headers: Vec<RelayHeader>,
+    pub finalization: Finalization,
+}
+
+impl Seal {
+    /// The header that it seals.
+    pub fn verify(&self, roster: &Roster) -> Result<&RelayHeader, ProofError> {
+        let ends = self.headers.first().zip(self.headers.last());
+        let (first, last) = ends.ok_or(ProofError::BrokenChain)?;
+        if !self.headers.is_sorted_by(|parent, child| child.parent == parent.digest()) {
+            return Err(ProofError::BrokenChain);
+        }
+        let finalized = self.finalization.finalizes(roster, &last.digest());
+        finalized.then_some(first).ok_or(ProofError::NotFinalized)
+    }
+}
+
+/// Ties a ruling on a block to a final relay header. With [`RulingKind::Final`] it is the block's
+/// *finality proof*.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proof {
+    pub genesis: Digest,
+    pub header: Header,
+    pub ruling: Ruling,
+    /// The ruling's place among its relay block's rulings, and its Merkle path.
+    pub index: u32,
+    pub path: Vec<Digest>,
+    pub seal: Seal,
+}
+
+impl Proof {
+    /// The ruling that it proves, of whatever kind.
+    pub fn verify_ruling(&self, roster: &Roster) -> Result<Ruling, ProofError> {
+        if self.genesis != roster.hash() {
+            return Err(ProofError::OtherGenesis);
+        }
+        if self.header.id() != self.ruling.block {
+            return Err(ProofError::OtherBlock);
+        }
+        let root = climb(self.ruling.leaf(), self.index as usize, &self.path);
+        if root != Some(self.seal.verify(roster)?.rulings) {
+            return Err(ProofError::NotRuled);
+        }
+        Ok(self.ruling)
+    }
+
+    /// The block that it proves final.
+    pub fn verify(&self, roster: &Roster) -> Result<BlockId, ProofError> {
+        match self.verify_ruling(roster)? {
+            Ruling { kind: RulingKind::Final, block, .. } => Ok(block),
+            other => Err(ProofError::NotFinal(other.kind)),
+        }
+    }
+}

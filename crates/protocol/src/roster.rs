@@ -1,0 +1,188 @@
+//! A genesis made ready for use: its hash, its thresholds and its parsed keys.
+
+use crate::{
+    Committee, Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS,
+    Signers, ValidatorIndex, bls,
+};
+use blst::MultiPoint;
+use borsh::BorshSerialize;
+use commonware_codec::{Copying, Decode, DecodeExt};
+use commonware_consensus::simplex::{scheme::bls12381_multisig, types::Finalization};
+use commonware_cryptography::{
+    bls12381::primitives::{
+        group::G2,
+        sharing::{ModeVersion, Sharing},
+        variant::MinSig,
+    },
+    ed25519,
+};
+use commonware_utils::ordered::BiMap;
+use parking_lot::Mutex;
+use std::{
+    collections::HashSet,
+    num::NonZeroU32,
+    sync::{Arc, OnceLock},
+};
+
+/// How the engine names a relay block.
+pub type EngineDigest = commonware_cryptography::blake3::Digest;
+/// How the engine signs.
+pub type EngineScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
+/// The engine's certificate that a relay block is final.
+pub type EngineFinalization = Finalization<EngineScheme, EngineDigest>;
+
+/// Signatures remembered as good, in each of two generations.
+const REMEMBERED: usize = 4096;
+
+/// What is needed to check any signature of one network.
+pub struct Roster {
+    genesis: Genesis,
+    hash: Digest,
+    needs: Needs,
+    voting: Vec<bls::PublicKey>,
+    voting_sum: blst::min_sig::AggregatePublicKey,
+    beacon_key: bls::PublicKey,
+    // These two take tens of milliseconds to parse, and most clients need at most one.
+    engine_keys: OnceLock<Option<BiMap<ed25519::PublicKey, G2>>>,
+    sharing: OnceLock<Option<Sharing<MinSig>>>,
+    good: Mutex<[HashSet<Digest>; 2]>,
+}
+
+impl Roster {
+    /// See also [`Genesis::check_possession`].
+    pub fn new(genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
+        genesis.check_shape()?;
+        let keys = genesis.validators.iter().enumerate();
+        let voting: Vec<_> = keys
+            .map(|(index, member)| member.voting.point().ok_or(GenesisError::Key(index)))
+            .collect::<Result<_, _>>()?;
+        let beacon_key = bls::PublicKey::key_validate(&genesis.beacon_key.0);
+        Ok(Arc::new(Self {
+            hash: genesis.hash(),
+            needs: Needs::new(Committee::new(voting.len()).faulty(), SOUNDNESS_BITS),
+            voting_sum: voting.add(),
+            voting,
+            beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
+            genesis,
+            engine_keys: OnceLock::new(),
+            sharing: OnceLock::new(),
+            good: Mutex::default(),
+        }))
+    }
+
+    pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
+        Self::new(serde_json::from_slice(json)?)
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The genesis hash, which is also the parent of relay block 1.
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.genesis.params
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee::new(self.voting.len())
+    }
+
+    pub fn needs(&self) -> &Needs {
+        &self.needs
+    }
+
+    pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {
+        self.genesis.validators.get(usize::from(validator))
+    }
+
+    pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
+        let found = self.genesis.validators.binary_search_by(|m| m.identity.cmp(identity));
+        found.ok().map(|index| index as ValidatorIndex)
+    }
+
+    /// What the engine's signatures, and the mesh's handshakes, are bound to.
+    pub fn namespace(&self) -> Vec<u8> {
+        [b"lattice-relay".as_slice(), &self.hash.0].concat()
+    }
+
+    /// Identity and voting keys as the engine wants them, unless one is outside its group.
+    pub fn engine_keys(&self) -> Option<&BiMap<ed25519::PublicKey, G2>> {
+        let parse = |m: &Member| m.identity.parsed().zip(G2::decode(Copying(&m.voting.0)).ok());
+        let all = || self.genesis.validators.iter().map(parse).collect::<Option<Vec<_>>>();
+        self.engine_keys.get_or_init(|| BiMap::try_from(all()?).ok()).as_ref()
+    }
+
+    pub(crate) fn sharing(&self) -> Option<&Sharing<MinSig>> {
+        let parse = || {
+            let most = NonZeroU32::new(self.voting.len() as u32)?;
+            Sharing::decode_cfg(self.genesis.beacon_sharing.clone(), &(most, ModeVersion::v0()))
+                .ok()
+        };
+        self.sharing.get_or_init(parse).as_ref()
+    }
+
+    pub(crate) fn beacon_key(&self) -> &bls::PublicKey {
+        &self.beacon_key
+    }
+
+    pub(crate) fn voting_key(&self, validator: ValidatorIndex) -> Option<&bls::PublicKey> {
+        self.voting.get(usize::from(validator))
+    }
+
+    /// The sum of the voting keys of `signers`. They are most validators, so subtract the rest.
+    pub(crate) fn voting_sum(&self, signers: &Signers) -> bls::PublicKey {
+        let absent = self.committee().indices().filter(|&index| !signers.contains(index));
+        let absent: Vec<_> = absent.map(|index| self.voting[usize::from(index)]).collect();
+        let mut sum = self.voting_sum;
+        if !absent.is_empty() {
+            sum.sub_aggregate(&absent.add());
+        }
+        sum.to_public_key()
+    }
+
+    /// What is signed for a statement of this kind on this network.
+    pub(crate) fn message(&self, kind: &str, body: &impl BorshSerialize) -> Digest {
+        Digest::of(kind, &(self.hash, body))
+    }
+
+    /// Runs `check`, unless it passed lately for the same `subject`. A validator meets most
+    /// signatures twice: on their own, and then in a relay block.
+    pub(crate) fn remembering(
+        &self,
+        subject: &impl BorshSerialize,
+        check: impl FnOnce() -> bool,
+    ) -> bool {
+        if self.recalls(subject) {
+            return true;
+        }
+        let holds = check();
+        if holds {
+            self.remember(subject);
+        }
+        holds
+    }
+
+    pub(crate) fn recalls(&self, subject: &impl BorshSerialize) -> bool {
+        let digest = Digest::of("checked", subject);
+        self.good.lock().iter().any(|generation| generation.contains(&digest))
+    }
+
+    pub(crate) fn remember(&self, subject: &impl BorshSerialize) {
+        let digest = Digest::of("checked", subject);
+        let [new, old] = &mut *self.good.lock();
+        if new.len() >= REMEMBERED {
+            *old = std::mem::take(new);
+        }
+        new.insert(digest);
+    }
+}
+
+impl std::fmt::Debug for Roster {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Roster({:?})", self.hash)
+    }
+}

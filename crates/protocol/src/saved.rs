@@ -1,0 +1,132 @@
+//! Receipts for chunks (R3), and the saved certificate that `two_thirds` of them make.
+
+use crate::{
+    BadSignature, BlockId, BlsSignature, Digest, Roster, Signers, ValidatorIndex, ValidatorKeys,
+    bls,
+};
+use blst::MultiPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+fn message(roster: &Roster, block: &BlockId, period: u64) -> Digest {
+    roster.message("receipt", &(block, period))
+}
+
+/// "My chunk of this block is on my disk." The sender of the message is its signer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub block: BlockId,
+    pub period: u64,
+    pub signature: BlsSignature,
+}
+
+impl Receipt {
+    pub fn new(roster: &Roster, keys: &ValidatorKeys, block: BlockId, period: u64) -> Self {
+        let signature = bls::sign(&keys.seed.voting(), &message(roster, &block, period));
+        Self { block, period, signature }
+    }
+}
+
+/// Unchecked receipts for one block and period.
+#[derive(Clone, Debug)]
+pub struct Receipts {
+    block: BlockId,
+    period: u64,
+    signatures: BTreeMap<ValidatorIndex, BlsSignature>,
+}
+
+impl Receipts {
+    pub fn new(block: BlockId, period: u64) -> Self {
+        Self { block, period, signatures: BTreeMap::new() }
+    }
+
+    pub fn period(&self) -> u64 {
+        self.period
+    }
+
+    /// Keeps `receipt` if it is for this block and period.
+    pub fn add(&mut self, signer: ValidatorIndex, receipt: &Receipt) {
+        if (receipt.block, receipt.period) == (self.block, self.period) {
+            self.signatures.entry(signer).or_insert(receipt.signature);
+        }
+    }
+
+    pub fn remove(&mut self, signer: ValidatorIndex) {
+        self.signatures.remove(&signer);
+    }
+
+    pub fn contains(&self, signer: ValidatorIndex) -> bool {
+        self.signatures.contains_key(&signer)
+    }
+
+    pub fn count(&self) -> usize {
+        self.signatures.len()
+    }
+
+    /// Sums the receipts and checks the sum. If it is no certificate, names the bad signers.
+    pub fn certify(&self, roster: &Roster) -> Result<SavedCertificate, Vec<ValidatorIndex>> {
+        let (mut parts, mut malformed) = (Vec::new(), Vec::new());
+        for (&signer, signature) in &self.signatures {
+            match roster.voting_key(signer).zip(signature.point()) {
+                Some((key, point)) => parts.push((signer, *key, point)),
+                None => malformed.push(signer),
+            }
+        }
+        if parts.len() < roster.committee().two_thirds() {
+            return Err(malformed);
+        }
+        let points: Vec<_> = parts.iter().map(|part| part.2).collect();
+        let certificate = SavedCertificate {
+            period: self.period,
+            signers: parts.iter().map(|part| part.0).collect(),
+            signature: BlsSignature(points.add().to_signature().compress()),
+        };
+        match certificate.check(roster, &self.block) {
+            Ok(()) => Ok(certificate),
+            Err(_) => {
+                let message = message(roster, &self.block, self.period);
+                Err([malformed, bls::culprits(&message, &parts)].concat())
+            }
+        }
+    }
+}
+
+/// Shows that `two_thirds` of the validators hold their chunks, so that `data_chunks` honest
+/// ones do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SavedCertificate {
+    pub period: u64,
+    pub signers: Signers,
+    pub signature: BlsSignature,
+}
+
+impl SavedCertificate {
+    pub fn check(&self, roster: &Roster, block: &BlockId) -> Result<(), BadSignature> {
+        Self::check_all(roster, &[(*block, self)])
+    }
+
+    /// Checks many at once, which is cheaper. Good ones are remembered, so a later
+    /// [`Self::check`] of each is nearly free.
+    pub fn check_all(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
+        let bad = BadSignature("saved certificate");
+        let committee = roster.committee();
+        let subject = |(block, certificate): &(BlockId, &Self)| {
+            roster.message("saved certificate", &(block, certificate))
+        };
+        let unknown: Vec<_> = all.iter().filter(|one| !roster.recalls(&subject(one))).collect();
+        let mut claims = Vec::new();
+        for (block, Self { period, signers, signature }) in &unknown {
+            if !signers.fits(committee) || signers.len() < committee.two_thirds() {
+                return Err(bad);
+            }
+            let key = roster.voting_sum(signers);
+            claims.push((key, message(roster, block, *period), signature.point().ok_or(bad)?));
+        }
+        if !bls::verify_all(&claims) {
+            return Err(bad);
+        }
+        unknown.into_iter().for_each(|one| roster.remember(&subject(one)));
+        Ok(())
+    }
+}

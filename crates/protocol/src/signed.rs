@@ -1,0 +1,94 @@
+//! Signed statements. Every signature covers the genesis hash and the statement's kind.
+
+use crate::{PublicKey, Roster, Signature, SigningKey, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::ops::Deref;
+
+/// Something that can be signed.
+pub trait Statement: BorshSerialize {
+    const KIND: &'static str;
+}
+
+/// A statement that names the validator who signs it.
+pub trait ByValidator: Statement {
+    fn validator(&self) -> ValidatorIndex;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the signature on a {0} is not valid for this network")]
+pub struct BadSignature(pub &'static str);
+
+/// A value whose signatures have been checked. Only this crate makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(pub(crate) T);
+
+impl<T> Verified<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A validator's statement with its signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signed<T> {
+    pub body: T,
+    pub signature: Signature,
+}
+
+impl<T: ByValidator> Signed<T> {
+    pub fn new(roster: &Roster, identity: &SigningKey, body: T) -> Self {
+        Self { signature: identity.sign(&roster.message(T::KIND, &body)), body }
+    }
+
+    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
+        let member = roster.member(self.body.validator()).ok_or(BadSignature(T::KIND))?;
+        check(roster, &member.identity, &self.body, &self.signature)
+    }
+
+    pub fn verify(self, roster: &Roster) -> Result<Verified<Self>, BadSignature> {
+        self.check(roster).map(|()| Verified(self))
+    }
+}
+
+/// A statement by a producer, an owner or the registrar. Whether `key` may make it is for the
+/// relay's state to say.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct KeySigned<T> {
+    pub body: T,
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl<T: Statement> KeySigned<T> {
+    pub fn new(roster: &Roster, key: &SigningKey, body: T) -> Self {
+        Self { signature: key.sign(&roster.message(T::KIND, &body)), key: key.public(), body }
+    }
+
+    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
+        check(roster, &self.key, &self.body, &self.signature)
+    }
+
+    pub fn verify(self, roster: &Roster) -> Result<Verified<Self>, BadSignature> {
+        self.check(roster).map(|()| Verified(self))
+    }
+}
+
+fn check<T: Statement>(
+    roster: &Roster,
+    key: &PublicKey,
+    body: &T,
+    signature: &Signature,
+) -> Result<(), BadSignature> {
+    let message = roster.message(T::KIND, body);
+    let holds = roster.remembering(&(message, key, signature), || key.verify(&message, signature));
+    holds.then_some(()).ok_or(BadSignature(T::KIND))
+}

@@ -1,0 +1,59 @@
+//! What validators say with their identity keys.
+
+use crate::{BlockId, ByValidator, Digest, Serial, Statement, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The most verdicts under one signature.
+pub const MAX_VOTES: usize = 256;
+
+/// The result of a check (R1).
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    Valid,
+    Invalid,
+}
+
+/// "I checked this block, and it is valid."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Backing {
+    pub validator: ValidatorIndex,
+    pub block: BlockId,
+    /// How long the check took. It sets timers, and never decides anything.
+    pub cost_ms: u32,
+}
+
+/// A validator's verdicts in disputes. An invalid verdict on an undisputed block accuses it.
+///
+/// One signature covers many, because every validator verifies every signature on the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Votes {
+    pub validator: ValidatorIndex,
+    pub verdicts: Vec<(Serial, Verdict)>,
+}
+
+/// A fenced validator's fresh random number. A relay block that holds it is recent (R12).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Nonce {
+    pub validator: ValidatorIndex,
+    pub nonce: Digest,
+}
+
+macro_rules! by_validator {
+    ($($statement:ty => $kind:literal),*) => {$(
+        impl Statement for $statement {
+            const KIND: &'static str = $kind;
+        }
+
+        impl ByValidator for $statement {
+            fn validator(&self) -> ValidatorIndex {
+                self.validator
+            }
+        }
+    )*};
+}
+
+by_validator!(Backing => "backing", Votes => "votes", Nonce => "nonce", crate::Book => "book");

@@ -1,0 +1,30 @@
+//! What happened to an included block, for people. No decision rests on it.
+
+use crate::{Level, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Times are log time, in milliseconds since 1970.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Timeline {
+    pub backers: [ValidatorIndex; 2],
+    /// Signers of its saved certificate.
+    pub receipts: u16,
+    /// The relay height that included it.
+    pub height: u64,
+    pub included_ms: u64,
+    pub drawn_ms: Option<u64>,
+    pub approved_ms: Option<u64>,
+    pub disputed_ms: Option<u64>,
+    /// When it became final, invalid or orphaned.
+    pub ended_ms: Option<u64>,
+    pub level: Level,
+    pub claims: u16,
+    pub quiet: u16,
+    pub approvals: u16,
+    /// Dispute votes for it and against it.
+    pub votes_valid: u16,
+    pub votes_invalid: u16,
+}
