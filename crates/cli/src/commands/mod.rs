@@ -1,0 +1,30 @@
+//! The subcommands. Each has an `Args` and a blocking `run`, and starts a runtime if it needs one.
+
+/// Declares each module, its subcommand (whose help is the comment on its `Args`), and the call.
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant(Box<$module::Args>),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(*args),)*
+                }
+            }
+        }
+    };
+}
+
+mod keygen;
+
+commands! {
+    // Trying it out.
+
+    // For a chain's team.
+    Keygen => keygen,
+
+    // For a validator's operator.
+}

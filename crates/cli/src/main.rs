@@ -1,0 +1,25 @@
+//! The `lattice` command. Each subcommand is one file under `commands/`.
+
+mod commands;
+mod secrets;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+/// Lattice Relay: shared security and finality for many chains.
+#[derive(Parser)]
+#[command(name = "lattice", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! A validator's own settings: a TOML file, overridden by `LATTICE_*` environment variables.
+
+use crate::files;
+use lattice_protocol::ValidatorIndex;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot use the configuration file {0}")]
+    File(PathBuf, #[source] io::Error),
+    #[error("the configuration file {0} is malformed")]
+    Malformed(PathBuf, #[source] Box<toml::de::Error>),
+    #[error("a setting in {0} or in a LATTICE_* variable is wrong")]
+    Setting(PathBuf, #[source] Box<toml::de::Error>),
+    #[error("`{0}` must be between 1 and {MAX_THREADS}")]
+    Threads(&'static str),
+}
+
+const MAX_THREADS: usize = 1024;
+
+/// The settings that the environment may override: `data` by `LATTICE_DATA`, and so on.
+const TEXTS: [&str; 5] = ["genesis", "keys", "data", "listen", "api"];
+const NUMBERS: [&str; 2] = ["checkers", "threads"];
+
+/// Nothing here has to match another validator's: what must is in the genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's `genesis.json`.
+    pub genesis: PathBuf,
+    /// This validator's key file.
+    pub keys: PathBuf,
+    /// Everything that the validator writes, and none of its keys or settings.
+    pub data: PathBuf,
+    /// Where other validators connect.
+    pub listen: SocketAddr,
+    /// Where the HTTP API and the explorer are served.
+    #[serde(default = "Config::default_api")]
+    pub api: SocketAddr,
+    /// Threads that check blocks. The default follows the number of cores.
+    pub checkers: Option<usize>,
+    /// Threads for the network, the log and the API. The default follows the number of cores.
+    pub threads: Option<usize>,
+    /// `host:port` by validator index, for peers that are not where the genesis says.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peers: BTreeMap<ValidatorIndex, String>,
+}
+
+impl Config {
+    /// Loopback: the API faces the world only when told to.
+    pub fn default_api() -> SocketAddr {
+        ([127, 0, 0, 1], 7480).into()
+    }
+
+    /// Reads `path`, then the environment. Paths in the file are relative to its folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        Self::load_with(path, |name| std::env::var(name).ok())
+    }
+
+    /// [`Self::load`], with `variable` as the environment.
+    pub fn load_with(
+        path: &Path,
+        variable: impl Fn(&str) -> Option<String>,
+    ) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|e| ConfigError::File(path.into(), e))?;
+        let mut table: toml::Table =
+            text.parse().map_err(|e| ConfigError::Malformed(path.into(), Box::new(e)))?;
+        for name in ["genesis", "keys", "data"] {
+            if let Some(toml::Value::String(relative)) = table.get_mut(name) {
+                *relative = files::folder_of(path).join(&*relative).display().to_string();
+            }
+        }
+        for name in TEXTS.into_iter().chain(NUMBERS) {
+            if let Some(text) = variable(&format!("LATTICE_{}", name.to_uppercase())) {
+                let number = text.parse().ok().filter(|_| NUMBERS.contains(&name));
+                table.insert(name.into(), number.map_or(text.into(), toml::Value::Integer));
+            }
+        }
+        let config: Self = toml::from_str(&table.to_string()).map_err(|mut e| {
+            // Its line numbers would be those of the merged text.
+            e.set_input(None);
+            ConfigError::Setting(path.into(), Box::new(e))
+        })?;
+        for (name, count) in [("checkers", config.checkers), ("threads", config.threads)] {
+            if count.is_some_and(|count| !(1..=MAX_THREADS).contains(&count)) {
+                return Err(ConfigError::Threads(name));
+            }
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string(self).map_err(io::Error::other);
+        text.and_then(|text| files::replace(path, text.as_bytes(), files::PUBLIC))
+            .map_err(|e| ConfigError::File(path.into(), e))
+    }
+}

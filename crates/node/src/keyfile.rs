@@ -1,0 +1,102 @@
+//! Secrets on disk: JSON that only its owner can read, sealed with a passphrase if one is given.
+//!
+//! A producer's, owner's or registrar's file holds a [`lattice_protocol::Seed`]. A validator's
+//! holds [`lattice_protocol::ValidatorKeys`]. No error quotes a file's contents.
+
+use crate::files;
+use argon2::{Algorithm, Argon2, Params, Version};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+/// RFC 9106's second recommended setting for Argon2id.
+const MEMORY_KIB: u32 = 64 << 10;
+const PASSES: u32 = 3;
+const LANES: u32 = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use the key file {0}")]
+    File(PathBuf, #[source] io::Error),
+    #[error("{0} exists already, and a key is never overwritten")]
+    Exists(PathBuf),
+    #[error("others can use the key file {0} (mode {1:o}); run `chmod 600 {0}`")]
+    Loose(PathBuf, u32),
+    #[error("{0} is damaged, or holds another kind of key")]
+    Malformed(PathBuf),
+    #[error("{0} is encrypted; set LATTICE_PASSPHRASE or LATTICE_PASSPHRASE_FILE")]
+    Locked(PathBuf),
+    #[error("the passphrase does not open {0}")]
+    WrongPassphrase(PathBuf),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Encrypted {
+    #[serde(rename = "argon2id-xchacha20poly1305")]
+    V1 {
+        #[serde(with = "hex")]
+        salt: [u8; 16],
+        #[serde(with = "hex")]
+        nonce: [u8; 24],
+        #[serde(with = "hex")]
+        ciphertext: Vec<u8>,
+    },
+}
+
+fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
+    let params = Params::new(MEMORY_KIB, PASSES, LANES, None).expect("the constants are in range");
+    let mut key = [0; 32];
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(passphrase.as_bytes(), salt, &mut key)
+        .expect("the salt and the key have valid lengths");
+    XChaCha20Poly1305::new(&key.into())
+}
+
+/// Writes a new key file with mode 0600. It never replaces one.
+pub fn write(path: &Path, secret: &impl Serialize, passphrase: Option<&str>) -> Result<(), Error> {
+    let mut bytes = serde_json::to_vec(secret).map_err(|_| Error::Malformed(path.into()))?;
+    if let Some(passphrase) = passphrase {
+        let (salt, nonce): (_, [u8; 24]) = rand::random();
+        let ciphertext = cipher(passphrase, &salt).encrypt(&nonce.into(), &*bytes);
+        let ciphertext = ciphertext.expect("a key is far below the cipher's limit");
+        bytes = serde_json::to_vec(&Encrypted::V1 { salt, nonce, ciphertext }).expect("only hex");
+    }
+    bytes.push(b'\n');
+    files::create(path, &bytes, files::PRIVATE).map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => Error::Exists(path.into()),
+        _ => Error::File(path.into(), error),
+    })
+}
+
+/// Reads a key file, unless anybody but its owner has access. A plain file ignores `passphrase`.
+pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Result<T, Error> {
+    let failed = |error| Error::File(path.into(), error);
+    let mut file = File::open(path).map_err(failed)?;
+    let mode = file.metadata().map_err(failed)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(Error::Loose(path.into(), mode));
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).map_err(failed)?;
+    if let Ok(Encrypted::V1 { salt, nonce, ciphertext }) = serde_json::from_slice(&bytes) {
+        let passphrase = passphrase.ok_or_else(|| Error::Locked(path.into()))?;
+        let opened = cipher(passphrase, &salt).decrypt(&nonce.into(), &*ciphertext);
+        bytes = opened.map_err(|_| Error::WrongPassphrase(path.into()))?;
+    }
+    serde_json::from_slice(&bytes).map_err(|_| Error::Malformed(path.into()))
+}
+
+/// The passphrase in `LATTICE_PASSPHRASE`, or in the file that `LATTICE_PASSPHRASE_FILE` names.
+pub fn passphrase_from_environment() -> Result<Option<String>, Error> {
+    if let Ok(passphrase) = std::env::var("LATTICE_PASSPHRASE") {
+        return Ok(Some(passphrase));
+    }
+    let Some(path) = std::env::var_os("LATTICE_PASSPHRASE_FILE") else { return Ok(None) };
+    let text = std::fs::read_to_string(&path).map_err(|error| Error::File(path.into(), error))?;
+    Ok(Some(text.trim_end_matches(['\r', '\n']).into()))
+}

@@ -1,0 +1,8 @@
+//! A validator as a process: its configuration, its key files and its start.
+
+mod config;
+pub mod files;
+pub mod keyfile;
+pub mod logs;
+
+pub use config::{Config, ConfigError};
