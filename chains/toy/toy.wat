@@ -26,9 +26,8 @@
     (local.set $end (i32.add (local.get $at) (local.get $len)))
     ;; Two rounds are the least that carry every lane into every other.
     (local.set $rounds (i64.add (i64.load32_u (local.get $at)) (i64.const 2)))
-    (local.set $a (i64.xor (i64.load (local.get $parent)) (global.get $variant)))
-    (local.set $b
-      (i64.xor (i64.load offset=8 (local.get $parent)) (i64.extend_i32_u (local.get $len))))
+    (local.set $a (i64.load (local.get $parent)))
+    (local.set $b (i64.load offset=8 (local.get $parent)))
     (local.set $c (i64.load offset=16 (local.get $parent)))
     (local.set $d (i64.load offset=24 (local.get $parent)))
 
@@ -48,6 +47,8 @@
         (i64.const 29)))
       (br_if $absorb
         (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 32))) (local.get $end))))))
+    (local.set $a (i64.xor (local.get $a) (global.get $variant)))
+    (local.set $b (i64.xor (local.get $b) (i64.extend_i32_u (local.get $len))))
 
     ;; Each step needs the one before it, so the work can be neither skipped nor overlapped.
     (loop $work

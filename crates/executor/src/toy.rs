@@ -33,13 +33,13 @@ pub fn fuel_for(rounds: u32, bundle_len: usize) -> u64 {
 /// The head that [`module`] gives, computed natively. It takes about as long.
 pub fn head(variant: u64, parent_head: [u8; 32], bundle: &[u8]) -> [u8; 32] {
     let mut lanes = words(&parent_head);
-    lanes[0] ^= variant;
-    lanes[1] ^= bundle.len() as u64;
     for block in bundle.chunks(32) {
         for (lane, word) in lanes.iter_mut().zip(words(block)) {
             *lane = (*lane ^ word).wrapping_mul(ODD).rotate_left(29);
         }
     }
+    lanes[0] ^= variant;
+    lanes[1] ^= bundle.len() as u64;
     let rounds = words(&bundle[..bundle.len().min(4)])[0];
     for _ in 0..rounds + 2 {
         for i in 0..4 {

@@ -1,0 +1,105 @@
+//! A module is refused with its reason, or else it compiles and runs to a verdict.
+
+use lattice_executor::{Executor, Limits, Refused, admit, to_binary, toy};
+
+const LIMITS: Limits = Limits { fuel: 100_000, memory_bytes: 1 << 20 };
+const MEMORY: &str = r#"(memory (export "memory") 1)"#;
+const ALLOC: &str = r#"(func (export "alloc") (param i32) (result i32) (i32.const 0))"#;
+const VALIDATE: &str = r#"(func (export "validate") (param i32 i32 i32) (result i32) i32.const 0)"#;
+
+fn judge(items: &[&str]) -> Result<(), Refused> {
+    admit(&to_binary(format!("(module {})", items.concat()).as_bytes())?, LIMITS)
+}
+
+fn with(items: &str) -> Result<(), Refused> {
+    judge(&[items, MEMORY, ALLOC, VALIDATE])
+}
+
+#[test]
+fn malformed_modules_and_forbidden_features_are_refused() {
+    let toy = toy::module(0);
+    for bytes in [&b""[..], b"\0asm", b"\0asm\x0d\0\x01\0", &toy[..toy.len() / 2]] {
+        assert!(matches!(admit(bytes, LIMITS), Err(Refused::Malformed(_))));
+    }
+    for items in [
+        "(func",
+        "(func (result i32))",
+        "(func (drop (global.get 0)))",
+        "(func (local.set 0 (i32.const 0)) (call 0))",
+        "(func (drop (i32.atomic.load (i32.const 0))))",
+        "(func (param v128) (drop (i32x4.relaxed_trunc_f32x4_s (local.get 0))))",
+        "(func (return_call 0))",
+        "(func (param externref))",
+        "(type (struct))",
+        "(memory 1)",
+    ] {
+        assert!(matches!(with(items), Err(Refused::Malformed(_))), "{items}");
+    }
+}
+
+#[test]
+fn the_interface_is_checked() {
+    assert_eq!(with(""), Ok(()));
+    for refused in [
+        with(r#"(import "env" "now" (func))"#),
+        with(r#"(func (export "lattice:start"))"#),
+        judge(&["(memory 1)", ALLOC, VALIDATE]),
+        judge(&[MEMORY, VALIDATE]),
+        judge(&[MEMORY, ALLOC]),
+        judge(&[MEMORY, &ALLOC.replace("param i32", "param i64"), VALIDATE]),
+    ] {
+        assert!(matches!(refused, Err(Refused::Interface(_))), "{refused:?}");
+    }
+}
+
+#[test]
+fn oversized_modules_are_refused() {
+    for refused in [
+        with(&format!(r#"(data "{}")"#, "x".repeat(1 << 20))),
+        with("(table 4097 funcref)"),
+        with(&"(global i32 (i32.const 0))".repeat(1_001)),
+        with(&format!("(func (param {}))", "i32 ".repeat(65))),
+        judge(&[&MEMORY.replace('1', "17"), ALLOC, VALIDATE]),
+    ] {
+        assert!(matches!(refused, Err(Refused::TooLarge { .. })), "{refused:?}");
+    }
+}
+
+#[test]
+fn small_modules_that_are_costly_to_compile_are_refused() {
+    let (locals, loops) = ("i64 ".repeat(5_000), "(loop)".repeat(1_000));
+    for items in [
+        format!("(func (local {locals}) {loops})"),
+        format!("(func {})", "(loop)".repeat(50_000)),
+        "(func)".repeat(100_000),
+    ] {
+        let refused = with(&items).unwrap_err();
+        assert!(refused.to_string().contains("too costly to compile"), "{refused}");
+    }
+}
+
+#[test]
+fn whatever_is_admitted_compiles_and_runs_to_a_verdict() {
+    let text = r#"(module (memory (export "memory") 1) (table 2 funcref) (elem (i32.const 0) $f $g)
+        (global $n (mut i32) (i32.const 3)) (data (i32.const 9) "abc") (start $s)
+        (func $s (global.set $n (call $g (i32.const 2))))
+        (func $f (export "alloc") (param i32) (result i32) (drop (memory.grow (i32.const 1)))
+          (call_indirect (param i32) (result i32) (local.get 0) (i32.const 1)))
+        (func $g (param i32) (result i32) (i32.mul (local.get 0) (global.get $n)))
+        (func (export "validate") (param i32 i32 i32) (result i32) (local i64)
+          (memory.copy (local.get 0) (local.get 1) (local.get 2))
+          (block (loop (br_table 1 0 (i32.load8_u (local.get 1))))) (call $f (local.get 2))))"#;
+    let (original, executor) = (to_binary(text.as_bytes()).unwrap(), Executor::new());
+    let mut admitted = 0;
+    for (at, bit) in (0..original.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut wasm = original.clone();
+        wasm[at] ^= 1 << bit;
+        // Flips in the names at the end would all be admitted, and show nothing new.
+        if at < original.len() - 40 && admit(&wasm, LIMITS).is_ok() {
+            admitted += 1;
+            let run = executor.compile(&wasm, LIMITS).and_then(|p| p.run([1; 32], "\0b".into()));
+            assert!(run.is_ok(), "byte {at}, bit {bit}: {run:?}");
+        }
+    }
+    assert!(admitted > 100, "only {admitted} mutants were admitted");
+}
