@@ -27,7 +27,7 @@ pub fn set_cost(bundle: &mut [u8], rounds: u32) {
 
 /// Fuel that suffices for a block.
 pub fn fuel_for(rounds: u32, bundle_len: usize) -> u64 {
-    2_000 + 40 * u64::from(rounds) + 3 * bundle_len as u64
+    2_000 + 40 * u64::from(rounds) + 2 * bundle_len as u64
 }
 
 /// The head that [`module`] gives, computed natively. It takes about as long.
