@@ -9,13 +9,22 @@ use commonware_runtime::{
 use rand_core::{TryCryptoRng, TryRng};
 use std::{
     fmt::Display,
+    future::poll_fn,
     ops::RangeInclusive,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering},
     },
+    task::{Poll, Waker},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
+
+/// Stands between the runtime and all tasks of one validator, as an operating system would.
+pub trait Overseer: Send + Sync + 'static {
+    /// Calls `step` to let a task run, or keeps `waker` to let it run later.
+    fn oversee(&self, waker: &Waker, step: &mut dyn FnMut());
+}
 
 /// The context `E`, but storing on a [`SimDisk`], and with a clock that may be wrong.
 ///
@@ -25,13 +34,20 @@ pub struct WithDisk<E> {
     inner: E,
     disk: SimDisk,
     skew_ms: Arc<AtomicI64>,
+    overseer: Option<Arc<dyn Overseer>>,
 }
 
 impl<E> WithDisk<E> {
     /// Wraps `inner`.
     pub fn new(inner: E, disk: SimDisk) -> Self {
         let run = Some(disk.state.lock().run);
-        Self { inner, disk: SimDisk { run, ..disk }, skew_ms: Arc::default() }
+        Self { inner, disk: SimDisk { run, ..disk }, skew_ms: Arc::default(), overseer: None }
+    }
+
+    /// Puts every task spawned from now on under `overseer`.
+    #[must_use]
+    pub fn with_overseer(self, overseer: Arc<dyn Overseer>) -> Self {
+        Self { overseer: Some(overseer), ..self }
     }
 
     /// Starts with the clock `ms` ahead, or behind if negative.
@@ -56,6 +72,17 @@ impl<E> WithDisk<E> {
     }
 }
 
+async fn overseen<T>(overseer: Option<Arc<dyn Overseer>>, task: impl Future<Output = T>) -> T {
+    let Some(overseer) = overseer else { return task.await };
+    let mut task = pin!(task);
+    poll_fn(|waiter| {
+        let mut progress = Poll::Pending;
+        overseer.oversee(waiter.waker(), &mut || progress = task.as_mut().poll(waiter));
+        progress
+    })
+    .await
+}
+
 fn shift(time: SystemTime, ms: i64) -> SystemTime {
     let by = Duration::from_millis(ms.unsigned_abs());
     let shifted = if ms < 0 { time.checked_sub(by) } else { time.checked_add(by) };
@@ -69,7 +96,8 @@ impl<E: Supervisor> Supervisor for WithDisk<E> {
 
     fn child(&self, label: &'static str) -> Self {
         let inner = self.inner.child(label);
-        Self { inner, disk: self.disk.clone(), skew_ms: self.skew_ms.clone() }
+        let overseer = self.overseer.clone();
+        Self { inner, disk: self.disk.clone(), skew_ms: self.skew_ms.clone(), overseer }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -92,8 +120,10 @@ impl<E: Spawner> Spawner for WithDisk<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, disk, skew_ms } = self;
-        inner.spawn(move |inner| task(Self { inner, disk, skew_ms }))
+        let Self { inner, disk, skew_ms, overseer } = self;
+        inner.spawn(move |inner| {
+            overseen(overseer.clone(), Box::pin(task(Self { inner, disk, skew_ms, overseer })))
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

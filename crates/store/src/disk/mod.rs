@@ -9,7 +9,7 @@ mod file;
 mod state;
 mod storage;
 
-pub use context::WithDisk;
+pub use context::{Overseer, WithDisk};
 pub use storage::SimBlob;
 
 use file::File;
@@ -34,6 +34,14 @@ pub struct SimDisk {
 /// What a disk held when it was copied.
 #[derive(Clone, Default)]
 pub struct Image(BTreeMap<Name, Vec<u8>>);
+
+impl Image {
+    /// Whether some file holds exactly these bytes in a row.
+    pub fn contains(&self, bytes: &[u8]) -> bool {
+        let finder = memchr::memmem::Finder::new(bytes);
+        self.0.values().any(|file| finder.find(file).is_some())
+    }
+}
 
 impl SimDisk {
     /// An empty disk. The seed decides what crashes tear and which bits flip.
