@@ -1,5 +1,6 @@
 //! A validator as a process: its configuration, its key files and its start.
 
+pub mod ceremony;
 mod config;
 pub mod files;
 pub mod keyfile;

@@ -88,7 +88,8 @@ impl Params {
         }
     }
 
-    fn check(&self) -> Result<(), GenesisError> {
+    /// Whether every setting is in its range.
+    pub fn check(&self) -> Result<(), GenesisError> {
         let ranges = [
             ("pace_ms", (1..=60_000).contains(&self.pace_ms)),
             ("patience_ms", (1..=60_000).contains(&self.patience_ms)),

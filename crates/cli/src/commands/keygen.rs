@@ -1,9 +1,9 @@
 use crate::secrets;
-use lattice_node::keyfile;
+use lattice_node::{ceremony::Card, keyfile};
 use lattice_protocol::{Seed, SigningKey};
 use std::path::PathBuf;
 
-/// Make a key for a producer, a chain's owner or the registrar, and print its public half
+/// Make a key and print its public half: for a producer, an owner, the registrar or a validator
 #[derive(clap::Args)]
 pub struct Args {
     /// The key file to create. Only you can read it, and it is never overwritten
@@ -14,6 +14,24 @@ pub struct Args {
     /// Make nothing: print the public half of the key that is in FILE
     #[arg(long, conflicts_with = "encrypt")]
     show: bool,
+    /// Print a validator's card for a ceremony. Other validators will reach it at this address
+    #[arg(long, value_name = "HOST:PORT", requires = "api", value_parser = host_and_port)]
+    validator: Option<String>,
+    /// Where clients will reach that validator's API
+    #[arg(long, value_name = "URL", requires = "validator", value_parser = url)]
+    api: Option<String>,
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let parts = text.rsplit_once(':');
+    let sound = parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    sound.then(|| text.into()).ok_or("expected something like relay.example.org:7400")
+}
+
+fn url(text: &str) -> Result<String, &'static str> {
+    let sound = text.starts_with("http://") || text.starts_with("https://");
+    let url = sound.then(|| text.trim_end_matches('/').into());
+    url.ok_or("expected something like http://relay.example.org:7480")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -25,6 +43,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keyfile::write(&args.file, &seed, passphrase.as_deref())?;
         seed
     };
-    println!("{}", SigningKey::new(&seed).public());
+    match args.validator.zip(args.api) {
+        Some((address, api)) => {
+            println!("{}", serde_json::to_string_pretty(&Card::new(&seed, address, api))?);
+        }
+        None => println!("{}", SigningKey::new(&seed).public()),
+    }
     Ok(())
 }

@@ -18,6 +18,7 @@ macro_rules! commands {
     };
 }
 
+mod ceremony;
 mod keygen;
 
 commands! {
@@ -27,4 +28,5 @@ commands! {
     Keygen => keygen,
 
     // For a validator's operator.
+    Ceremony => ceremony,
 }

@@ -1,0 +1,153 @@
+use crate::secrets;
+use anyhow::{Context, ensure};
+use lattice_node::{
+    ceremony::{self, Card, Outcome, Patience, Plan},
+    files, keyfile, logs,
+};
+use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// Found a network among strangers, with no trusted party
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Gather validators' cards into a plan, and print its fingerprint. Anybody may do this
+    Plan(Gather),
+    /// Print a plan, to check who is in it before attending
+    Show(Meeting),
+    /// Make the beacon's key with the other validators, and write the genesis and your keys
+    Attend(Attend),
+    /// Check a finished ceremony from its public files, and print its genesis
+    Verify(Meeting),
+}
+
+#[derive(clap::Args)]
+struct Gather {
+    /// A folder that every validator can read and add to. It need not be trusted
+    #[arg(long)]
+    folder: PathBuf,
+    /// The public key that will authorise new chains
+    #[arg(long)]
+    registrar: PublicKey,
+    /// The least time between two relay blocks. Hundreds of validators want about 1000
+    #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..=30_000))]
+    pace_ms: u32,
+    /// What `lattice keygen --validator` printed, one file for each validator
+    #[arg(required = true)]
+    cards: Vec<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Meeting {
+    /// The shared folder
+    #[arg(long)]
+    folder: PathBuf,
+    /// The plan's fingerprint. Compare it with the others by some other road than the folder
+    #[arg(long)]
+    plan: Digest,
+}
+
+#[derive(clap::Args)]
+struct Attend {
+    #[command(flatten)]
+    meeting: Meeting,
+    /// The key file behind your card. genesis.json and validator.key are written beside it
+    #[arg(long)]
+    key: PathBuf,
+    /// Seconds to wait for everybody, before carrying on with a quorum
+    #[arg(long, default_value_t = 600)]
+    wait_s: u64,
+    /// Seconds after which to give up. Attending again carries on from there
+    #[arg(long, default_value_t = 86_400)]
+    timeout_s: u64,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.step {
+        Step::Plan(gather) => println!("{}", plan(gather)?),
+        Step::Show(meeting) => show(&Plan::load(&meeting.folder, meeting.plan)?),
+        Step::Attend(args) => println!("{}", attend(args)?),
+        Step::Verify(Meeting { folder, plan }) => {
+            let outcome = ceremony::observe(&Plan::load(&folder, plan)?, &folder)?;
+            describe(&outcome);
+            println!("{}", outcome.genesis.to_json());
+        }
+    }
+    Ok(())
+}
+
+fn plan(gather: Gather) -> anyhow::Result<Digest> {
+    let mut cards: Vec<Card> = Vec::new();
+    for path in &gather.cards {
+        match read_card(path, &cards) {
+            Ok(card) => cards.push(card),
+            Err(error) => eprintln!("left out {}: {error:#}", path.display()),
+        }
+    }
+    let plan = Plan::new(Params::paced(gather.pace_ms), gather.registrar, cards)?;
+    plan.save(&gather.folder)?;
+    let committee = plan.committee();
+    eprintln!(
+        "planned {} validators, of whom {} must attend",
+        committee.size(),
+        committee.quorum()
+    );
+    Ok(plan.fingerprint())
+}
+
+fn read_card(path: &Path, earlier: &[Card]) -> anyhow::Result<Card> {
+    let card: Card = serde_json::from_slice(&fs::read(path)?).context("it is not a card")?;
+    card.check()?;
+    let repeats = |other: &Card| other.identity == card.identity || other.voting == card.voting;
+    ensure!(!earlier.iter().any(repeats), "an earlier card has the same key");
+    Ok(card)
+}
+
+fn show(plan: &Plan) {
+    println!("registrar {}\n{:#?}", plan.registrar(), plan.params());
+    for (index, card) in plan.cards().iter().enumerate() {
+        // Quoted, since a stranger's text could hold terminal escapes.
+        println!("{index:>4}  {}  {:?}  {:?}", card.identity, card.address, card.api);
+    }
+}
+
+fn attend(args: Attend) -> anyhow::Result<Digest> {
+    logs::init();
+    let plan = Plan::load(&args.meeting.folder, args.meeting.plan)?;
+    let (seed, passphrase): (Seed, _) = secrets::unlock(&args.key)?;
+    let home = files::folder_of(&args.key);
+    let patience = Patience {
+        for_all: Duration::from_secs(args.wait_s),
+        for_quorum: Duration::from_secs(args.timeout_s),
+    };
+    let folders = (args.meeting.folder.as_path(), &*home.join("notebook"));
+    let (outcome, keys) = ceremony::attend(&plan, &seed, folders, patience)?;
+    let path = home.join("validator.key");
+    if path.exists() {
+        let old: ValidatorKeys = keyfile::read(&path, passphrase.as_deref())?;
+        ensure!(old.share == keys.share, "{} belongs to another network", path.display());
+    } else {
+        keyfile::write(&path, &keys, passphrase.as_deref())?;
+    }
+    let json = outcome.genesis.to_json() + "\n";
+    files::replace(&home.join("genesis.json"), json.as_bytes(), files::PUBLIC)?;
+    describe(&outcome);
+    Ok(outcome.genesis.hash())
+}
+
+fn describe(outcome: &Outcome) {
+    let (hash, dealers) = (outcome.genesis.hash(), outcome.dealers.len());
+    eprintln!("a quorum endorsed genesis {hash}, with a beacon key from {dealers} dealers");
+    if !outcome.revealed.is_empty() {
+        eprintln!("validators {:?} missed it, so their beacon shares are public", outcome.revealed);
+    }
+}

@@ -1,0 +1,235 @@
+//! Founding by strangers, each in its own process. The test itself plays the cheater.
+
+use lattice_node::{
+    ceremony::{Body, Card, Folder, Founder, Letter, Plan, Tally},
+    keyfile,
+};
+use lattice_protocol::{
+    BeaconShare, BeaconShares, Digest, Roster, Seed, ValidatorIndex, ValidatorKeys,
+};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Output, Stdio},
+};
+use tempfile::TempDir;
+
+struct Room {
+    dir: TempDir,
+    plan: Plan,
+}
+
+fn lattice(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
+    command.current_dir(dir).args(line.split(' ')).env("LATTICE_PASSPHRASE", "correct horse");
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn printed(output: std::io::Result<Output>) -> String {
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+fn refusal(output: std::io::Result<Output>) -> String {
+    let output = output.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+impl Room {
+    /// Founder 0 encrypts its key. One more card claims founder 1's voting key, and is left out.
+    fn new(founders: usize) -> Self {
+        let dir = TempDir::new().unwrap();
+        let run = |line: &str| printed(lattice(dir.path(), line).output());
+        let mut cards = String::from("rogue.card");
+        for n in 0..founders {
+            let encrypt = if n == 0 { " --encrypt" } else { "" };
+            let card =
+                run(&format!("keygen {n}/seed.key --validator h:{n} --api http://h{encrypt}"));
+            fs::write(dir.path().join(format!("{n}.card")), card).unwrap();
+            cards += &format!(" {n}.card");
+        }
+        let victim: Card =
+            serde_json::from_slice(&fs::read(dir.path().join("1.card")).unwrap()).unwrap();
+        let thief = Seed([7; 32]);
+        let rogue = Card { identity: thief.identity().public(), ..victim }.signed(&thief);
+        fs::write(dir.path().join("rogue.card"), serde_json::to_vec(&rogue).unwrap()).unwrap();
+        let registrar = run("keygen registrar.key");
+        let plan = run(&format!("ceremony plan --folder shared --registrar {registrar} {cards}"));
+        let plan = Plan::load(&dir.path().join("shared"), plan.parse().unwrap()).unwrap();
+        assert_eq!((plan.cards().len(), plan.index_of(&rogue.identity)), (founders, None));
+        Self { dir, plan }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn ceremony(&self, step: &str, more: &str) -> Command {
+        let plan = self.plan.fingerprint();
+        lattice(self.dir.path(), &format!("ceremony {step} --folder shared --plan {plan}{more}"))
+    }
+
+    fn attend(&self, n: usize, wait_s: u64, timeout_s: u64) -> Child {
+        let more = format!(" --key {n}/seed.key --wait-s {wait_s} --timeout-s {timeout_s}");
+        self.ceremony("attend", &more).spawn().unwrap()
+    }
+
+    fn seed(&self, n: usize) -> Seed {
+        keyfile::read(&self.path(&format!("{n}/seed.key")), Some("correct horse")).unwrap()
+    }
+
+    fn keys(&self, n: usize) -> ValidatorKeys {
+        keyfile::read(&self.path(&format!("{n}/validator.key")), Some("correct horse")).unwrap()
+    }
+
+    fn folder(&self) -> Folder {
+        Folder::open(&self.path("shared"), &self.plan).unwrap()
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.path(&format!("shared/{}/{name}", self.plan.fingerprint()))
+    }
+
+    fn public_bytes(&self) -> Vec<u8> {
+        let files = fs::read_dir(self.file("")).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|path| path.is_file()).flat_map(|path| fs::read(path).unwrap()).collect()
+    }
+}
+
+/// Deals false shares to half, publishes a false log, squats, and speaks in others' names.
+fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
+    let (plan, folder) = (&room.plan, room.folder());
+    let me = plan.index_of(&seed.identity().public()).unwrap();
+    let say = |author, body| folder.post(&Letter::new(plan, seed, author, body)).unwrap();
+    let honest = Founder::new(plan, seed).unwrap().speak(false, None).remove(0);
+    let Body::Dealing { commitment, mut shares } = honest.body().clone() else { panic!() };
+    let mut bent = commitment.clone();
+    // Two coefficients swapped: every share decrypts, and none fits.
+    bent[1..193].rotate_left(96);
+    say(me, Body::Dealing { commitment: bent, shares: shares.clone() });
+    shares[..4].reverse();
+    say(me, Body::Dealing { commitment, shares });
+    say(me, Body::Acks(plan.committee().indices().map(|to| (to, vec![1; 64])).collect()));
+    say(me, Body::Log(vec![0; 900]));
+    for author in 0..9 {
+        say(author, Body::Endorsement(Digest([9; 32])));
+        say(author, Body::Log(Vec::new()));
+    }
+    fs::write(room.file("choice-0"), b"rubbish").unwrap();
+    fs::create_dir(room.file("choice-1")).unwrap();
+    assert!(Command::new("mkfifo").arg(room.file("letter-pipe")).status().unwrap().success());
+    me
+}
+
+#[test]
+fn five_of_seven_found_a_network_despite_an_absentee_and_a_cheater() {
+    let room = Room::new(7);
+    let cheater = cheat(&room, &room.seed(5));
+    let running: Vec<_> = (0..5).map(|n| room.attend(n, 1, 120)).collect();
+    let mut hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
+    // The absentee comes when all is over, and still gets its share.
+    hashes.push(printed(room.attend(6, 1, 120).wait_with_output()));
+
+    let observed = printed(room.ceremony("verify", "").output());
+    let roster = Roster::from_json(observed.as_bytes()).unwrap();
+    roster.genesis().check_possession().unwrap();
+    assert!(hashes.iter().all(|hash| *hash == roster.hash().to_string()), "{hashes:?}");
+    assert_eq!(fs::read_to_string(room.path("6/genesis.json")).unwrap().trim(), observed);
+    let outcome = lattice_node::ceremony::observe(&room.plan, &room.path("shared")).unwrap();
+    let index = |n| roster.index_of(&room.seed(n).identity().public()).unwrap();
+    assert!(!outcome.dealers.contains(&cheater));
+    assert_eq!(outcome.revealed, [cheater.min(index(6)), cheater.max(index(6))]);
+
+    let beacon = |founders: &[usize]| {
+        let mut shares = BeaconShares::new(1);
+        for keys in founders.iter().map(|&n| room.keys(n)) {
+            let signer = roster.index_of(&keys.seed.identity().public()).unwrap();
+            shares.add(signer, &BeaconShare::new(&roster, &keys, 1).unwrap());
+        }
+        shares.recover(&roster).ok()
+    };
+    assert_eq!(beacon(&[0, 1, 2, 3, 4]).unwrap(), beacon(&[1, 2, 3, 4, 6]).unwrap());
+    assert_eq!(beacon(&[1, 2, 3, 4]), None);
+
+    let public = room.public_bytes();
+    for keys in (0..5).map(|n| room.keys(n)) {
+        assert!(!public.windows(32).any(|bytes| bytes == keys.share.0 || bytes == keys.seed.0));
+    }
+    let encrypted = keyfile::read::<ValidatorKeys>(&room.path("0/validator.key"), None);
+    assert!(matches!(encrypted, Err(keyfile::Error::Locked(_))));
+}
+
+#[test]
+fn without_a_quorum_nothing_is_founded_and_a_later_try_carries_on() {
+    let room = Room::new(4);
+    for early in [room.attend(1, 0, 1), room.attend(2, 0, 1)] {
+        assert!(refusal(early.wait_with_output()).contains("no genesis"));
+    }
+    assert!(refusal(room.ceremony("verify", "").output()).contains("no genesis"));
+    // The folder loses every letter. The notebooks have them.
+    for file in fs::read_dir(room.file("")).unwrap().map(|entry| entry.unwrap().path()) {
+        if !file.ends_with("plan.json") {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    let running: Vec<_> = (0..4).map(|n| room.attend(n, 120, 120)).collect();
+    let hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
+    assert!(hashes.iter().all(|hash| *hash == hashes[0]));
+    let outcome = lattice_node::ceremony::observe(&room.plan, &room.path("shared")).unwrap();
+    assert!(outcome.revealed.is_empty());
+}
+
+#[test]
+fn a_folder_that_swaps_the_choice_cannot_make_a_second_genesis() {
+    let room = Room::new(4);
+    // All four logs are made here, so that there are several quorums to choose from.
+    let seeds: Vec<_> = (0..4).map(|n| room.seed(n)).collect();
+    let mut founders: Vec<_> = seeds.iter().map(|s| Founder::new(&room.plan, s).unwrap()).collect();
+    let mut said = Vec::new();
+    for _ in ["dealings", "acks", "logs"] {
+        said = founders.iter_mut().flat_map(|founder| founder.speak(false, None)).collect();
+        for letter in &said {
+            room.folder().post(letter).unwrap();
+            founders.iter_mut().for_each(|founder| _ = founder.hear(letter));
+        }
+    }
+    let show = |logs: &[Letter]| {
+        let mut tally = Tally::new(&room.plan);
+        logs.iter().for_each(|log| tally.hear(log));
+        fs::write(room.file("choice-0"), tally.choose().unwrap()).unwrap();
+    };
+    let attend = |n| room.attend(n, 0, 0).wait_with_output();
+    show(&said[..3]);
+    refusal(attend(0));
+    refusal(attend(1));
+    show(&said[1..]);
+    refusal(attend(2));
+    refusal(attend(3));
+    // Two have endorsed each. None changes its mind, whichever choice it is shown next.
+    for logs in [&said[1..], &said[..3]] {
+        show(logs);
+        (0..4).for_each(|n| assert!(refusal(attend(n)).contains("2 endorsements")));
+    }
+}
+
+#[test]
+fn wrong_keys_and_altered_plans_are_refused() {
+    let room = Room::new(4);
+    let attend = |key: &str| room.ceremony("attend", &format!(" --key {key} --timeout-s 5"));
+    assert!(refusal(attend("registrar.key").output()).contains("not in the plan"));
+    let wrong = attend("0/seed.key").env("LATTICE_PASSPHRASE", "guess").output();
+    assert!(refusal(wrong).contains("passphrase does not open"));
+    fs::set_permissions(room.path("1/seed.key"), fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(refusal(attend("1/seed.key").output()).contains("chmod 600"));
+    assert!(refusal(lattice(room.dir.path(), "keygen 2/seed.key").output()).contains("never"));
+
+    let plan = fs::read_to_string(room.file("plan.json")).unwrap();
+    let thief = Seed([7; 32]).identity().public().to_string();
+    fs::write(room.file("plan.json"), plan.replace(&room.plan.registrar().to_string(), &thief))
+        .unwrap();
+    assert!(refusal(attend("2/seed.key").output()).contains("no plan with the fingerprint"));
+}

@@ -1,0 +1,114 @@
+//! Who founds the network, and with which settings: the genesis, but for the beacon's key.
+
+use super::{Card, Error, folder};
+use crate::files;
+use commonware_cryptography::{
+    bls12381::{
+        dkg::feldman_desmedt::{Info, Reveal},
+        primitives::{sharing::Mode, variant::MinSig},
+    },
+    ed25519,
+};
+use commonware_utils::{N3f1, ordered::Set};
+use lattice_protocol::{
+    Committee, Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, num::NonZeroU32, path::Path};
+
+#[derive(Clone, Debug, borsh::BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Terms {
+    nonce: Digest,
+    params: Params,
+    registrar: PublicKey,
+    cards: Vec<Card>,
+}
+
+/// A plan whose cards have all been checked.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    terms: Terms,
+    fingerprint: Digest,
+    keys: Vec<ed25519::PublicKey>,
+}
+
+impl Plan {
+    /// A plan for a new network. It has a fresh nonce, so no two ceremonies share a message.
+    pub fn new(params: Params, registrar: PublicKey, mut cards: Vec<Card>) -> Result<Self, Error> {
+        cards.sort_by_key(|card| card.identity);
+        Self::checked(Terms { nonce: Digest(rand::random()), params, registrar, cards })
+    }
+
+    fn checked(terms: Terms) -> Result<Self, Error> {
+        let cards = &terms.cards;
+        if !(4..=MAX_VALIDATORS).contains(&cards.len()) {
+            return Err(GenesisError::Size(cards.len()).into());
+        }
+        terms.params.check()?;
+        let voting: BTreeSet<_> = cards.iter().map(|card| card.voting).collect();
+        let sound = voting.len() == cards.len()
+            && cards.is_sorted_by(|a, b| a.identity < b.identity)
+            && cards.iter().all(|card| card.check().is_ok());
+        let keys: Option<_> = cards.iter().map(|card| card.identity.parsed()).collect();
+        let keys = keys.filter(|_| sound).ok_or(Error::BadPlan)?;
+        Ok(Self { fingerprint: Digest::of("plan", &terms), terms, keys })
+    }
+
+    /// Reads the plan from the shared folder. The fingerprint must come by a trusted road.
+    pub fn load(shared: &Path, fingerprint: Digest) -> Result<Self, Error> {
+        let json = folder::read(&shared.join(fingerprint.to_string()).join("plan.json")).ok();
+        let terms = json.and_then(|json| serde_json::from_slice::<Terms>(&json).ok());
+        let terms = terms.filter(|terms| Digest::of("plan", terms) == fingerprint);
+        Self::checked(terms.ok_or(Error::NoPlan(fingerprint))?)
+    }
+
+    pub fn save(&self, shared: &Path) -> Result<(), Error> {
+        let json = serde_json::to_vec_pretty(&self.terms).expect("every field has a JSON form");
+        let path = folder::prepare(shared, self)?.join("plan.json");
+        Ok(files::create(&path, &json, files::PUBLIC)?)
+    }
+
+    /// The hash of everything in the plan. It becomes the genesis's nonce.
+    pub fn fingerprint(&self) -> Digest {
+        self.fingerprint
+    }
+
+    /// In the order of the genesis.
+    pub fn cards(&self) -> &[Card] {
+        &self.terms.cards
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.terms.params
+    }
+
+    pub fn registrar(&self) -> PublicKey {
+        self.terms.registrar
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee::new(self.keys.len())
+    }
+
+    pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
+        let found = self.cards().binary_search_by(|card| card.identity.cmp(identity));
+        found.ok().map(|index| index as ValidatorIndex)
+    }
+
+    /// The key generation's round. Its threshold is the committee's quorum.
+    pub fn round(&self) -> Info<MinSig, ed25519::PublicKey> {
+        let all = Set::from_iter_dedup(self.keys.iter().cloned());
+        let (mode, name) = (Mode::NonZeroCounter, &self.fingerprint.0);
+        Info::new::<N3f1>(name, 0, None, mode, Reveal::V1, all.clone(), all)
+            .expect("a plan has founders")
+    }
+
+    pub(super) fn key(&self, founder: ValidatorIndex) -> ed25519::PublicKey {
+        self.keys[usize::from(founder)].clone()
+    }
+
+    pub(super) fn size(&self) -> NonZeroU32 {
+        NonZeroU32::new(self.keys.len() as u32).expect("a plan has founders")
+    }
+}
