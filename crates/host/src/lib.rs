@@ -4,6 +4,7 @@
 //! simulator, and drills make it lie or stall by wrapping them.
 
 mod links;
+pub mod mesh;
 mod workers;
 
 pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};

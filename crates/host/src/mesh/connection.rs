@@ -1,0 +1,279 @@
+//! Moving bytes between one socket and its queues.
+
+use super::{
+    Shared,
+    cipher::{Cipher, LENGTH_BYTES, RECORD_BYTES, record_len},
+    frame::{Frame, Violation},
+    handshake::Session,
+    intake::Intake,
+    line::Place,
+    outbox::Outbox,
+    peer::{Peer, SHORTEST_PAUSE},
+};
+use crate::Lane;
+use futures::{FutureExt, future::BoxFuture};
+use lattice_protocol::ValidatorIndex;
+use std::{
+    cell::RefCell,
+    io,
+    pin::Pin,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    task::coop::unconstrained,
+};
+
+/// What a connection reads, or writes, before the others get a turn.
+const TURN_BYTES: usize = 4 * RECORD_BYTES;
+/// Data unacknowledged for this long ends a connection. A new one is made as soon as a partition
+/// heals, whereas the old one would have backed off for up to two minutes.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
+/// Probes that may come sooner than their pace allows.
+const SPARE_PROBES: u32 = 8;
+
+thread_local! {
+    /// Shared by all connections, so that they stay in the CPU's cache and idle ones cost nothing.
+    static INCOMING: RefCell<Vec<u8>> = RefCell::new(vec![0; TURN_BYTES]);
+    static OUTGOING: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Broken {
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error(transparent)]
+    Violation(#[from] Violation),
+}
+
+pub struct Connection<'a> {
+    shared: &'a Shared,
+    peer: &'a Peer,
+    index: ValidatorIndex,
+    stream: TcpStream,
+    sending: Cipher,
+    receiving: Cipher,
+    /// Sealed bytes that the socket had no room for.
+    unsent: Vec<u8>,
+    /// The start of a record.
+    unopened: Vec<u8>,
+    intakes: [Intake; 4],
+    /// For each lane, its wait for a full inbox.
+    turns: [Option<BoxFuture<'a, Place<'a>>>; 4],
+    owes_probe: bool,
+    probes_heard: u32,
+    since: Instant,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(shared: &'a Shared, index: ValidatorIndex, session: Session) -> Self {
+        let Session { stream, sending, receiving } = session;
+        if let Err(cause) = tune(&stream) {
+            tracing::debug!(peer = index, %cause, "could not tune a socket");
+        }
+        let peer = &shared.peers[usize::from(index)];
+        *peer.outbox.lock() = Some(Outbox::new());
+        shared.metrics.connections.inc();
+        shared.metrics.connected.inc();
+        Self {
+            shared,
+            peer,
+            index,
+            stream,
+            sending,
+            receiving,
+            unsent: Vec::new(),
+            unopened: Vec::new(),
+            intakes: Lane::ALL.map(Intake::new),
+            turns: Default::default(),
+            owes_probe: false,
+            probes_heard: 0,
+            since: Instant::now(),
+        }
+    }
+
+    /// Sends an empty record, if nothing else is going.
+    pub fn probe(&mut self) {
+        self.owes_probe = true;
+    }
+
+    /// Does one turn's work. Ready once the connection has broken.
+    pub fn poll(&mut self, cx: &mut Context) -> Poll<()> {
+        self.peer.waker.register(cx.waker());
+        let read = INCOMING.with_borrow_mut(|buffer| self.read(cx, buffer));
+        Lane::ALL.into_iter().for_each(|lane| self.deliver(cx, lane));
+        let Err(cause) = read.and_then(|()| Ok(self.write(cx)?)) else { return Poll::Pending };
+        if matches!(cause, Broken::Violation(_)) {
+            self.shared.metrics.violations.inc();
+        }
+        tracing::debug!(peer = self.index, %cause, "lost a connection");
+        Poll::Ready(())
+    }
+
+    fn read(&mut self, cx: &mut Context, buffer: &mut [u8]) -> Result<(), Broken> {
+        let mut turn_bytes = 0;
+        while turn_bytes < TURN_BYTES {
+            let mut fresh = ReadBuf::new(buffer);
+            if Pin::new(&mut self.stream).poll_read(cx, &mut fresh)?.is_pending() {
+                return Ok(());
+            }
+            if fresh.filled().is_empty() {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+            turn_bytes += fresh.filled().len();
+            self.shared.metrics.received_bytes.inc_by(fresh.filled().len() as u64);
+            self.take_bytes(fresh.filled_mut())?;
+        }
+        cx.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Opens whole records where they lie, and keeps only what is left over.
+    fn take_bytes(&mut self, mut bytes: &mut [u8]) -> Result<(), Violation> {
+        while !bytes.is_empty() {
+            if self.unopened.is_empty()
+                && let Some(len) = record_len(bytes)?
+                && let Some(record) = bytes.split_off_mut(..len)
+            {
+                self.take_record(record)?;
+                continue;
+            }
+            let missing = record_len(&self.unopened)?.unwrap_or(LENGTH_BYTES) - self.unopened.len();
+            let (start, rest) = bytes.split_at_mut(missing.min(bytes.len()));
+            self.unopened.reserve_exact(missing);
+            self.unopened.extend_from_slice(start);
+            bytes = rest;
+            if record_len(&self.unopened)? == Some(self.unopened.len()) {
+                let mut record = std::mem::take(&mut self.unopened);
+                self.take_record(&mut record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_record(&mut self, record: &mut [u8]) -> Result<(), Violation> {
+        let mut frames = self.receiving.open(record)?;
+        if frames.is_empty() {
+            // Everything else is paced by credit.
+            self.probes_heard = self.probes_heard.saturating_add(1);
+            let due = SHORTEST_PAUSE * self.probes_heard.saturating_sub(SPARE_PROBES);
+            if due > 2 * self.since.elapsed() {
+                return Err(Violation("too many probes"));
+            }
+        }
+        while !frames.is_empty() {
+            match Frame::read(&mut frames)? {
+                Frame::Piece { lane, total, bytes } => {
+                    self.intakes[lane as usize].take_piece(total, bytes)?;
+                }
+                Frame::Grant { lane, credit } => {
+                    self.outbox(|outbox| outbox.grant(lane, credit))?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves messages to the inbox, until there are no more or it has to wait in line.
+    fn deliver(&mut self, cx: &mut Context, lane: Lane) {
+        let line = &self.shared.lines[lane as usize];
+        let (intake, turn) = (&mut self.intakes[lane as usize], &mut self.turns[lane as usize]);
+        while intake.has_message() {
+            let at_once = if turn.is_none() { line.try_enter() } else { None };
+            let place = at_once.map_or_else(
+                // Were tokio to make us yield here, we would not have joined the line.
+                || turn.get_or_insert_with(|| unconstrained(line.enter()).boxed()).poll_unpin(cx),
+                Poll::Ready,
+            );
+            let Poll::Ready(place) = place else { return };
+            *turn = None;
+            if let Some(message) = intake.deliver() {
+                place.deliver((self.index, message));
+            }
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context) -> io::Result<()> {
+        if !self.unsent.is_empty() {
+            let unsent = std::mem::take(&mut self.unsent);
+            let written = self.write_some(cx, &unsent)?;
+            if written < unsent.len() {
+                self.unsent = unsent;
+                self.unsent.drain(..written);
+                return Ok(());
+            }
+        }
+        OUTGOING.with_borrow_mut(|record| {
+            for _ in 0..TURN_BYTES / RECORD_BYTES {
+                if !self.seal_next(record) {
+                    return Ok(());
+                }
+                let written = self.write_some(cx, record)?;
+                if written < record.len() {
+                    self.unsent = record[written..].to_vec();
+                    return Ok(());
+                }
+            }
+            cx.waker().wake_by_ref();
+            Ok(())
+        })
+    }
+
+    /// Puts all that is due, or as much as fits, into one record. False if nothing is.
+    fn seal_next(&mut self, record: &mut Vec<u8>) -> bool {
+        record.clear();
+        record.resize(LENGTH_BYTES, 0);
+        for (lane, intake) in Lane::ALL.into_iter().zip(&mut self.intakes) {
+            if let Some(credit) = intake.take_grant() {
+                Frame::Grant { lane, credit }.write(record);
+            }
+        }
+        self.outbox(|outbox| outbox.fill(record, LENGTH_BYTES + RECORD_BYTES));
+        let is_due = std::mem::take(&mut self.owes_probe) || record.len() > LENGTH_BYTES;
+        if is_due {
+            self.sending.seal(record);
+        }
+        is_due
+    }
+
+    /// Writes until the socket is full, in which case it will wake us.
+    fn write_some(&mut self, cx: &mut Context, bytes: &[u8]) -> io::Result<usize> {
+        let mut written = 0;
+        while written < bytes.len() {
+            match Pin::new(&mut self.stream).poll_write(cx, &bytes[written..])? {
+                Poll::Pending => break,
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(more) => written += more,
+            }
+            self.shared.metrics.writes.inc();
+        }
+        self.shared.metrics.sent_bytes.inc_by(written as u64);
+        Ok(written)
+    }
+
+    fn outbox<T>(&self, change: impl FnOnce(&mut Outbox) -> T) -> T {
+        change(self.peer.outbox.lock().as_mut().expect("a connection has an outbox"))
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        *self.peer.outbox.lock() = None;
+        self.shared.metrics.connected.dec();
+    }
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+        // Bulk data waits in our queues, where urgent messages can pass it, not in the kernel's.
+        socket.set_tcp_notsent_lowat(RECORD_BYTES as u32)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! The real network: one authenticated, encrypted TCP connection between each pair of validators.
+//!
+//! Messages are cut into pieces, and the most urgent [`Lane`] always sends next. Each lane of each
+//! connection has a window of credit, so a receiver never has to stop reading: a full inbox holds
+//! back one lane, and a flooding peer only itself. An idle connection owns no buffers.
+//!
+//! Messages on one lane of one connection arrive in order. They are dropped only by their sender,
+//! or with a connection that breaks.
+
+mod cipher;
+mod connection;
+mod door;
+mod frame;
+mod handshake;
+mod intake;
+mod line;
+mod outbox;
+mod peer;
+
+use crate::{Lane, Links, MAX_MESSAGE_BYTES, Network, To};
+use bytes::Bytes;
+use commonware_runtime::{
+    Metrics,
+    telemetry::metrics::{Counter, Gauge, MetricsExt},
+};
+use lattice_protocol::{PublicKey, Roster, SigningKey, ValidatorIndex};
+use line::Line;
+use peer::Peer;
+use std::{io, net::SocketAddr, sync::Arc, time::Instant};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::mpsc,
+    task::JoinSet,
+};
+
+/// Messages that a validator has sent to itself, on one lane. More are dropped.
+const OWN_MESSAGES: usize = 1024;
+const BACKLOG: u32 = 4096;
+/// Open files that the rest of the validator may need.
+const SPARE_FILES: usize = 128;
+
+/// Who is in the mesh.
+#[derive(Clone)]
+pub struct Config {
+    /// Validators whose namespaces differ cannot connect.
+    pub namespace: Vec<u8>,
+    /// This validator's key.
+    pub identity: SigningKey,
+    /// Every validator's key and `host:port`, by index.
+    pub members: Vec<(PublicKey, String)>,
+}
+
+impl Config {
+    /// The mesh of a genesis.
+    pub fn new(roster: &Roster, identity: SigningKey) -> Self {
+        let members = roster.genesis().validators.iter();
+        let members = members.map(|member| (member.identity, member.address.clone())).collect();
+        Self { namespace: [&roster.namespace()[..], b"/mesh"].concat(), identity, members }
+    }
+}
+
+/// Why the mesh could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "cannot listen for other validators on {address}: {cause}; stop the program that uses that \
+         port, or give this validator another address"
+    )]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("this validator's identity key is not in the genesis")]
+    NotAMember,
+    #[error(
+        "this network needs {needed} open files but only {limit} are allowed; raise ulimit -Hn"
+    )]
+    TooFewFiles { needed: u64, limit: u64 },
+}
+
+/// Takes the port that peers connect to. Call it within a tokio runtime.
+pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        // A restart must not wait for the last run's connections to time out.
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().map_err(|cause| Error::Listen { address, cause })
+}
+
+/// Joins the mesh, on the current tokio runtime, until the network's links are dropped.
+pub fn start(
+    metrics: &impl Metrics,
+    listener: TcpListener,
+    config: Config,
+) -> Result<Network, Error> {
+    let Config { namespace, identity, members } = config;
+    let me = members.iter().position(|(key, _)| *key == identity.public());
+    let me = me.ok_or(Error::NotAMember)? as ValidatorIndex;
+    allow_files((members.len() + SPARE_FILES) as u64)?;
+
+    let [a, b, c, d] = Lane::ALL.map(|_| Line::new());
+    let shared = Arc::new(Shared {
+        me,
+        namespace,
+        identity,
+        peers: members.into_iter().map(|(key, address)| Peer::new(key, address)).collect(),
+        lines: [a.0, b.0, c.0, d.0],
+        metrics: MeshMetrics::new(&metrics.child("mesh")),
+    });
+    let mut tasks = JoinSet::new();
+    tasks.spawn(door::serve(shared.clone(), listener));
+    for index in shared.others() {
+        tasks.spawn(peer::keep_connected(shared.clone(), index));
+    }
+    let own = Lane::ALL.map(|lane| {
+        let shared = shared.clone();
+        let (own, mut queue) = mpsc::channel(OWN_MESSAGES);
+        tasks.spawn(async move {
+            while let Some(message) = queue.recv().await {
+                shared.lines[lane as usize].enter().await.deliver((me, message));
+            }
+        });
+        own
+    });
+    let links = Arc::new(Mesh { shared, own, _tasks: tasks });
+    Ok(Network { links, inboxes: [a.1, b.1, c.1, d.1] })
+}
+
+/// Raises the soft limit on open files, which is often 1,024, as far as it goes.
+fn allow_files(needed: u64) -> Result<(), Error> {
+    match rlimit::increase_nofile_limit(u64::MAX) {
+        Ok(limit) if limit < needed => Err(Error::TooFewFiles { needed, limit }),
+        _ => Ok(()),
+    }
+}
+
+/// What all of the mesh's tasks share.
+struct Shared {
+    me: ValidatorIndex,
+    namespace: Vec<u8>,
+    identity: SigningKey,
+    peers: Vec<Peer>,
+    lines: [Line; 4],
+    metrics: MeshMetrics,
+}
+
+impl Shared {
+    fn others(&self) -> impl Iterator<Item = ValidatorIndex> {
+        (0..self.peers.len() as ValidatorIndex).filter(|index| *index != self.me)
+    }
+}
+
+struct MeshMetrics {
+    connected: Gauge,
+    connections: Counter,
+    refused: Counter,
+    violations: Counter,
+    writes: Counter,
+    sent_bytes: Counter,
+    received_bytes: Counter,
+    unreachable: Counter,
+    dropped: [Counter; 4],
+}
+
+impl MeshMetrics {
+    fn new(metrics: &impl Metrics) -> Self {
+        let dropped = Lane::ALL.map(|lane| {
+            let name = format!("{lane:?}").to_lowercase();
+            let metrics = metrics.child("lane").with_attribute("lane", name);
+            metrics.counter("dropped", "Messages too large, too old, or beyond a full queue")
+        });
+        Self {
+            connected: metrics.gauge("connected", "Peers with a connection"),
+            connections: metrics.counter("connections", "Connections made"),
+            refused: metrics.counter("refused", "Callers that did not complete a handshake"),
+            violations: metrics.counter("violations", "Connections closed for breaking the rules"),
+            writes: metrics.counter("writes", "Writes to sockets"),
+            sent_bytes: metrics.counter("sent_bytes", "Bytes sent"),
+            received_bytes: metrics.counter("received_bytes", "Bytes received"),
+            unreachable: metrics.counter("unreachable", "Messages for a peer that was down"),
+            dropped,
+        }
+    }
+}
+
+struct Mesh {
+    shared: Arc<Shared>,
+    own: [mpsc::Sender<Bytes>; 4],
+    /// Dropping it ends them.
+    _tasks: JoinSet<()>,
+}
+
+impl Links for Mesh {
+    fn send(&self, to: To, lane: Lane, message: Bytes) {
+        let Shared { me, peers, metrics, .. } = &*self.shared;
+        let now = Instant::now();
+        let send = |index: ValidatorIndex| {
+            let is_dropped = match peers.get(usize::from(index)) {
+                _ if message.len() > MAX_MESSAGE_BYTES => true,
+                _ if index == *me => self.own[lane as usize].try_send(message.clone()).is_err(),
+                Some(peer) => return peer.send(lane, &message, now, metrics),
+                None => true,
+            };
+            if is_dropped {
+                metrics.dropped[lane as usize].inc();
+            }
+        };
+        match to {
+            To::One(index) => send(index),
+            To::Some(indices) => indices.into_iter().for_each(send),
+            To::Others => self.shared.others().for_each(send),
+        }
+    }
+
+    fn connected(&self, peer: ValidatorIndex) -> bool {
+        peer == self.shared.me
+            || self.shared.peers.get(usize::from(peer)).is_some_and(Peer::is_connected)
+    }
+}

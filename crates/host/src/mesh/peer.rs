@@ -1,0 +1,196 @@
+//! Keeping one connection to one peer.
+//!
+//! A validator that starts calls everybody, so the others need only poll a dead peer slowly. There
+//! are no pings: a connection is found dead when data sent on it goes unacknowledged.
+
+use super::{
+    MeshMetrics, Shared,
+    connection::Connection,
+    handshake::{self, Session},
+    outbox::Outbox,
+};
+use crate::Lane;
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use lattice_protocol::{PublicKey, ValidatorIndex};
+use parking_lot::Mutex;
+use std::{convert::Infallible, future::poll_fn, io, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::Notify,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+/// Covers the first SYN and one repeat. After that the kernel would back off, and we do not.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Knocks are not authenticated, so they cause at most one call or probe in this time.
+pub const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+/// Between calls that get no answer: nobody will say when a partition has healed.
+const LONGEST_PAUSE_CUT_OFF: Duration = Duration::from_secs(2);
+/// Between calls that are refused: the peer will call us when it starts.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+pub struct Peer {
+    pub key: PublicKey,
+    address: String,
+    /// Present while there is a connection.
+    pub outbox: Mutex<Option<Outbox>>,
+    /// Wakes the connection when its outbox has news.
+    pub waker: AtomicWaker,
+    /// The peer has knocked, or has left a session in `arrival`.
+    called: Notify,
+    arrival: Mutex<Option<Session>>,
+}
+
+impl Peer {
+    pub fn new(key: PublicKey, address: String) -> Self {
+        let (outbox, arrival) = (Mutex::new(None), Mutex::new(None));
+        Self { key, address, outbox, waker: AtomicWaker::new(), called: Notify::new(), arrival }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.outbox.lock().is_some()
+    }
+
+    pub fn send(
+        &self,
+        lane: Lane,
+        message: &Bytes,
+        now: std::time::Instant,
+        metrics: &MeshMetrics,
+    ) {
+        let dropped = |lane: Lane| _ = metrics.dropped[lane as usize].inc();
+        match &mut *self.outbox.lock() {
+            Some(outbox) => outbox.push(lane, message, now, dropped),
+            None => _ = metrics.unreachable.inc(),
+        }
+        self.waker.wake();
+    }
+
+    pub fn knocked(&self) {
+        self.called.notify_one();
+    }
+
+    pub fn arrived(&self, session: Session) {
+        *self.arrival.lock() = Some(session);
+        self.called.notify_one();
+    }
+
+    async fn next_arrival(&self) -> Session {
+        loop {
+            self.called.notified().await;
+            if let Some(session) = self.arrival.lock().take() {
+                return session;
+            }
+        }
+    }
+
+    async fn connect(&self) -> io::Result<TcpStream> {
+        timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?
+    }
+}
+
+/// How long to leave between the starts of two calls.
+struct Backoff(Duration);
+
+impl Backoff {
+    fn after(&mut self, failure: Option<&io::Error>) -> Duration {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        let longest = match failure.map(io::Error::kind) {
+            Some(TimedOut | HostUnreachable | NetworkUnreachable) => LONGEST_PAUSE_CUT_OFF,
+            _ => LONGEST_PAUSE,
+        };
+        self.0 = (2 * self.0).clamp(SHORTEST_PAUSE, longest);
+        self.0.mul_f32(rand::random_range(0.8..1.0))
+    }
+}
+
+pub async fn keep_connected(shared: Arc<Shared>, index: ValidatorIndex) {
+    if shared.me < index {
+        keep_dialing(&shared, index).await
+    } else {
+        keep_answering(&shared, index).await
+    }
+}
+
+async fn keep_dialing(shared: &Shared, index: ValidatorIndex) {
+    let (peer, mut backoff) = (&shared.peers[usize::from(index)], Backoff(Duration::ZERO));
+    loop {
+        let began = Instant::now();
+        let dial = async {
+            let stream = peer.connect().await?;
+            timeout(handshake::TIMEOUT, handshake::dial(shared, index, stream)).await?
+        };
+        let failure = match Box::pin(dial).await {
+            Ok(session) => {
+                backoff = Backoff(Duration::ZERO);
+                run_until_broken(Connection::new(shared, index, session), peer).await;
+                None
+            }
+            Err(cause) => {
+                tracing::debug!(peer = index, %cause, "could not connect");
+                Some(cause)
+            }
+        };
+        tokio::select! {
+            () = sleep_until(began + backoff.after(failure.as_ref())) => {}
+            () = peer.called.notified() => sleep_until(began + SHORTEST_PAUSE).await,
+        }
+    }
+}
+
+/// A knock on a connection that looks alive means that the peer may have lost it without a word.
+/// If so, its machine answers a probe with a reset.
+async fn run_until_broken(mut connection: Connection<'_>, peer: &Peer) {
+    let mut next_probe = Instant::now();
+    loop {
+        let knock = async {
+            peer.called.notified().await;
+            sleep_until(next_probe).await;
+        };
+        tokio::select! {
+            biased;
+            () = poll_fn(|cx| connection.poll(cx)) => return,
+            () = knock => connection.probe(),
+        }
+        next_probe = Instant::now() + SHORTEST_PAUSE;
+    }
+}
+
+async fn keep_answering(shared: &Shared, index: ValidatorIndex) {
+    let peer = &shared.peers[usize::from(index)];
+    loop {
+        let mut session = tokio::select! {
+            session = peer.next_arrival() => session,
+            never = Box::pin(keep_knocking(shared.me, peer)) => match never {},
+        };
+        // A newer session means that the peer has lost the older one.
+        loop {
+            let mut connection = Connection::new(shared, index, session);
+            tokio::select! {
+                biased;
+                () = poll_fn(|cx| connection.poll(cx)) => break,
+                newer = peer.next_arrival() => session = newer,
+            }
+        }
+    }
+}
+
+async fn keep_knocking(me: ValidatorIndex, peer: &Peer) -> Infallible {
+    let mut backoff = Backoff(Duration::ZERO);
+    loop {
+        let began = Instant::now();
+        let knock = async {
+            let mut stream = peer.connect().await?;
+            stream.write_all(&handshake::greeting(me)).await?;
+            // The peer hangs up once it has heard. Until then another knock would be no use.
+            _ = timeout(handshake::TIMEOUT, stream.read_u8()).await?;
+            io::Result::Ok(())
+        };
+        match knock.await {
+            Ok(()) => sleep(backoff.after(None).max(LONGEST_PAUSE_CUT_OFF)).await,
+            Err(cause) => sleep_until(began + backoff.after(Some(&cause))).await,
+        }
+    }
+}
