@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, str::FromStr, sync::Arc};
+use utoipa::ToSchema;
 
 pub const MAX_BUNDLE_BYTES: u32 = 5 << 20;
 
@@ -19,9 +20,20 @@ pub struct BadChainName;
 
 /// A name that is safe in a URL and as a file name.
 #[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(try_from = "String")]
+#[schema(value_type = String, pattern = "^[A-Za-z0-9_-]{1,40}$")]
 pub struct ChainName(Arc<str>);
 
 impl ChainName {
@@ -62,7 +74,16 @@ impl fmt::Display for ChainName {
 
 /// What one block may use.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Limits {
     pub fuel: u64,
@@ -85,9 +106,12 @@ impl Limits {
 }
 
 /// A binary WebAssembly module and its limits.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Rules {
     #[serde(with = "hex_blob")]
+    #[schema(value_type = String)]
     pub module: Bytes,
     pub limits: Limits,
 }
@@ -110,7 +134,9 @@ pub(crate) mod hex_blob {
 }
 
 /// What a producer signs for each block. It covers the chunk root (R2).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Header {
     pub chain: ChainName,
     /// A chain's first block is number 1, and its parent's id is zero.
@@ -147,7 +173,16 @@ pub type SignedHeader = KeySigned<Header>;
 
 /// A block as its child needs to know it.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Tip {
     pub number: u64,
@@ -156,7 +191,9 @@ pub struct Tip {
 }
 
 /// A new chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct Registration {
     pub name: ChainName,
     pub owner: PublicKey,
@@ -182,7 +219,9 @@ impl Registration {
 }
 
 /// A change to the set of chains. `sequence` counts a chain's earlier orders, to stop replays.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     /// Signed by the registrar.

@@ -11,6 +11,7 @@ use commonware_parallel::Sequential;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -29,7 +30,16 @@ pub enum ProofError {
 }
 
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "lowercase")]
 pub enum RulingKind {
@@ -45,7 +55,16 @@ pub enum RulingKind {
 
 /// A decision of the log about an included block.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Ruling {
@@ -62,7 +81,10 @@ impl Ruling {
 }
 
 /// The engine's certificate that a relay block is final, in the engine's own encoding.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[schema(value_type = String)]
 pub struct Finalization(#[serde(with = "hex_blob")] pub Bytes);
 
 impl Finalization {
@@ -92,7 +114,9 @@ impl Finalization {
 
 /// Shows that a relay header is final. A header without a certificate of its own is followed by
 /// its descendants, up to the first that has one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Seal {
     pub headers: Vec<RelayHeader>,
@@ -114,7 +138,9 @@ impl Seal {
 
 /// Ties a ruling on a block to a final relay header. With [`RulingKind::Final`] it is the block's
 /// *finality proof*.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
     pub genesis: Digest,

@@ -3,10 +3,20 @@
 use crate::{Level, ValidatorIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Times are log time, in milliseconds since 1970.
 #[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Timeline {
     pub backers: [ValidatorIndex; 2],

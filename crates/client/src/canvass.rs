@@ -1,0 +1,136 @@
+//! Putting one question to as many validators as it takes.
+
+use crate::{Client, Code, Error};
+use futures::{StreamExt, stream::FuturesUnordered};
+use lattice_protocol::ValidatorIndex;
+use std::{collections::BTreeMap, time::Duration};
+
+/// The most requests in flight for one question.
+const IN_FLIGHT: usize = 48;
+/// The most validators asked for something that any one of them can prove.
+const MAX_ASKED: usize = 24;
+/// Answers that make an unprovable, but harmless, claim worth repeating.
+const WITNESSES: usize = 4;
+
+impl Client {
+    /// Validators among whom one is certainly honest. Decisions need this many.
+    pub(crate) fn certain(&self) -> usize {
+        self.roster().committee().faulty() + 1
+    }
+
+    /// Enough for an answer on which no decision rests.
+    pub(crate) fn witnesses(&self) -> usize {
+        self.certain().min(WITNESSES)
+    }
+
+    /// Asks `width` validators at once, another for each answer that settles nothing, and more
+    /// whenever `patience` passes without one. `judge` sees each answer, and ends the canvass.
+    pub(crate) async fn canvass<T, R, F: Future<Output = Result<T, Error>>>(
+        &self,
+        (width, most): (usize, usize),
+        patience: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+        mut judge: impl FnMut(Result<T, Error>) -> Option<R>,
+    ) -> Option<R> {
+        let order = self.0.peers.lock().order();
+        let mut waiting = order.into_iter().take(most);
+        let mut open = FuturesUnordered::new();
+        let (mut more, mut answered) = (width, 0);
+        loop {
+            for validator in waiting.by_ref().take(more.min(IN_FLIGHT - open.len())) {
+                let answer = ask(validator);
+                open.push(async move { (validator, answer.await) });
+            }
+            let Ok(next) = tokio::time::timeout(patience, open.next()).await else {
+                more = open.len().div_ceil(2);
+                continue;
+            };
+            let (validator, answer) = next?;
+            if let Err(Error::Lie(what)) = &answer {
+                tracing::debug!(validator, what, "a false answer");
+                self.0.peers.lock().strike(validator);
+            }
+            answered += usize::from(answer.is_ok());
+            // While the first `width` may still settle it, nobody else is troubled.
+            more =
+                usize::from(answer.is_err() || answered + open.len() < width || answered >= width);
+            if let Some(result) = judge(answer) {
+                return Some(result);
+            }
+        }
+    }
+
+    /// The first answer that `ask`, which must verify it, accepts. A denial needs witnesses.
+    pub(crate) async fn first<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        patience: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        let mut denials = Denials::new(self.certain().min(MAX_ASKED / 2));
+        let judge = |answer| match answer {
+            Ok(value) => Some(Ok(value)),
+            Err(error) => denials.add(error).map(Err),
+        };
+        let found = self.canvass((1, MAX_ASKED), patience, ask, judge).await;
+        found.unwrap_or_else(|| Err(denials.undecided()))
+    }
+
+    /// The answer, or the denial, that `count` validators give alike.
+    pub(crate) async fn agreed<T: PartialEq, F: Future<Output = Result<T, Error>>>(
+        &self,
+        count: usize,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        let mut denials = Denials::new(count);
+        let mut tally: Vec<(T, usize)> = Vec::new();
+        let judge = |answer| match answer {
+            Ok(value) => {
+                let place = tally.iter().position(|(seen, _)| *seen == value);
+                let (value, votes) = place.map_or((value, 0), |place| tally.swap_remove(place));
+                if votes + 1 >= count {
+                    return Some(Ok(value));
+                }
+                tally.push((value, votes + 1));
+                None
+            }
+            Err(error) => denials.add(error).map(Err),
+        };
+        let reach = (count, MAX_ASKED.max(count * 4));
+        let found = self.canvass(reach, self.silence(), ask, judge).await;
+        found.unwrap_or_else(|| Err(denials.undecided()))
+    }
+
+    pub(crate) fn silence(&self) -> Duration {
+        self.0.peers.lock().silence()
+    }
+}
+
+/// Counts errors, until enough validators have given the same lasting one.
+pub(crate) struct Denials {
+    enough: usize,
+    counts: BTreeMap<Code, usize>,
+    last: Option<Error>,
+}
+
+impl Denials {
+    pub fn new(enough: usize) -> Self {
+        Self { enough, counts: BTreeMap::new(), last: None }
+    }
+
+    pub fn add(&mut self, error: Error) -> Option<Error> {
+        if let Some(code) = error.code().filter(|code| !code.is_passing()) {
+            let count = self.counts.entry(code).or_default();
+            *count += 1;
+            if *count >= self.enough {
+                return Some(error);
+            }
+        }
+        self.last = Some(error);
+        None
+    }
+
+    pub fn undecided(self) -> Error {
+        let last = self.last.map(|error| format!("; the last said: {error}")).unwrap_or_default();
+        Code::Unavailable.because(format!("too few validators answered alike{last}")).into()
+    }
+}

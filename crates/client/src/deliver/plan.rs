@@ -1,0 +1,275 @@
+//! Whom to ask for one block, and when. No I/O: times are since the delivery began.
+
+use super::lineage::Fate;
+use crate::Code;
+use lattice_protocol::ValidatorIndex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// Backers kept at work. Two must sign, so one may fail at no cost.
+const AT_WORK: usize = 3;
+/// Backers added each time that a block is overdue.
+const WIDEN_BY: usize = 2;
+/// Steps at an even pace, enough to reach the whole group. Then the fault is the network's, and
+/// the pace slackens.
+const BRISK_STEPS: u32 = 3;
+const LONGEST_STEP: Duration = Duration::from_secs(8);
+/// A saved block is offered to the log this often before it is handed in again.
+const NUDGES_PER_ROUND: u32 = 4;
+
+const FIRST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(2);
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(30);
+/// The pause before a replacement grows by this with each backer that is busy.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long things take before they are overdue.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Patience {
+    /// For a backer's acknowledgement, and beyond each heartbeat.
+    pub silence: Duration,
+    pub saving: Duration,
+    pub including: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// `team` is everyone at work, these among them.
+    HandIn { to: Vec<ValidatorIndex>, team: Vec<ValidatorIndex> },
+    /// Offer the saved block to the log through validators that did not back it.
+    Nudge,
+    /// It answers no more.
+    Frozen(ValidatorIndex),
+    /// Find out whether the block can still become final, and whether the group has changed.
+    Inquire,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doing {
+    /// Counted on until this time, unless it is heard from.
+    Working(Duration),
+    Silent,
+    /// May be asked from this time.
+    Resting(Duration),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Backer {
+    doing: Doing,
+    asked: u32,
+    asked_at: Duration,
+    declined: Option<Code>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Handing,
+    Waiting,
+}
+
+pub(crate) struct Plan {
+    patience: Patience,
+    backers: BTreeMap<ValidatorIndex, Backer>,
+    /// Those who say that the block is included. It cannot be proven, so it only slows retries.
+    witnesses: BTreeSet<ValidatorIndex>,
+    phase: Phase,
+    /// When the phase began or last took a step, and how many it has taken.
+    stepped_at: Duration,
+    steps: u32,
+    paused_until: Duration,
+    inquire_at: Duration,
+    inquiries: u32,
+}
+
+impl Plan {
+    pub fn new(patience: Patience) -> Self {
+        Self {
+            patience,
+            backers: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
+            phase: Phase::Handing,
+            stepped_at: Duration::ZERO,
+            steps: 0,
+            paused_until: Duration::ZERO,
+            inquire_at: (patience.saving + patience.including) * 2,
+            inquiries: 0,
+        }
+    }
+
+    pub fn heard(&mut self, backer: ValidatorIndex, now: Duration) {
+        let until = now + crate::wire::HEARTBEAT + self.patience.silence * 2;
+        if let Some(backer) = self.backers.get_mut(&backer)
+            && !matches!(backer.doing, Doing::Resting(_))
+        {
+            backer.doing = Doing::Working(until);
+        }
+    }
+
+    /// `backer` gave a certificate, which has been verified.
+    pub fn saved(&mut self, backer: ValidatorIndex, now: Duration) {
+        if let Some(backer) = self.backers.get_mut(&backer) {
+            (backer.doing, backer.declined) = (Doing::Resting(now), None);
+        }
+        self.enter(Phase::Waiting, now);
+    }
+
+    /// `code` is `None` if it gave no answer, or a false one.
+    pub fn failed(
+        &mut self,
+        validator: ValidatorIndex,
+        code: Option<Code>,
+        retry_after: Option<Duration>,
+        now: Duration,
+    ) {
+        let Some(backer) = self.backers.get_mut(&validator) else { return };
+        let rest = doubled(FIRST_REST, backer.asked - 1).min(LONGEST_REST);
+        let asked_for = retry_after.unwrap_or_default().min(LONGEST_RETRY_AFTER);
+        (backer.doing, backer.declined) = (Doing::Resting(now + rest.max(asked_for)), code);
+        match code {
+            Some(Code::AlreadyIncluded) => self.included(validator, now),
+            // One may be lying. Many mean overload, which asking the rest at once would feed.
+            Some(Code::Busy) => self.paused_until = now + BUSY_PAUSE * (self.saying(code) - 1),
+            Some(code) if !code.is_passing() && self.objections() >= 2 && self.inquiries == 0 => {
+                self.inquire_at = now;
+            }
+            _ => {}
+        }
+    }
+
+    /// `witness` says that the block is on the log.
+    pub fn included(&mut self, witness: ValidatorIndex, now: Duration) {
+        if self.witnesses.insert(witness) && self.seems_included() {
+            self.enter(Phase::Waiting, now);
+        }
+    }
+
+    pub fn seems_included(&self) -> bool {
+        self.witnesses.len() >= 2
+    }
+
+    /// Whether anything has been overdue or objected to.
+    pub fn is_troubled(&self) -> bool {
+        self.inquiries > 0 || self.steps > 0
+    }
+
+    /// How many backers' last answer was this.
+    pub fn saying(&self, code: Option<Code>) -> u32 {
+        self.backers.values().filter(|backer| backer.declined == code).count() as u32
+    }
+
+    /// How many backers' last answer was a lasting no.
+    pub fn objections(&self) -> usize {
+        let lasting = |code: Code| !code.is_passing() && code != Code::AlreadyIncluded;
+        self.backers.values().filter(|backer| backer.declined.is_some_and(lasting)).count()
+    }
+
+    /// Those who have had the block for too long, and are still at it.
+    pub fn laggards(&self, now: Duration) -> Vec<ValidatorIndex> {
+        let late = |backer: &Backer| {
+            !matches!(backer.doing, Doing::Resting(_))
+                && now >= backer.asked_at + self.patience.saving
+        };
+        self.backers.iter().filter(|(_, backer)| late(backer)).map(|(&index, _)| index).collect()
+    }
+
+    /// What to do now. `group` has the best records first.
+    pub fn step(&mut self, group: &[ValidatorIndex], parent: Fate, now: Duration) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (&index, backer) in &mut self.backers {
+            if matches!(backer.doing, Doing::Working(until) if until <= now) {
+                backer.doing = Doing::Silent;
+                steps.push(Step::Frozen(index));
+            }
+        }
+        if self.phase == Phase::Waiting {
+            steps.extend(self.wait(parent, now));
+        }
+        if self.phase == Phase::Handing {
+            steps.extend(self.hand(group, parent, now));
+        }
+        // While its parent is on its way, the parent's delivery asks the same questions.
+        if now >= self.inquire_at && (parent >= Fate::Included || self.objections() >= 2) {
+            self.inquire_at = now + doubled(FIRST_REST * 2, self.inquiries).min(LONGEST_STEP / 2);
+            self.inquiries += 1;
+            steps.push(Step::Inquire);
+        }
+        steps
+    }
+
+    fn hand(&mut self, group: &[ValidatorIndex], parent: Fate, now: Duration) -> Option<Step> {
+        if now < self.paused_until {
+            return None;
+        }
+        let mut team = self.working();
+        if self.backers.is_empty() {
+            self.stepped_at = now;
+        }
+        let mut wanted = AT_WORK.saturating_sub(team.len());
+        let slack = self.steps.saturating_sub(BRISK_STEPS - 1);
+        let span = doubled(self.patience.saving, slack).min(LONGEST_STEP.max(self.patience.saving));
+        // A block queued behind its parent is not overdue, and more copies would not help it.
+        if now >= self.stepped_at + span && parent != Fate::Unsaved {
+            (self.stepped_at, self.steps) = (now, self.steps + 1);
+            wanted = wanted.max(WIDEN_BY);
+        }
+        let free = |index: &ValidatorIndex| match self.backers.get(index) {
+            Some(backer) => matches!(backer.doing, Doing::Resting(until) if until <= now),
+            None => true,
+        };
+        let mut to: Vec<_> = group.iter().copied().filter(free).collect();
+        to.sort_by_key(|index| self.backers.get(index).map_or(0, |backer| backer.asked));
+        to.truncate(wanted);
+        for &index in &to {
+            let old = self.backers.get(&index);
+            let backer = Backer {
+                doing: Doing::Working(now + self.patience.silence),
+                asked: old.map_or(0, |backer| backer.asked) + 1,
+                asked_at: now,
+                declined: old.and_then(|backer| backer.declined),
+            };
+            self.backers.insert(index, backer);
+        }
+        team.retain(|index| group.contains(index));
+        team.extend(&to);
+        (!to.is_empty()).then_some(Step::HandIn { to, team })
+    }
+
+    fn wait(&mut self, parent: Fate, now: Duration) -> Option<Step> {
+        if parent < Fate::Included {
+            // Its turn has not come.
+            self.stepped_at = now;
+        }
+        let span = match self.seems_included() {
+            true => LONGEST_STEP / 2,
+            false => doubled(self.patience.including, self.steps / 2).min(LONGEST_STEP / 2),
+        };
+        if now < self.stepped_at + span {
+            return None;
+        }
+        (self.stepped_at, self.steps) = (now, self.steps + 1);
+        if self.steps <= NUDGES_PER_ROUND {
+            return Some(Step::Nudge);
+        }
+        // Its certificate or its backers may have lapsed, and its witnesses may have lied.
+        self.witnesses.clear();
+        self.enter(Phase::Handing, now);
+        None
+    }
+
+    fn working(&self) -> Vec<ValidatorIndex> {
+        let at_work = self.backers.iter().filter(|(_, b)| matches!(b.doing, Doing::Working(_)));
+        at_work.map(|(&index, _)| index).collect()
+    }
+
+    fn enter(&mut self, phase: Phase, now: Duration) {
+        if self.phase != phase {
+            (self.phase, self.stepped_at, self.steps) = (phase, now, 0);
+        }
+    }
+}
+
+fn doubled(span: Duration, times: u32) -> Duration {
+    span * (1 << times.min(10))
+}

@@ -1,0 +1,57 @@
+//! A block that is ready to be handed in.
+
+use bytes::Bytes;
+use lattice_erasure::Code;
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Head, Header, Roster, SignedHeader, SigningKey, Tip,
+};
+
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub header: SignedHeader,
+    pub bundle: Bytes,
+}
+
+impl Draft {
+    /// Encodes the bundle and signs its header (R2). That is milliseconds of CPU for each megabyte.
+    pub fn new(
+        roster: &Roster,
+        key: &SigningKey,
+        chain: ChainName,
+        parent: Tip,
+        rules: Digest,
+        head: Head,
+        bundle: Bytes,
+    ) -> Self {
+        let header = Header {
+            chain,
+            number: parent.number.saturating_add(1),
+            parent: parent.id,
+            parent_head: parent.head,
+            head,
+            rules,
+            bundle_bytes: bundle.len().try_into().unwrap_or(u32::MAX),
+            chunk_root: chunk_root(roster, &bundle),
+        };
+        Self { header: SignedHeader::new(roster, key, header), bundle }
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.header.body.id()
+    }
+
+    /// What its child is built on.
+    pub fn tip(&self) -> Tip {
+        self.header.body.tip()
+    }
+}
+
+fn chunk_root(roster: &Roster, bundle: &[u8]) -> Digest {
+    let committee = roster.committee();
+    Digest(Code::new(committee.size(), committee.data_chunks()).root(bundle))
+}
+
+/// Whether `bundle` is the one that `header` commits to. The root alone does not fix the length.
+pub(crate) fn describes(roster: &Roster, header: &Header, bundle: &[u8]) -> bool {
+    bundle.len() == header.bundle_bytes as usize && chunk_root(roster, bundle) == header.chunk_root
+}

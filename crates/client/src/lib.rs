@@ -1,0 +1,80 @@
+//! Everything on the client's side of HTTP.
+//!
+//! A producer makes a [`Draft`] and gives it to [`Client::deliver`], which ends with a verified
+//! finality proof or with the reason why there will never be one. Up to a third of the validators
+//! may lie, so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
+
+mod canvass;
+mod deliver;
+mod draft;
+mod groups;
+mod peers;
+mod problem;
+mod reads;
+mod remote;
+mod rules;
+mod watch;
+pub mod wire;
+
+pub use deliver::{Progress, Undelivered, is_saved};
+pub use draft::Draft;
+pub use problem::{Code, Problem};
+pub use remote::Error;
+pub use rules::{Ran, RunError, Runner};
+
+use lattice_protocol::Roster;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// Idle connections kept to each validator, and for how long. Servers keep them for longer.
+const IDLE_CONNECTIONS: usize = 3;
+const IDLE_TIME: Duration = Duration::from_secs(10);
+
+/// A connection to one network. Clones share connections, and what they have learned.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    roster: Arc<Roster>,
+    http: reqwest::Client,
+    peers: Mutex<peers::Peers>,
+    groups: Mutex<groups::Groups>,
+    lineage: Mutex<deliver::Lineage>,
+    runner: Runner,
+}
+
+impl Client {
+    /// Reaches the validators at the URLs in the genesis.
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tcp_nodelay(true)
+            .pool_max_idle_per_host(IDLE_CONNECTIONS)
+            .pool_idle_timeout(IDLE_TIME)
+            .build()
+            .expect("these settings need nothing from the machine");
+        Self(Arc::new(Shared {
+            peers: Mutex::new(peers::Peers::new(roster.committee())),
+            roster,
+            http,
+            groups: Mutex::default(),
+            lineage: Mutex::default(),
+            runner: Runner::default(),
+        }))
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.0.roster
+    }
+}
+
+/// Runs CPU or disk work off the async threads.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and will drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,143 @@
+//! Errors as RFC 9457 problem documents.
+
+use crate::wire::BlockStatus;
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize};
+use std::{fmt, time::Duration};
+use utoipa::ToSchema;
+
+const DEFAULT_RETRY_MS: u64 = 1000;
+
+/// What went wrong, for programs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Code {
+    BadRequest,
+    EmptyBundle,
+    /// The bundle is not the one that the header describes.
+    WrongBundle,
+    Unauthorized,
+    BadSignature,
+    UnknownProducer,
+    NoRoute,
+    UnknownChain,
+    UnknownBlock,
+    /// The block has no such proof, or none yet.
+    NotFinal,
+    WrongMethod,
+    SlowRequest,
+    UnknownParent,
+    /// The parent has another child, or is dead.
+    WrongParent,
+    WrongRules,
+    /// The chain is already final at this number.
+    Stale,
+    AlreadyIncluded,
+    NotBacker,
+    /// It is older than the network's retention.
+    Expired,
+    TooLarge,
+    InvalidBlock,
+    /// Its rules ran for far longer than their fuel suggests.
+    TooSlow,
+    /// The block ended without becoming final. The document holds its status.
+    BlockFailed,
+    OrderRejected,
+    Busy,
+    Internal,
+    NotSynced,
+    TimedOut,
+    Unavailable,
+}
+
+impl Code {
+    pub fn status(self) -> StatusCode {
+        use Code::*;
+        match self {
+            BadRequest | EmptyBundle | WrongBundle => StatusCode::BAD_REQUEST,
+            Unauthorized => StatusCode::UNAUTHORIZED,
+            BadSignature | UnknownProducer => StatusCode::FORBIDDEN,
+            NoRoute | UnknownChain | UnknownBlock | NotFinal | UnknownParent => {
+                StatusCode::NOT_FOUND
+            }
+            WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            SlowRequest => StatusCode::REQUEST_TIMEOUT,
+            WrongParent | WrongRules | Stale | AlreadyIncluded | NotBacker => StatusCode::CONFLICT,
+            Expired => StatusCode::GONE,
+            TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            InvalidBlock | TooSlow | BlockFailed | OrderRejected => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            Busy => StatusCode::TOO_MANY_REQUESTS,
+            Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            NotSynced | TimedOut | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    /// Whether the same request may work later.
+    pub fn is_passing(self) -> bool {
+        matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+    }
+
+    pub fn because(self, detail: impl fmt::Display) -> Problem {
+        let name = serde_json::to_value(self).unwrap_or_default();
+        let name = name.as_str().unwrap_or_default();
+        Problem {
+            kind: format!("urn:lattice:problem:{name}").into(),
+            title: name.replace('-', " ").into(),
+            status: self.status().as_u16(),
+            detail: detail.to_string(),
+            code: self,
+            retry_after_ms: self.is_passing().then_some(DEFAULT_RETRY_MS),
+            block: None,
+        }
+    }
+}
+
+/// An RFC 9457 problem document. One about a block also has the members of its status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{detail}")]
+pub struct Problem {
+    #[serde(rename = "type")]
+    #[schema(value_type = String)]
+    pub kind: Box<str>,
+    #[schema(value_type = String)]
+    pub title: Box<str>,
+    pub status: u16,
+    pub detail: String,
+    pub code: Code,
+    /// `Retry-After`, without the rounding to seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+    #[serde(flatten)]
+    #[schema(ignore, value_type = Object)]
+    pub block: Option<Box<BlockStatus>>,
+}
+
+impl Problem {
+    pub fn retry_in(self, ms: u64) -> Self {
+        Self { retry_after_ms: Some(ms), ..self }
+    }
+
+    pub fn retry_after(&self) -> Option<Duration> {
+        self.retry_after_ms.map(Duration::from_millis)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.code.status(), axum::Json(&self)).into_response();
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        if let Some(ms) = self.retry_after_ms {
+            headers.insert(header::RETRY_AFTER, ms.div_ceil(1000).max(1).into());
+        }
+        if self.code == Code::Unauthorized {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

@@ -1,0 +1,245 @@
+//! Reads of the network as a whole. Each says how far its answer is verified.
+
+use crate::{
+    Client, Code, Error, blocking,
+    canvass::Denials,
+    draft::describes,
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use bytes::Bytes;
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Header, Proof, ProofError, Rules, RulingKind, SignedOrder,
+    ValidatorIndex,
+};
+use std::time::Duration;
+
+/// How long one validator may take to rebuild and send a bundle, and when a second is asked too.
+const BUNDLE_TIME: Duration = Duration::from_secs(60);
+const BUNDLE_PATIENCE: Duration = Duration::from_millis(1500);
+const BUNDLE_BYTES_PER_MS: u64 = 4000;
+
+impl Client {
+    /// The network's state as the middle one of a few validators has it. It proves nothing.
+    pub async fn network_status(&self) -> Result<NodeStatus, Error> {
+        let wanted = self.witnesses() + 1;
+        let (mut all, mut denials) = (Vec::new(), Denials::new(usize::MAX));
+        let judge = |answer: Result<NodeStatus, Error>| {
+            match answer {
+                Ok(status) => all.push(status),
+                Err(error) => drop(denials.add(error)),
+            }
+            (all.iter().filter(|status| status.synced).count() >= wanted).then_some(())
+        };
+        self.canvass((wanted, wanted * 4), self.silence(), |at| self.status(at), judge).await;
+        let synced = all.iter().filter(|status| status.synced).count() >= self.witnesses();
+        all.retain(|status| status.synced || !synced);
+        all.sort_by_key(|status| status.height);
+        let middle = all.get(all.len() / 2).ok_or_else(|| denials.undecided())?;
+        Ok(NodeStatus { synced, validator: None, ..middle.clone() })
+    }
+
+    /// One validator's word on a chain.
+    pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
+        let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
+        let committee = self.roster().committee();
+        let sound = info.name == *name && info.backers.iter().all(|&v| committee.contains(v));
+        sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
+    }
+
+    /// A chain as a few validators agree it is. Its final tip is verified.
+    pub async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
+        let info = self.agreed(self.witnesses(), |at| self.chain_at(at, name)).await?;
+        if self.witnesses() == self.certain() {
+            return Ok(info);
+        }
+        let mut registered = self.roster().genesis().chains.iter();
+        let proven = match info.finalized.number {
+            0 => registered.any(|chain| chain.name == *name && chain.origin() == info.finalized),
+            _ => self.proof(info.finalized.id).await.is_ok_and(|proof| {
+                proof.header.chain == *name && proof.header.tip() == info.finalized
+            }),
+        };
+        // A chain that has been idle for longer than the retention has no proof to show.
+        if proven { Ok(info) } else { self.certain_chain(name).await }
+    }
+
+    /// A chain as at least one honest, synced validator has it.
+    pub async fn certain_chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
+        self.agreed(self.certain(), |at| self.chain_at(at, name)).await
+    }
+
+    /// The rules with this hash, which a block of the chain may still name.
+    pub async fn rules(
+        &self,
+        chain: &ChainName,
+        number: u64,
+        hash: Digest,
+    ) -> Result<Rules, Error> {
+        let known = self.roster().genesis().chains.iter().filter(|known| known.name == *chain);
+        if let Some(rules) = known.map(|known| &known.rules).find(|rules| rules.hash() == hash) {
+            return Ok(rules.clone());
+        }
+        let path = &format!("/v1/chains/{chain}/rules?number={number}");
+        self.first(self.silence(), |at| async move {
+            let rules: Rules = self.get(at, path).await?;
+            let other = || Code::WrongRules.because("that block must name other rules").into();
+            (rules.hash() == hash).then_some(rules).ok_or_else(other)
+        })
+        .await
+    }
+
+    async fn header(&self, id: BlockId) -> Result<Header, Error> {
+        self.first(self.silence(), |at| async move {
+            Ok(self.claimed_status(at, id, None).await?.header)
+        })
+        .await
+    }
+
+    /// One validator's word on a block's stage. Only its header is verified.
+    pub(crate) async fn claimed_status(
+        &self,
+        at: ValidatorIndex,
+        id: BlockId,
+        until: Option<(Stage, Duration)>,
+    ) -> Result<BlockStatus, Error> {
+        let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
+        let path = format!("/v1/blocks/{id}?until={until}&");
+        let said: BlockStatus = self.poll(at, &path, wait).await?;
+        if said.header.id() != id || said.stage == Stage::Refused {
+            return Err(Error::lie("that is not the block's status"));
+        }
+        let plain = BlockStatus::new(&said.header, said.stage);
+        let waiting_for = said.waiting_for.filter(|_| !said.stage.is_end());
+        Ok(BlockStatus { waiting_for, saved_ms: said.saved_ms, timeline: said.timeline, ..plain })
+    }
+
+    /// A block's status. An end is verified by its proof. An earlier stage is the lowest that a
+    /// few validators give.
+    pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
+        let ask = |at| async move {
+            let status = self.claimed_status(at, id, None).await?;
+            if status.stage.is_end() {
+                let proof = self.ruling_at(at, id, Duration::ZERO).await?;
+                if BlockStatus::ruled(&proof).stage != status.stage {
+                    return Err(Error::lie("the proof is of another end"));
+                }
+            }
+            Ok(status)
+        };
+        let mut denials = Denials::new(self.certain().min(12));
+        let mut open: Vec<BlockStatus> = Vec::new();
+        let judge = |answer: Result<BlockStatus, Error>| match answer {
+            Ok(status) if status.stage.is_end() => Some(Ok(Some(status))),
+            Ok(status) => {
+                open.push(status);
+                (open.len() >= self.witnesses()).then_some(Ok(None))
+            }
+            Err(error) => denials.add(error).map(Err),
+        };
+        let settled = self.canvass((self.witnesses(), 24), self.silence(), ask, judge).await;
+        match (settled, open.into_iter().min_by_key(|status| status.stage)) {
+            (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
+            // The header is genuine, but too few vouch for its stage.
+            (_, Some(status)) => Ok(BlockStatus::new(&status.header, Stage::Received)),
+            (Some(Err(error)), None) => Err(error),
+            _ => Err(denials.undecided()),
+        }
+    }
+
+    /// A saved block's bundle, verified against its id.
+    pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
+        let header = &self.header(id).await?;
+        let transfer = u64::from(header.bundle_bytes) / BUNDLE_BYTES_PER_MS;
+        let patience = BUNDLE_PATIENCE + Duration::from_millis(transfer);
+        self.first(patience, |at| self.bundle_at(at, header)).await
+    }
+
+    /// The bundle of `header` from one validator, verified.
+    pub async fn bundle_at(&self, at: ValidatorIndex, header: &Header) -> Result<Bytes, Error> {
+        let path = format!("/v1/blocks/{}/bundle", header.id());
+        let bundle = self.get_bytes(at, &path, header.bundle_bytes as usize, BUNDLE_TIME).await?;
+        let (roster, header) = (self.roster().clone(), header.clone());
+        let genuine = blocking(move || describes(&roster, &header, &bundle).then_some(bundle));
+        genuine.await.ok_or_else(|| Error::lie("that is not the block's bundle"))
+    }
+
+    async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
+        let roster = self.roster().clone();
+        blocking(move || proof.verify_ruling(&roster).map(|_| proof)).await.map_err(Error::lie)
+    }
+
+    /// The verified proof of a block's end, from one validator, which may wait for it.
+    pub async fn ruling_at(
+        &self,
+        at: ValidatorIndex,
+        id: BlockId,
+        wait: Duration,
+    ) -> Result<Proof, Error> {
+        let proof: Proof = self.poll(at, &format!("/v1/blocks/{id}/ruling?"), wait).await?;
+        if proof.ruling.block != id || proof.ruling.kind == RulingKind::Upheld {
+            return Err(Error::lie("that is not the block's end"));
+        }
+        self.verified(proof).await
+    }
+
+    /// The verified proof that a block is final, invalid or orphaned.
+    pub async fn ruling(&self, id: BlockId) -> Result<Proof, Error> {
+        self.first(self.silence(), |at| self.ruling_at(at, id, Duration::ZERO)).await
+    }
+
+    /// A block's verified finality proof.
+    pub async fn proof(&self, id: BlockId) -> Result<Proof, Error> {
+        only_final(self.ruling(id).await?)
+    }
+
+    /// Waits for a block's verified finality proof. It fails only if the block provably has none.
+    pub async fn wait_final(&self, id: BlockId) -> Result<Proof, Error> {
+        only_final(self.wait_ruling(id).await)
+    }
+
+    /// Waits, through any outage, for the verified proof of a block's end.
+    pub async fn wait_ruling(&self, id: BlockId) -> Proof {
+        self.watch(|at, wait| self.ruling_at(at, id, wait)).await
+    }
+
+    async fn final_block_at(
+        &self,
+        at: ValidatorIndex,
+        chain: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Error> {
+        let path = format!("/v1/chains/{chain}/final/{number}?");
+        let proof: Proof = self.poll(at, &path, wait).await?;
+        let Header { chain: named, number: numbered, .. } = &proof.header;
+        if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {
+            return Err(Error::lie("that is not the final block"));
+        }
+        self.verified(proof).await
+    }
+
+    /// The verified finality proof of a chain's block with this number.
+    pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
+        let ask = |at| self.final_block_at(at, chain, number, Duration::ZERO);
+        self.first(self.silence(), ask).await
+    }
+
+    /// Waits, through any outage, for [`Client::final_block`].
+    pub async fn wait_final_block(&self, chain: &ChainName, number: u64) -> Proof {
+        self.watch(|at, wait| self.final_block_at(at, chain, number, wait)).await
+    }
+
+    /// Gives an order to enough validators that an honest one sees it onto the log, or learns why
+    /// it is rejected. [`Client::chain`] shows when it has taken effect.
+    pub async fn order(&self, order: &SignedOrder) -> Result<(), Error> {
+        let enough = self.certain().min(8);
+        self.agreed(enough, |at| self.post(at, "/v1/orders", order)).await
+    }
+}
+
+pub(crate) fn only_final(proof: Proof) -> Result<Proof, Error> {
+    match proof.ruling.kind {
+        RulingKind::Final => Ok(proof),
+        other => Err(Code::NotFinal.because(ProofError::NotFinal(other)).into()),
+    }
+}

@@ -1,0 +1,240 @@
+//! Requests to one validator. Nothing that they return has been verified.
+
+use crate::{
+    Client, Code, Problem,
+    wire::{HandInStep, NodeStatus, SIGNED_HEADER},
+};
+use bytes::{Bytes, BytesMut};
+use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
+use reqwest::{Method, RequestBuilder, Response, header};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    io,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+/// For an answer that takes the validator no work.
+pub(crate) const QUICK: Duration = Duration::from_secs(5);
+/// A hand-in is given up after this long a silence, and after this long in all.
+const HAND_IN_SILENCE: Duration = Duration::from_secs(10);
+const HAND_IN_TIME: Duration = Duration::from_secs(90);
+
+const MAX_JSON_BYTES: usize = 16 << 20;
+const MAX_LINE_BYTES: usize = 64 << 10;
+const UPLOAD_PIECE: usize = 256 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("no answer: {0}")]
+    Unreachable(String),
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    #[error("a validator's answer was false: {0}")]
+    Lie(String),
+}
+
+impl Error {
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Self::Problem(problem) => Some(problem.code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn lie(what: impl ToString) -> Self {
+        Self::Lie(what.to_string())
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
+        Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            // Only the code and the words are taken from a validator.
+            Error::Problem(problem) => problem.code.because(problem.detail),
+            other => Code::Unavailable.because(other),
+        }
+    }
+}
+
+impl Client {
+    pub(crate) fn request(&self, method: Method, to: ValidatorIndex, path: &str) -> RequestBuilder {
+        let base = self.roster().member(to).map_or("", |member| member.api.trim_end_matches('/'));
+        self.0.http.request(method, format!("{base}{path}"))
+    }
+
+    /// Sends `request`, notes whether the validator is up, and turns a problem into an error.
+    pub(crate) async fn send(
+        &self,
+        to: ValidatorIndex,
+        request: RequestBuilder,
+    ) -> Result<Response, Error> {
+        let answer = async {
+            let response = request.send().await?;
+            if response.status().is_success() {
+                return Ok(response);
+            }
+            Err(Error::Problem(parse(&read(response, MAX_LINE_BYTES).await?)?))
+        };
+        let answer = answer.await;
+        match &answer {
+            Err(Error::Problem(problem)) if problem.code != Code::NotSynced => {}
+            Err(_) => self.0.peers.lock().down(to),
+            Ok(_) => self.0.peers.lock().up(to),
+        }
+        answer
+    }
+
+    /// The body of any read, at most `limit` bytes long.
+    pub async fn get_bytes(
+        &self,
+        from: ValidatorIndex,
+        path: &str,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<Bytes, Error> {
+        let request = self.request(Method::GET, from, path).timeout(timeout);
+        read(self.send(from, request).await?, limit).await
+    }
+
+    /// Any read whose answer is JSON.
+    pub async fn get<T: DeserializeOwned>(
+        &self,
+        from: ValidatorIndex,
+        path: &str,
+    ) -> Result<T, Error> {
+        parse(&self.get_bytes(from, path, MAX_JSON_BYTES, QUICK).await?)
+    }
+
+    /// A read that the validator may hold for `wait`. `path` must end in `?` or `&`.
+    pub(crate) async fn poll<T: DeserializeOwned>(
+        &self,
+        from: ValidatorIndex,
+        path: &str,
+        wait: Duration,
+    ) -> Result<T, Error> {
+        let path = format!("{path}wait_ms={}", wait.as_millis());
+        let slack = if wait.is_zero() { QUICK } else { self.0.peers.lock().silence() * 3 };
+        parse(&self.get_bytes(from, &path, MAX_JSON_BYTES, wait + slack).await?)
+    }
+
+    pub(crate) async fn post(
+        &self,
+        to: ValidatorIndex,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<(), Error> {
+        let request = self.request(Method::POST, to, path).json(body).timeout(QUICK);
+        self.send(to, request).await.map(drop)
+    }
+
+    /// One validator's own account of itself.
+    pub async fn status(&self, of: ValidatorIndex) -> Result<NodeStatus, Error> {
+        let start = Instant::now();
+        let status: NodeStatus = self.get(of, "/v1/status").await?;
+        let mut peers = self.0.peers.lock();
+        peers.round_trips.add(start.elapsed());
+        if !status.synced {
+            peers.down(of);
+        }
+        Ok(status)
+    }
+
+    /// Whether the log, as one validator has it, has room for this block.
+    pub(crate) async fn admission(
+        &self,
+        at: ValidatorIndex,
+        header: &SignedHeader,
+    ) -> Result<(), Error> {
+        let request = self.request(Method::GET, at, "/v1/admission").timeout(QUICK);
+        self.send(at, request.header(SIGNED_HEADER, hex::encode(encode(header)))).await.map(drop)
+    }
+
+    /// Hands a block to one backer, and waits until it is saved. `backers` are all who are being
+    /// asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
+    pub async fn hand_in(
+        &self,
+        to: ValidatorIndex,
+        header: &SignedHeader,
+        backers: &[ValidatorIndex],
+        bundle: Bytes,
+    ) -> Result<Candidate, Error> {
+        self.hand_in_watched(to, header, backers, bundle, || ()).await
+    }
+
+    /// Calls `heard` at each sign of life.
+    pub(crate) async fn hand_in_watched(
+        &self,
+        to: ValidatorIndex,
+        header: &SignedHeader,
+        backers: &[ValidatorIndex],
+        bundle: Bytes,
+        heard: impl Fn(),
+    ) -> Result<Candidate, Error> {
+        let backers: Vec<_> = backers.iter().map(ToString::to_string).collect();
+        let wanted = Arc::new(());
+        let request = self
+            .request(Method::POST, to, &format!("/v1/hand-in?backers={}", backers.join(",")))
+            .header(SIGNED_HEADER, hex::encode(encode(header)))
+            .header(header::CONTENT_LENGTH, bundle.len())
+            .body(upload(bundle, Arc::downgrade(&wanted)))
+            .timeout(HAND_IN_TIME);
+        let mut response = unless_silent(self.send(to, request)).await??;
+        let mut buffer = BytesMut::new();
+        loop {
+            heard();
+            while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
+                let ending = match parse(&buffer.split_to(end + 1))? {
+                    HandInStep::Working => continue,
+                    HandInStep::Saved(candidate) => Ok(*candidate),
+                    HandInStep::Declined(problem) => Err(problem.into()),
+                };
+                // Only a connection that was read to its end can be used again.
+                tokio::spawn(tokio::time::timeout(QUICK, read(response, 0)));
+                return ending;
+            }
+            match unless_silent(response.chunk()).await?? {
+                Some(piece) if buffer.len() < MAX_LINE_BYTES => buffer.extend_from_slice(&piece),
+                _ => return Err(Error::Unreachable("the answer broke off".into())),
+            }
+        }
+    }
+}
+
+async fn unless_silent<T>(answer: impl Future<Output = T>) -> Result<T, Error> {
+    let answer = tokio::time::timeout(HAND_IN_SILENCE, answer).await;
+    answer.map_err(|_| Error::Unreachable("the backer fell silent".into()))
+}
+
+/// A body that stops once it is no longer `wanted`, so that a refusal saves most of the upload.
+fn upload(bundle: Bytes, wanted: Weak<()>) -> reqwest::Body {
+    let starts = (0..bundle.len()).step_by(UPLOAD_PIECE);
+    let piece = move |start: usize| match wanted.strong_count() {
+        0 => Err(io::Error::from(io::ErrorKind::ConnectionAborted)),
+        _ => Ok(bundle.slice(start..bundle.len().min(start + UPLOAD_PIECE))),
+    };
+    reqwest::Body::wrap_stream(futures::stream::iter(starts.map(piece)))
+}
+
+async fn read(mut response: Response, limit: usize) -> Result<Bytes, Error> {
+    let expected = response.content_length().unwrap_or(0).min(limit as u64);
+    let mut body = BytesMut::with_capacity(expected as usize);
+    while let Some(piece) = response.chunk().await? {
+        if body.len() + piece.len() > limit {
+            return Err(Error::lie("the answer is too long"));
+        }
+        body.extend_from_slice(&piece);
+    }
+    Ok(body.freeze())
+}
+
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(json).map_err(Error::lie)
+}

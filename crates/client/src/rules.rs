@@ -1,0 +1,58 @@
+//! Running a chain's rules on the client's own machine.
+
+use bytes::Bytes;
+use lattice_executor::{Executor, Limits, Outcome, Program};
+use lattice_protocol::{Digest, Head, Rules};
+use parking_lot::Mutex;
+use std::{collections::VecDeque, sync::OnceLock};
+
+/// Compiled rules that are kept. The oldest make room.
+const PROGRAMS: usize = 8;
+
+/// The end of a valid run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ran {
+    pub head: Head,
+    pub fuel: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RunError {
+    /// Every validator would say the same (R1).
+    #[error("the chain's rules reject it: {0}")]
+    Invalid(String),
+    /// No verdict.
+    #[error("the rules could not be run: {0}")]
+    Fault(String),
+}
+
+/// Runs rules as validators do.
+#[derive(Default)]
+pub struct Runner {
+    executor: OnceLock<Executor>,
+    programs: Mutex<VecDeque<(Digest, Program)>>,
+}
+
+impl Runner {
+    /// Blocks for as long as the rules run.
+    pub fn run(&self, rules: &Rules, parent_head: Head, bundle: Bytes) -> Result<Ran, RunError> {
+        let outcome = self.program(rules).and_then(|program| program.run(parent_head.0, bundle));
+        match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
+            Outcome::Head { head, fuel_used } => Ok(Ran { head: Head(head), fuel: fuel_used }),
+            Outcome::Invalid(why) => Err(RunError::Invalid(why.to_string())),
+        }
+    }
+
+    fn program(&self, rules: &Rules) -> Result<Program, lattice_executor::Fault> {
+        let hash = rules.hash();
+        if let Some((_, program)) = self.programs.lock().iter().find(|kept| kept.0 == hash) {
+            return Ok(program.clone());
+        }
+        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
+        let program = self.executor.get_or_init(Executor::new).compile(&rules.module, limits)?;
+        let mut programs = self.programs.lock();
+        programs.push_front((hash, program.clone()));
+        programs.truncate(PROGRAMS);
+        Ok(program)
+    }
+}

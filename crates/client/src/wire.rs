@@ -1,0 +1,237 @@
+//! What crosses the HTTP interface, as JSON. `docs/api.md` lists the routes.
+
+use crate::Problem;
+use lattice_protocol::{
+    BlockId, Candidate, ChainName, Digest, Head, Header, Limits, Proof, PublicKey, RelayHeader,
+    RulingKind, Timeline, Tip, ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+use std::{fmt, time::Duration};
+use utoipa::ToSchema;
+
+/// The request header of a hand-in that holds the signed block header, as hex of its borsh form.
+pub const SIGNED_HEADER: &str = "lattice-header";
+
+/// How often a backer that is at work says so. It is how a producer tells busy from frozen.
+pub const HEARTBEAT: Duration = Duration::from_millis(250);
+
+/// How far a block has come. The last four are ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    Received,
+    Backed,
+    Saved,
+    Included,
+    Approved,
+    Disputed,
+    Final,
+    Refused,
+    Invalid,
+    Orphaned,
+}
+
+impl Stage {
+    pub fn is_end(self) -> bool {
+        self >= Self::Final
+    }
+
+    /// Whether the block will not become final.
+    pub fn is_dead(self) -> bool {
+        self > Self::Final
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Received => "received",
+            Self::Backed => "backed",
+            Self::Saved => "saved",
+            Self::Included => "included",
+            Self::Approved => "approved",
+            Self::Disputed => "disputed",
+            Self::Final => "final",
+            Self::Refused => "refused",
+            Self::Invalid => "invalid",
+            Self::Orphaned => "orphaned",
+        }
+    }
+
+    fn reason(self) -> Option<&'static str> {
+        match self {
+            Self::Invalid => Some("a dispute found it invalid"),
+            Self::Orphaned => Some("an ancestor will never be final"),
+            _ => None,
+        }
+    }
+
+    fn waiting_for(self) -> Option<&'static str> {
+        match self {
+            Self::Received => Some("two backers to check it"),
+            Self::Backed => Some("two thirds of the validators to store their chunks"),
+            Self::Saved => Some("the log to include it"),
+            Self::Included => Some("approvals"),
+            Self::Approved => Some("its parent to be final"),
+            Self::Disputed => Some("the dispute to end"),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+/// A block's status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockStatus {
+    pub id: BlockId,
+    pub chain: ChainName,
+    pub number: u64,
+    pub parent: BlockId,
+    pub head: Head,
+    pub stage: Stage,
+    /// Why it is refused, invalid or orphaned.
+    pub reason: Option<String>,
+    /// What must happen next, unless it has ended.
+    pub waiting_for: Option<String>,
+    /// The id is its hash.
+    pub header: Header,
+    /// When the answering validator saw it saved, in milliseconds since 1970.
+    pub saved_ms: Option<u64>,
+    /// Once it is included.
+    pub timeline: Option<Timeline>,
+}
+
+impl BlockStatus {
+    pub fn new(header: &Header, stage: Stage) -> Self {
+        Self {
+            id: header.id(),
+            chain: header.chain.clone(),
+            number: header.number,
+            parent: header.parent,
+            head: header.head,
+            stage,
+            reason: stage.reason().map(Into::into),
+            waiting_for: stage.waiting_for().map(Into::into),
+            header: header.clone(),
+            saved_ms: None,
+            timeline: None,
+        }
+    }
+
+    /// The status that `proof` stands for.
+    pub fn ruled(proof: &Proof) -> Self {
+        let stage = match proof.ruling.kind {
+            RulingKind::Final => Stage::Final,
+            RulingKind::Invalid => Stage::Invalid,
+            RulingKind::Orphaned => Stage::Orphaned,
+            RulingKind::Upheld => Stage::Included,
+        };
+        Self::new(&proof.header, stage)
+    }
+}
+
+/// Rules, and the first block that must name them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RulesInfo {
+    pub from_number: u64,
+    pub hash: Digest,
+    pub limits: Limits,
+}
+
+/// A chain as the log has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChainInfo {
+    pub name: ChainName,
+    /// Its newest final block. Number 0 is the parent of its first.
+    #[serde(rename = "final")]
+    pub finalized: Tip,
+    /// Its newest included block.
+    pub included: Tip,
+    /// This period's backing group.
+    pub backers: Vec<ValidatorIndex>,
+    /// The hash of the rules that the next block to be included must name.
+    pub rules: Digest,
+    /// The limits of those rules.
+    pub limits: Limits,
+    /// The rules of all blocks after the final one, oldest first.
+    pub schedule: Vec<RulesInfo>,
+    pub owner: PublicKey,
+    pub producers: Vec<PublicKey>,
+    pub interval_ms: u32,
+    pub burst: u32,
+    /// What the owner's next order must carry.
+    pub sequence: u64,
+}
+
+impl ChainInfo {
+    /// The rules of block `number`, which must come after the final one.
+    pub fn rules_at(&self, number: u64) -> RulesInfo {
+        let next = RulesInfo { from_number: 0, hash: self.rules, limits: self.limits };
+        let begun = self.schedule.iter().rfind(|rules| rules.from_number <= number);
+        *begun.or(self.schedule.first()).unwrap_or(&next)
+    }
+}
+
+/// How a validator is doing. A gateway gives what validators lately told it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The newest final relay height.
+    pub height: u64,
+    /// Caught up and voting.
+    pub synced: bool,
+    /// The age of that relay block.
+    pub lag_s: f64,
+    pub disabled: Vec<ValidatorIndex>,
+    pub genesis: Option<Digest>,
+    /// Only from a validator.
+    pub validator: Option<ValidatorStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorStatus {
+    pub index: ValidatorIndex,
+    /// `starting`, `fenced`, `behind` or `voting`.
+    pub mode: String,
+    pub peers: usize,
+    /// Blocks that are included and have not ended.
+    pub pending: usize,
+    pub chunks_missing: u64,
+    pub chunks_restored: u64,
+    pub checks_begun: u64,
+    pub checks_waiting: usize,
+    /// Final blocks that it found invalid (R8).
+    pub alarms: u64,
+}
+
+/// One validator, as another sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorInfo {
+    pub index: ValidatorIndex,
+    pub identity: PublicKey,
+    pub api: String,
+    /// A guess.
+    pub live: bool,
+    pub quiet: bool,
+    pub disabled: bool,
+}
+
+/// A final relay header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RelayEntry {
+    pub digest: Digest,
+    pub header: RelayHeader,
+}
+
+/// One line of a backer's answer to a hand-in. The last is `saved` or `declined`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum HandInStep {
+    /// A heartbeat.
+    Working,
+    #[schema(value_type = Object)]
+    Saved(Box<Candidate>),
+    Declined(Problem),
+}
