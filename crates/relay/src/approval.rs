@@ -1,0 +1,140 @@
+//! The draw (R5), and the claims and approvals that make a certificate (R6).
+
+use crate::{
+    Pending, Rejection, State, draft::Draft, escalation::Step, event::about, pending::Checker,
+};
+use lattice_protocol::{
+    Approval, BadSignature, Beacon, Book, Claim, Level, Roster, Serial, ValidatorIndex,
+};
+
+impl State {
+    /// The heights that included a pending block, and whose beacon is not on the log.
+    pub fn awaited_beacons(&self) -> Vec<u64> {
+        let undrawn = self.pending().filter(|block| block.beacon.is_none());
+        let mut heights: Vec<_> = undrawn.map(|block| block.height).collect();
+        heights.dedup();
+        heights
+    }
+
+    pub(crate) fn vet_beacon(&self, beacon: &Beacon) -> Result<(), Rejection> {
+        if beacon.height > self.height() {
+            return Err(Rejection::Awaits("its height"));
+        }
+        let awaits = |block: &Pending| block.height == beacon.height && block.beacon.is_none();
+        self.pending().any(|block| awaits(block)).then_some(()).ok_or(Rejection::Obsolete)
+    }
+
+    /// The block with this serial, if it can use this validator's ticket, and the ticket's book.
+    fn ticket_for(
+        &self,
+        validator: ValidatorIndex,
+        serial: Serial,
+    ) -> Result<(&Pending, &Book), Rejection> {
+        if self.is_disabled(validator) {
+            return Err(Rejection::Disabled(validator));
+        }
+        if serial >= self.next_serial {
+            return Err(Rejection::Awaits("its block"));
+        }
+        let block = self.pending_at(serial).filter(|block| !block.approved);
+        let block = block.ok_or(Rejection::Obsolete)?;
+        let book = self.books.ticket(validator, serial).ok_or(Rejection::NoTicket(validator))?;
+        Ok((block, &book.body))
+    }
+
+    /// The claim's place among the checkers, its tranche, and the book that it must open.
+    pub(crate) fn vet_claim(
+        &self,
+        roster: &Roster,
+        claim: &Claim,
+    ) -> Result<(usize, Level, &Book), Rejection> {
+        let (block, book) = self.ticket_for(claim.validator, claim.serial)?;
+        let place = block.place(claim.validator).err().ok_or(Rejection::Duplicate)?;
+        let beacon = block.beacon.as_ref().ok_or(Rejection::Awaits("the beacon"))?;
+        let tranche = claim.tranche(roster, &block.id, beacon);
+        if tranche > block.level {
+            return Err(Rejection::Awaits("its tranche to open"));
+        }
+        Ok((place, tranche, book))
+    }
+
+    /// The checker whose approval it is, and that checker's place.
+    pub(crate) fn vet_approval(&self, approval: &Approval) -> Result<(usize, &Checker), Rejection> {
+        let (block, _) = self.ticket_for(approval.validator, approval.serial)?;
+        let place = block.place(approval.validator).map_err(|_| Rejection::Awaits("its claim"))?;
+        let checker = &block.checkers[place];
+        checker.approval.map_or(Ok((place, checker)), |_| Err(Rejection::Duplicate))
+    }
+
+    /// R6. Approvals by the disabled do not count, even those from before.
+    fn has_certificate(&self, roster: &Roster, block: &Pending) -> bool {
+        let counts = |c: &&Checker| c.approval.is_some() && !self.is_disabled(c.claim.validator);
+        let tranches = block.checkers.iter().filter(counts).map(|checker| checker.tranche);
+        roster.needs().certified(tranches).is_some()
+    }
+}
+
+impl Draft<'_> {
+    pub fn draw(&mut self, beacon: &Beacon) -> Result<(), Rejection> {
+        // R5: no honest share exists for a height that is still being proposed.
+        if beacon.height >= self.state.height() {
+            return Err(Rejection::Awaits("its height"));
+        }
+        self.state.vet_beacon(beacon)?;
+        beacon.check(self.roster)?;
+        self.state.groups.observe(beacon);
+        let (now, time_ms) = (self.state.now, self.state.time_ms);
+        for serial in self.state.serials(|block| block.height == beacon.height) {
+            let block = self.state.edit_pending(serial);
+            block.beacon = Some(*beacon);
+            block.drawn_ms = Some(time_ms);
+            block.step = Step::new(0, now);
+            self.events.push(about!(block, Drawn));
+        }
+        Ok(())
+    }
+
+    pub fn claim(&mut self, claim: &Claim) -> Result<(), Rejection> {
+        let (place, tranche, book) = self.state.vet_claim(self.roster, claim)?;
+        if !claim.opens(self.roster, book) {
+            return Err(BadSignature("claim").into());
+        }
+        let (claim, claimed_at) = (claim.clone(), self.state.now);
+        let checkers = &mut self.state.edit_pending(claim.serial).checkers;
+        checkers
+            .insert(place, Checker { claim, tranche, claimed_at, approval: None, quiet: false });
+        Ok(())
+    }
+
+    pub fn approve(&mut self, approval: &Approval) -> Result<(), Rejection> {
+        let (place, checker) = self.state.vet_approval(approval)?;
+        if approval.lock(self.roster) != checker.claim.lock {
+            return Err(BadSignature("approval").into());
+        }
+        if !checker.quiet {
+            self.state.credit_answer(approval.validator);
+        }
+        self.state.edit_pending(approval.serial).checkers[place].approval = Some(approval.secret);
+        Ok(())
+    }
+
+    /// Approves every block that has a certificate.
+    pub fn certify(&mut self) {
+        let state = &self.state;
+        let certified = |b: &Pending| b.is_being_checked() && state.has_certificate(self.roster, b);
+        for serial in state.serials(certified) {
+            self.state.measure_turnout(self.roster, serial);
+            self.state.note_the_quiet(self.roster, serial);
+            self.mark_approved(serial);
+        }
+    }
+
+    pub fn mark_approved(&mut self, serial: Serial) {
+        let time_ms = self.state.time_ms;
+        let block = self.state.edit_pending(serial);
+        if !block.approved {
+            (block.approved, block.approved_ms) = (true, Some(time_ms));
+            self.events.push(about!(block, Approved));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The time that timers use. They decide who works and when, never what is final.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// How much of a pause between relay blocks counts, beyond the pace.
+const SLACK_MS: u64 = 750;
+
+/// A point on the log. An answer needs both time and relay blocks to land, so timers count both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Moment {
+    pub height: u64,
+    /// Log time without its gaps: nobody is late while the log stands still.
+    pub steady_ms: u64,
+}
+
+impl Moment {
+    pub fn next(self, elapsed_ms: u64, pace_ms: u32) -> Self {
+        let counted_ms = elapsed_ms.min(u64::from(pace_ms) + SLACK_MS);
+        Self { height: self.height + 1, steady_ms: self.steady_ms + counted_ms }
+    }
+
+    /// Whether at least this many heights and this much time have passed since `then`.
+    pub fn is_past(self, then: Self, heights: u64, ms: u64) -> bool {
+        self.height >= then.height + heights && self.steady_ms >= then.steady_ms + ms
+    }
+}

@@ -1,0 +1,196 @@
+//! R7: accusations, votes, outcomes, and the order in which everyone works on them.
+
+use crate::{
+    Pending, Rejection, State,
+    draft::Draft,
+    event::about,
+    shared::{Shared, commit_whole},
+    state::known,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{
+    BlockId, ChainName, MAX_VOTES, Roster, RulingKind, Serial, Signed, Signers, ValidatorIndex,
+    Verdict, Votes,
+};
+use serde::{Deserialize, Serialize};
+
+/// Ended disputes that are remembered: more than a third of the validators can lose at once.
+const HISTORY: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Dispute {
+    pub accuser: ValidatorIndex,
+    pub opened_ms: u64,
+    pub valid: Signers,
+    pub invalid: Signers,
+    pub outcome: Option<Verdict>,
+}
+
+/// A dispute that is over. If it has no outcome it was moot: an ancestor was found invalid first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EndedDispute {
+    pub chain: ChainName,
+    pub id: BlockId,
+    pub number: u64,
+    pub serial: Serial,
+    pub included_ms: u64,
+    pub ended_ms: u64,
+    pub dispute: Dispute,
+}
+
+commit_whole!(EndedDispute);
+
+impl State {
+    /// Whether this validator is in good standing and has no unfinished dispute of its own.
+    pub fn may_accuse(&self, validator: ValidatorIndex) -> bool {
+        let open = self.pending().filter(|block| block.is_disputed());
+        let mut accusers = open.filter_map(|block| Some(block.dispute.as_ref()?.accuser));
+        !self.is_disabled(validator) && !accusers.any(|accuser| accuser == validator)
+    }
+
+    /// The disputes to work on, in the order that all validators share. A valid block soon has its
+    /// certificate and an invalid one never does, so real disputes come to the front.
+    pub fn dispute_queue(&self) -> Vec<Serial> {
+        let mut queue = Vec::new();
+        for chain in self.chains() {
+            let disputed = || self.pending_of(chain).filter(|block| block.is_disputed());
+            queue.extend(disputed().next());
+            queue.extend(disputed().find(|block| !block.approved));
+        }
+        let opened_ms = |block: &Pending| block.dispute.as_ref().map(|dispute| dispute.opened_ms);
+        queue.sort_by_key(|block| (block.approved, opened_ms(block), block.serial));
+        queue.dedup_by_key(|block| block.serial);
+        queue.iter().map(|block| block.serial).collect()
+    }
+
+    /// The disputes that ended last, oldest first. Open ones are on their pending blocks.
+    pub fn recent_disputes(&self) -> impl DoubleEndedIterator<Item = &EndedDispute> {
+        self.ended_disputes.iter().map(|ended| &**ended)
+    }
+
+    /// Votes are ready if any of their verdicts is. The others are skipped, and the same entry may
+    /// come again when their turn has come.
+    pub(crate) fn vet_votes(&self, roster: &Roster, votes: &Votes) -> Result<(), Rejection> {
+        known(roster, votes.validator)?;
+        if votes.verdicts.len() > MAX_VOTES {
+            return Err(Rejection::OutOfRange("the number of verdicts"));
+        }
+        let mut best = Rejection::Obsolete;
+        for &vote in &votes.verdicts {
+            match self.vet_verdict(votes.validator, vote) {
+                Ok(()) => return Ok(()),
+                Err(_) if matches!(best, Rejection::Awaits(_)) => {}
+                Err(rejection) => best = rejection,
+            }
+        }
+        Err(best)
+    }
+
+    fn vet_verdict(
+        &self,
+        validator: ValidatorIndex,
+        (serial, verdict): (Serial, Verdict),
+    ) -> Result<(), Rejection> {
+        if serial >= self.next_serial {
+            return Err(Rejection::Awaits("its block"));
+        }
+        let block = self.pending_at(serial).ok_or(Rejection::Obsolete)?;
+        match &block.dispute {
+            Some(_) if block.has_voted(validator) => Err(Rejection::Duplicate),
+            Some(Dispute { outcome: Some(_), .. }) => Err(Rejection::Obsolete),
+            // The disabled still vote: the thresholds never change.
+            Some(_) => Ok(()),
+            None if self.is_disabled(validator) => Err(Rejection::Disabled(validator)),
+            None if verdict == Verdict::Valid => Err(Rejection::Awaits("an accusation")),
+            None if self.may_accuse(validator) => Ok(()),
+            None => Err(Rejection::Awaits("the end of its accuser's last dispute")),
+        }
+    }
+
+    pub(crate) fn remember_dispute(&mut self, block: &Pending) {
+        let Some(dispute) = block.dispute.clone() else { return };
+        let history = self.ended_disputes.edit();
+        if history.len() >= HISTORY {
+            history.remove(0);
+        }
+        history.push(Shared::new(EndedDispute {
+            chain: block.header.body.chain.clone(),
+            id: block.id,
+            number: block.header.body.number,
+            serial: block.serial,
+            included_ms: block.included_ms,
+            ended_ms: self.time_ms,
+            dispute,
+        }));
+    }
+}
+
+impl Draft<'_> {
+    pub fn vote(&mut self, votes: &Signed<Votes>) -> Result<(), Rejection> {
+        self.state.vet_votes(self.roster, &votes.body)?;
+        votes.check(self.roster)?;
+        let (voter, opened_ms) = (votes.body.validator, self.state.time_ms);
+        let mut accuses = false;
+        for &(serial, verdict) in &votes.body.verdicts {
+            if self.state.vet_verdict(voter, (serial, verdict)).is_err() {
+                continue;
+            }
+            let block = self.state.edit_pending(serial);
+            if block.dispute.is_none() {
+                let accuser = voter;
+                accuses = true;
+                self.events.push(about!(block, Disputed, accuser));
+            }
+            let dispute = block.dispute.get_or_insert_with(|| {
+                let (valid, invalid) = Default::default();
+                Dispute { accuser: voter, opened_ms, valid, invalid, outcome: None }
+            });
+            match verdict {
+                Verdict::Valid => dispute.valid.insert(voter),
+                Verdict::Invalid => dispute.invalid.insert(voter),
+            };
+        }
+        if !self.state.is_disabled(voter) {
+            self.state.ballots.keep(votes, accuses);
+        }
+        Ok(())
+    }
+
+    /// R7. Ancestors have lower serials, so their outcomes come first and can make others moot.
+    pub fn end_disputes(&mut self) {
+        let two_thirds = self.roster.committee().two_thirds();
+        let outcome = |block: &Pending| match block.dispute.as_ref()? {
+            Dispute { outcome: Some(_), .. } => None,
+            dispute if dispute.invalid.len() >= two_thirds => Some(Verdict::Invalid),
+            dispute => (dispute.valid.len() >= two_thirds).then_some(Verdict::Valid),
+        };
+        let decided = self.state.pending().filter_map(|b| Some((b.serial, outcome(b)?)));
+        let decided: Vec<_> = decided.collect();
+        for &(serial, verdict) in &decided {
+            if self.state.pending.contains_key(&serial) {
+                self.end_dispute(serial, verdict);
+            }
+        }
+        if !decided.is_empty() {
+            let pending = &self.state.pending;
+            self.state.ballots.retain(|s| pending.get(&s).is_some_and(|block| block.is_disputed()));
+        }
+    }
+
+    fn end_dispute(&mut self, serial: Serial, verdict: Verdict) {
+        if let Some(dispute) = &mut self.state.edit_pending(serial).dispute {
+            dispute.outcome = Some(verdict);
+        }
+        if verdict == Verdict::Valid {
+            // Two thirds hold an honest first-hand verdict, which is more than a certificate does.
+            self.mark_approved(serial);
+        }
+        let block = self.state.pending[&serial].arc().clone();
+        self.state.remember_dispute(&block);
+        match verdict {
+            Verdict::Valid => self.rule(&block, RulingKind::Upheld),
+            Verdict::Invalid => self.throw_out(&block),
+        }
+        self.punish(&block, verdict);
+    }
+}

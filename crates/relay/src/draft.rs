@@ -1,0 +1,127 @@
+//! One step of the state machine: a relay block's entries in turn, then the decisions that follow.
+
+use crate::{Event, Rejection, Ruled, State};
+use lattice_protocol::{
+    Digest, Entry, Nonce, Roster, SavedCertificate, Signed, Signers, merkle::Tree,
+};
+
+/// The most bytes that a relay block's entries may have.
+pub const MAX_BLOCK_BYTES: usize = 2 << 20;
+
+/// The most inclusions in one relay block. Each costs every validator a pairing.
+pub const MAX_CANDIDATES: usize = 256;
+
+/// The result of a relay block.
+#[derive(Clone, Debug)]
+pub struct Applied {
+    pub state: State,
+    pub events: Vec<Event>,
+    pub ruled: Vec<Ruled>,
+}
+
+impl Applied {
+    /// What the relay header's `rulings` must be.
+    pub fn rulings_root(&self) -> Digest {
+        Tree::new(self.ruled.iter().map(|ruled| ruled.ruling.leaf()).collect()).root()
+    }
+}
+
+impl State {
+    /// The next height. It checks every signature, and one entry that is not ready rejects all.
+    pub fn apply(
+        &self,
+        roster: &Roster,
+        time_ms: u64,
+        entries: &[Entry],
+    ) -> Result<Applied, Rejection> {
+        if time_ms < self.time_ms {
+            return Err(Rejection::TimeWentBack);
+        }
+        let saved = entries.iter().filter_map(|entry| match entry {
+            Entry::Candidate(candidate) => Some((candidate.header.body.id(), &candidate.saved)),
+            _ => None,
+        });
+        let saved: Vec<_> = saved.collect();
+        if saved.len() > MAX_CANDIDATES {
+            return Err(Rejection::BlockFull);
+        }
+        SavedCertificate::check_all(roster, &saved)?;
+        let mut draft = Draft::new(roster, self, time_ms);
+        entries.iter().try_for_each(|entry| draft.push(entry))?;
+        Ok(draft.finish())
+    }
+}
+
+/// A relay block under way. Leaders and voters take the same path, so they cannot disagree.
+pub(crate) struct Draft<'a> {
+    pub roster: &'a Roster,
+    pub state: State,
+    pub events: Vec<Event>,
+    pub ruled: Vec<Ruled>,
+    bytes: usize,
+    first_serial: u64,
+    nonced: Signers,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(roster: &'a Roster, parent: &State, time_ms: u64) -> Self {
+        let mut state = parent.clone();
+        state.time_ms = time_ms.max(parent.time_ms);
+        state.now = parent.now.next(state.time_ms - parent.time_ms, roster.params().pace_ms);
+        state.groups.advance(roster, state.now.height);
+        Self {
+            roster,
+            state,
+            events: Vec::new(),
+            ruled: Vec::new(),
+            bytes: size_of::<u32>(),
+            first_serial: parent.next_serial,
+            nonced: Signers::default(),
+        }
+    }
+
+    /// An entry that is rejected changes nothing.
+    pub fn push(&mut self, entry: &Entry) -> Result<(), Rejection> {
+        let bytes = self.bytes + borsh::object_length(entry).unwrap_or(MAX_BLOCK_BYTES);
+        let included = self.state.next_serial - self.first_serial;
+        let too_many = matches!(entry, Entry::Candidate(_)) && included >= MAX_CANDIDATES as u64;
+        if bytes > MAX_BLOCK_BYTES || too_many {
+            return Err(Rejection::BlockFull);
+        }
+        match entry {
+            Entry::Order(order) => self.order(order),
+            Entry::Book(book) => self.book(book),
+            Entry::Beacon(beacon) => self.draw(beacon),
+            Entry::Votes(votes) => self.vote(votes),
+            Entry::Claim(claim) => self.claim(claim),
+            Entry::Approval(approval) => self.approve(approval),
+            Entry::Candidate(candidate) => self.include(candidate),
+            Entry::Nonce(nonce) => self.nonce(nonce),
+        }?;
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    /// Decisions wait for the end of the block, so an accusation anywhere in it stops finality.
+    pub fn finish(mut self) -> Applied {
+        self.end_disputes();
+        self.certify();
+        self.escalate();
+        self.finalize();
+        self.state.forget_old_books();
+        Applied { state: self.state, events: self.events, ruled: self.ruled }
+    }
+
+    fn nonce(&mut self, signed: &Signed<Nonce>) -> Result<(), Rejection> {
+        let Nonce { validator, nonce } = signed.body;
+        self.state.vet_nonce(self.roster, &signed.body)?;
+        if self.nonced.contains(validator) {
+            return Err(Rejection::Awaits("the next relay block"));
+        }
+        signed.check(self.roster)?;
+        self.nonced.insert(validator);
+        self.state.nonces.edit().insert(validator, nonce);
+        self.events.push(Event::Nonce { validator, nonce });
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! Adding checkers without a cascade. All of it decides who works and when, never what is final.
+//!
+//! A block's tranches open in *steps*. Once a step's claims have landed, the block is *judged* at
+//! every height: if approvals and live claims cannot make a certificate, another step opens.
+
+use crate::{Pending, State, clock::Moment, draft::Draft, event::about, pending::Checker};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{Level, Roster, Serial, TRANCHES};
+
+/// No step draws fewer validators than this, so the smallest networks simply ask everyone.
+const LEAST_DRAWN: usize = 12;
+
+/// The margin at which a step fails about once in 700 blocks.
+const SURE: usize = 30;
+
+/// The margin of the soft cap: a bare quorum fails to reach it once in 100,000 blocks.
+const CAP_MARGIN: usize = 43;
+
+/// An answer needs this many relay blocks to be sure of an honest leader, as well as its time.
+const QUIET_HEIGHTS: u64 = 3;
+
+/// The constants of escalation. `journal/escalation.md` says how they were chosen. *Margins* are
+/// in tenths of a standard deviation of the number drawn.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tuning {
+    pub first_margin: usize,
+    pub raise_margin: usize,
+    /// Up to this many checks are spent on a first level that hardly ever needs a raise.
+    pub cheap_checks: usize,
+    /// After this long a step is judged although its claims are still coming in.
+    pub settle_ms: u64,
+    /// A claim goes quiet after this long, plus twice the block's cost.
+    pub quiet_ms: u64,
+    /// Beyond the soft cap the level rises by one in this many times that long.
+    pub creep_quiets: u64,
+    /// About how many blocks the answer rate remembers.
+    pub memory_blocks: usize,
+    /// Added to the measured answer rate.
+    pub optimism_percent: usize,
+    /// The soft cap, and noting the quiet. Only experiments turn them off.
+    pub guarded: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            first_margin: 6,
+            raise_margin: 23,
+            cheap_checks: 60,
+            settle_ms: 900,
+            quiet_ms: 2000,
+            creep_quiets: 3,
+            memory_blocks: 8,
+            optimism_percent: 4,
+            guarded: true,
+        }
+    }
+}
+
+/// The tranches that opened last: those above `above`, up to the block's level.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Step {
+    pub above: Level,
+    opened_at: Moment,
+    /// Only first steps feed the answer rate, each once.
+    pub measured: bool,
+}
+
+impl Step {
+    pub fn new(above: Level, opened_at: Moment) -> Self {
+        Self { above, opened_at, measured: above > 0 }
+    }
+}
+
+/// What has become of a step's claims.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claims {
+    Coming,
+    Landed,
+    /// Most never came, so the log or the network is more likely at fault than the validators.
+    Lost,
+}
+
+/// The lowest level at which `have` answers from tranches up to `level`, and those whom the
+/// further tranches draw out of `answerers`, make a certificate with `margin` to spare.
+fn level_for(roster: &Roster, level: Level, have: usize, answerers: usize, margin: usize) -> Level {
+    let size = roster.committee().size();
+    let suffices = |&higher: &Level| {
+        // In hundredths of a validator. The 50 corrects for counts being whole numbers.
+        let drawn = answerers.min(size) * usize::from(higher - level);
+        let spare = (100 * have + drawn + 50).checked_sub(100 * roster.needs().at(higher));
+        let variance = (drawn * (100 * size - drawn) / size) as u64;
+        drawn >= 100 * LEAST_DRAWN
+            && spare.is_some_and(|s| 100 * (s as u64).pow(2) >= (margin as u64).pow(2) * variance)
+    };
+    (level + 1..TRANCHES).find(suffices).unwrap_or(TRANCHES)
+}
+
+impl State {
+    /// The level of a block that is included now, with this many tickets.
+    pub(crate) fn first_level(&self, roster: &Roster, tickets: usize) -> Level {
+        let answerers = self.expected_answerers(roster).min(tickets);
+        let lean = level_for(roster, 0, 0, answerers, self.tuning.first_margin);
+        let cheap = (self.tuning.cheap_checks * 100 / answerers).min(TRANCHES.into()) as Level;
+        lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap))
+    }
+
+    fn quiet_ms(&self, block: &Pending) -> u64 {
+        self.tuning.quiet_ms + 2 * u64::from(block.cost_ms)
+    }
+
+    fn answerers(&self, roster: &Roster, block: &Pending) -> usize {
+        self.expected_answerers(roster).min(block.tickets)
+    }
+
+    fn mark_quiet_claims(&mut self, serial: Serial) {
+        let Some(block) = self.pending_at(serial) else { return };
+        let (now, quiet_ms) = (self.now, self.quiet_ms(block));
+        let goes_quiet = |c: &Checker| {
+            !c.quiet && c.approval.is_none() && now.is_past(c.claimed_at, QUIET_HEIGHTS, quiet_ms)
+        };
+        if block.checkers.iter().any(goes_quiet) {
+            for checker in &mut self.edit_pending(serial).checkers {
+                checker.quiet |= goes_quiet(checker);
+            }
+        }
+    }
+
+    /// A step has landed once half of its claims are in, and their flow has ebbed or had its time.
+    /// So neither a censor's empty block nor a step that cannot show yet looks like a shortfall.
+    fn claims(&self, roster: &Roster, block: &Pending) -> Claims {
+        let (claims, expected) = self.step_turnout(block, self.answerers(roster, block));
+        let fresh = block.checkers.iter().filter(|checker| checker.claimed_at == self.now).count();
+        let past = |heights, ms| self.now.is_past(block.step.opened_at, heights, ms);
+        if 200 * claims < expected {
+            let lost = past(QUIET_HEIGHTS + 1, self.tuning.quiet_ms);
+            return if lost { Claims::Lost } else { Claims::Coming };
+        }
+        let ebbed = past(1, 0) && 4 * fresh <= claims;
+        if ebbed || past(0, self.tuning.settle_ms) { Claims::Landed } else { Claims::Coming }
+    }
+
+    /// The level that a judged block should have.
+    fn next_level(&self, roster: &Roster, block: &Pending, claims: Claims) -> Level {
+        let able = || block.checkers.iter().filter(|c| !self.is_disabled(c.claim.validator));
+        let live = || {
+            able().filter(|c| c.approval.is_some() || !c.quiet && !self.is_quiet(c.claim.validator))
+        };
+        if roster.needs().certified(live().map(|checker| checker.tranche)).is_some() {
+            return block.level;
+        }
+        // The newly drawn will go quiet about as often as those before them did.
+        let trusted = || able().filter(|checker| self.is_trusted(checker.claim.validator));
+        let failed = trusted().filter(|c| c.quiet && c.approval.is_none()).count();
+        let (usual, quorum) = (self.answerers(roster, block), roster.committee().quorum());
+        let answerers = (usual - usual * failed / trusted().count().max(1)).max(quorum);
+        let wanted =
+            level_for(roster, block.level, live().count(), answerers, self.tuning.raise_margin);
+
+        // If even the quiet claims could not make a certificate, no amount of waiting will.
+        let hopeless = roster.needs().certified(able().map(|checker| checker.tranche)).is_none();
+        if !self.tuning.guarded || hopeless && claims == Claims::Landed {
+            return wanted;
+        }
+        let creep_ms = self.tuning.creep_quiets * self.quiet_ms(block);
+        let creep = Level::from(self.now.is_past(block.step.opened_at, QUIET_HEIGHTS, creep_ms));
+        wanted.min(level_for(roster, 0, 0, quorum, CAP_MARGIN).max(block.level + creep))
+    }
+}
+
+impl Draft<'_> {
+    pub fn escalate(&mut self) {
+        let (state, roster) = (&mut self.state, self.roster);
+        let mut judged = Vec::new();
+        for serial in state.serials(Pending::is_being_checked) {
+            state.mark_quiet_claims(serial);
+            match state.claims(roster, &state.pending[&serial]) {
+                Claims::Coming => continue,
+                Claims::Landed => {
+                    state.measure_turnout(roster, serial);
+                    judged.push((serial, Claims::Landed));
+                }
+                Claims::Lost => judged.push((serial, Claims::Lost)),
+            }
+        }
+        // A second pass, so that each raise knows what all these blocks said of the answer rate.
+        for (serial, claims) in judged {
+            let level = state.next_level(roster, &state.pending[&serial], claims);
+            if level > state.pending[&serial].level {
+                let now = state.now;
+                let block = state.edit_pending(serial);
+                (block.step, block.level) = (Step::new(block.level, now), level);
+                self.events.push(about!(block, Raised, level));
+            }
+        }
+    }
+}

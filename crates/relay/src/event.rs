@@ -1,0 +1,110 @@
+//! What a relay block caused.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Level, Ruling, Serial, SignedHeader, Timeline, ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    Registered {
+        chain: ChainName,
+    },
+    ProducersChanged {
+        chain: ChainName,
+    },
+    Upgraded {
+        chain: ChainName,
+        rules: Digest,
+        from_number: u64,
+    },
+    Included {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Drawn {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    /// More tranches were opened.
+    Raised {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+        level: Level,
+    },
+    Approved {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Disputed {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+        accuser: ValidatorIndex,
+    },
+    Upheld {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Final {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Invalid {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Orphaned {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Disabled {
+        validator: ValidatorIndex,
+    },
+    /// A fenced validator's nonce is on the log (R12).
+    Nonce {
+        validator: ValidatorIndex,
+        nonce: Digest,
+    },
+}
+
+/// An [`Event`] about a pending block.
+macro_rules! about {
+    ($block:expr, $variant:ident $(, $field:ident)*) => {
+        $crate::Event::$variant {
+            chain: $block.header.body.chain.clone(),
+            id: $block.id,
+            number: $block.header.body.number,
+            serial: $block.serial,
+            $($field),*
+        }
+    };
+}
+pub(crate) use about;
+
+/// A ruling, with what an archive needs to know of its block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Ruled {
+    pub ruling: Ruling,
+    pub header: SignedHeader,
+    pub timeline: Timeline,
+}

@@ -1,0 +1,59 @@
+//! The ways in which a block stops being pending: final (R8), invalid or orphaned.
+
+use crate::{Pending, Ruled, draft::Draft, event::about};
+use lattice_protocol::{Ruling, RulingKind, Timeline, Tip};
+
+impl Draft<'_> {
+    /// R8. Parents have lower serials, so one pass finalizes a whole run of blocks.
+    pub fn finalize(&mut self) {
+        for serial in self.state.serials(|block| block.approved && !block.is_disputed()) {
+            let block = self.state.pending[&serial].arc().clone();
+            let header = &block.header.body;
+            if !header.extends(&self.state.chains[&header.chain].finalized) {
+                continue;
+            }
+            let chain = self.state.edit_chain(&header.chain);
+            chain.finalized = header.tip();
+            chain.serials.retain(|&other| other != serial);
+            chain.forget_the_past();
+            self.state.pending.edit().remove(&serial);
+            self.rule(&block, RulingKind::Final);
+        }
+    }
+
+    /// Drops an invalid block and its descendants. The chain carries on from the block's parent.
+    pub fn throw_out(&mut self, block: &Pending) {
+        let header = &block.header.body;
+        let chain = self.state.edit_chain(&header.chain);
+        let (number, id, head) = (header.number - 1, header.parent, header.parent_head);
+        chain.included = Tip { number, id, head };
+        chain.invalid.insert((header.number, block.id));
+        if chain.producers.contains(&block.header.key) {
+            chain.suspects.insert(block.header.key);
+        }
+        let kept = chain.serials.partition_point(|&serial| serial < block.serial);
+        for serial in chain.serials.split_off(kept) {
+            let Some(dropped) = self.state.pending.edit().remove(&serial) else { continue };
+            if dropped.is_disputed() {
+                self.state.remember_dispute(&dropped);
+            }
+            let itself = serial == block.serial;
+            self.rule(&dropped, if itself { RulingKind::Invalid } else { RulingKind::Orphaned });
+        }
+    }
+
+    pub fn rule(&mut self, block: &Pending, kind: RulingKind) {
+        self.events.push(match kind {
+            RulingKind::Final => about!(block, Final),
+            RulingKind::Invalid => about!(block, Invalid),
+            RulingKind::Upheld => about!(block, Upheld),
+            RulingKind::Orphaned => about!(block, Orphaned),
+        });
+        let ended_ms = (kind != RulingKind::Upheld).then_some(self.state.time_ms);
+        self.ruled.push(Ruled {
+            ruling: Ruling { block: block.id, serial: block.serial, kind },
+            header: block.header.clone(),
+            timeline: Timeline { ended_ms, ..block.timeline() },
+        });
+    }
+}

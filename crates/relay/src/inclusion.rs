@@ -1,0 +1,148 @@
+//! R4: the log checks everything about a block that running its rules cannot.
+
+use crate::{
+    Chain, Pending, Refusal, Rejection, State, draft::Draft, event::about, shared::Shared,
+};
+use lattice_protocol::{BlockId, Candidate, Roster, SignedHeader, WINDOW};
+
+/// Under a backlog each chain may still have this many blocks waiting for approval.
+const BACKLOG_SHARE: usize = 2;
+
+const BACKLOG_RETRY_MS: u64 = 500;
+
+/// A block that has waited this long for its approval holds up the rest of its chain.
+const OVERDUE_MS: u64 = 20_000;
+
+impl State {
+    /// Whether a backer may work on this block. Its parent need not be included yet, and it may be
+    /// pending already. The signature and the token bucket are not checked.
+    pub fn admit(&self, header: &SignedHeader) -> Result<(), Refusal> {
+        let chain = self.chain(&header.body.chain).ok_or(Refusal::UnknownChain)?;
+        let id = header.body.id();
+        if self.pending_of(chain).any(|block| block.id == id) {
+            return Ok(());
+        }
+        vet_header(chain, header, id)?;
+        self.vet_load(chain, header.body.number)
+    }
+
+    /// A chain's pending blocks, lowest first.
+    pub(crate) fn pending_of<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = &'a Pending> {
+        chain.serials.iter().filter_map(|serial| self.pending.get(serial)).map(|block| &**block)
+    }
+
+    /// Refusals that pass by themselves. Only a chain's own waiting blocks can bring one on it.
+    fn vet_load(&self, chain: &Chain, number: u64) -> Result<(), Refusal> {
+        if number - chain.finalized.number > WINDOW {
+            return Err(Refusal::WindowFull);
+        }
+        // A disputed block waits for the dispute, which is no sign of slow checks.
+        let waits = |block: &&Pending| !block.approved && !block.is_disputed();
+        let waiting = || self.pending_of(chain).filter(waits);
+        if waiting().any(|block| self.now.is_past(block.included_at, 0, OVERDUE_MS)) {
+            return Err(Refusal::Overdue);
+        }
+        let room = BACKLOG_SHARE * self.chains.len() + WINDOW as usize;
+        if waiting().count() >= BACKLOG_SHARE
+            && self.pending().map(|block| &**block).filter(waits).count() >= room
+        {
+            return Err(Refusal::Backlog { retry_after_ms: BACKLOG_RETRY_MS });
+        }
+        Ok(())
+    }
+
+    /// What can never pass comes first, so that such a candidate is not kept waiting.
+    pub(crate) fn vet_candidate(
+        &self,
+        roster: &Roster,
+        Candidate { header, backings, saved }: &Candidate,
+    ) -> Result<BlockId, Rejection> {
+        let (chain, id) = (&header.body.chain, header.body.id());
+        let chain = self.chain(chain).ok_or(Refusal::UnknownChain)?;
+        if self.pending_of(chain).any(|block| block.id == id) {
+            return Err(Rejection::Duplicate);
+        }
+        vet_header(chain, header, id)?;
+        if !saved.signers.fits(roster.committee()) {
+            return Err(Rejection::OutOfRange("a signer of the saved certificate"));
+        }
+        if saved.period > self.period() {
+            return Err(Rejection::Awaits("the saved certificate's period"));
+        }
+        if saved.period + 1 < self.period() {
+            return Err(Rejection::SavedTooLongAgo);
+        }
+        let [first, second] = backings.each_ref().map(|backing| &backing.body);
+        let stands = |v| self.may_back(roster, &chain.name, v);
+        if first.validator == second.validator
+            || ![first, second].iter().all(|one| one.block == id && stands(one.validator))
+        {
+            return Err(Rejection::WrongBackers);
+        }
+        if !header.body.extends(&chain.included) {
+            return Err(Rejection::Awaits("its parent"));
+        }
+        self.vet_load(chain, header.body.number)?;
+        // A quorum holds `faulty + 1` honest validators, whose approvals always suffice (R6).
+        if self.books.count(self.next_serial) < roster.committee().quorum() {
+            return Err(Rejection::Awaits("a quorum of books"));
+        }
+        if chain.next_token_ms() > self.time_ms {
+            return Err(Rejection::TooFast);
+        }
+        Ok(id)
+    }
+}
+
+fn vet_header(chain: &Chain, signed: &SignedHeader, id: BlockId) -> Result<(), Refusal> {
+    let header = &signed.body;
+    if !chain.producers.contains(&signed.key) {
+        return Err(Refusal::UnknownProducer);
+    }
+    if header.number <= chain.finalized.number {
+        return Err(Refusal::Stale);
+    }
+    if chain.invalid.contains(&(header.number, id)) {
+        return Err(Refusal::KnownInvalid);
+    }
+    let registered = chain.rules_at(header.number);
+    let (bytes, limit) = (header.bundle_bytes, registered.rules.limits.bundle_bytes);
+    if header.rules != registered.hash {
+        return Err(Refusal::WrongRules);
+    }
+    if bytes == 0 {
+        return Err(Refusal::Empty);
+    }
+    if bytes > limit {
+        return Err(Refusal::TooLarge { bytes, limit });
+    }
+    let parent_may_come = header.number - 1 > chain.included.number
+        && !chain.invalid.contains(&(header.number - 1, header.parent));
+    if !parent_may_come && !header.extends(&chain.included) {
+        return Err(Refusal::WrongParent);
+    }
+    Ok(())
+}
+
+impl Draft<'_> {
+    pub fn include(&mut self, candidate: &Candidate) -> Result<(), Rejection> {
+        let id = self.state.vet_candidate(self.roster, candidate)?;
+        candidate.header.check(self.roster)?;
+        candidate.backings.iter().try_for_each(|backing| backing.check(self.roster))?;
+        candidate.saved.check(self.roster, &id)?;
+
+        let state = &mut self.state;
+        let tickets = state.books.count(state.next_serial);
+        let block =
+            Pending::new(state, candidate, tickets, state.first_level(self.roster, tickets));
+        let time_ms = state.time_ms;
+        let chain = state.edit_chain(&candidate.header.body.chain);
+        chain.included = candidate.header.body.tip();
+        chain.serials.push(block.serial);
+        chain.spend_token(time_ms);
+        state.next_serial += 1;
+        self.events.push(about!(block, Included));
+        state.pending.edit().insert(block.serial, Shared::new(block));
+        Ok(())
+    }
+}

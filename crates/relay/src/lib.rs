@@ -1,0 +1,50 @@
+//! The relay log's state machine, and the pool from which a leader fills a relay block.
+//!
+//! Nothing here does I/O or reads a clock: a [`State`] and a relay block give the next state.
+//! `docs/protocol.md` states the rules (R1 to R12) that the comments cite. Each stage has a module,
+//! and `draft` is the one place that puts them in order:
+//!
+//! | stage | module |
+//! |---|---|
+//! | chains and their owners' orders | `chain`, `orders` |
+//! | commitments to tickets | `books` |
+//! | who may back a block | `groups` |
+//! | inclusion (R4) | `inclusion` |
+//! | the draw (R5), claims and approvals (R6) | `approval` |
+//! | adding checkers | `escalation`, `turnout` |
+//! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
+//! | finality (R8) | `finality` |
+
+mod approval;
+mod ballots;
+mod books;
+mod chain;
+mod clock;
+mod disputes;
+mod draft;
+mod escalation;
+mod event;
+mod finality;
+mod groups;
+mod inclusion;
+mod offence;
+mod orders;
+mod pending;
+mod pool;
+mod rejection;
+mod shared;
+mod state;
+mod turnout;
+
+pub use chain::{Chain, Registered};
+pub use disputes::{Dispute, EndedDispute};
+pub use draft::{Applied, MAX_BLOCK_BYTES, MAX_CANDIDATES};
+pub use escalation::Tuning;
+pub use event::{Event, Ruled};
+pub use groups::GROUP_SIZE;
+pub use offence::{Evidence, Offence, OffenceError};
+pub use orders::{MAX_BURST, MAX_CHAINS, MAX_TOTAL_MODULE_BYTES};
+pub use pending::Pending;
+pub use pool::Pool;
+pub use rejection::{Refusal, Rejection, Standing};
+pub use state::State;

@@ -1,0 +1,136 @@
+//! R9: only a signature on the losing side of a dispute is punished, and anyone can check it.
+
+use crate::{
+    Event, Pending, State,
+    draft::Draft,
+    shared::{Shared, commit_whole},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{
+    Approval, Backing, BadSignature, BlockId, Book, Claim, Proof, ProofError, Roster, RulingKind,
+    Serial, Signed, ValidatorIndex, Verdict, Votes,
+};
+use serde::{Deserialize, Serialize};
+
+/// What the offender signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    Backing(Signed<Backing>),
+    Votes(Signed<Votes>),
+    /// The signed book commits to the claim, and the claim to the approval.
+    Approval {
+        book: Box<Signed<Book>>,
+        claim: Box<Claim>,
+        approval: Approval,
+    },
+}
+
+/// Why a validator is disabled.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Offence {
+    pub validator: ValidatorIndex,
+    pub block: BlockId,
+    pub serial: Serial,
+    /// The relay height at which the dispute ended.
+    pub height: u64,
+    pub evidence: Evidence,
+}
+
+commit_whole!(Offence);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OffenceError {
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Signature(#[from] BadSignature),
+    #[error("the proof is not of a dispute's outcome on this block")]
+    OtherRuling,
+    #[error("the evidence does not show this validator on the losing side")]
+    NotOnLosingSide,
+}
+
+impl Offence {
+    /// Checks it against the genesis alone. `proof` is of the block's invalid or upheld ruling.
+    pub fn verify(&self, roster: &Roster, proof: &Proof) -> Result<(), OffenceError> {
+        let ruling = proof.verify_ruling(roster)?;
+        if (ruling.block, ruling.serial) != (self.block, self.serial) {
+            return Err(OffenceError::OtherRuling);
+        }
+        match ruling.kind {
+            RulingKind::Invalid => self.shows(roster, Verdict::Valid),
+            // A final block is valid too, and an archive may keep only a block's last proof.
+            RulingKind::Upheld | RulingKind::Final => self.shows(roster, Verdict::Invalid),
+            RulingKind::Orphaned => Err(OffenceError::OtherRuling),
+        }
+    }
+
+    /// Checks only that the validator gave this verdict on the block.
+    pub fn shows(&self, roster: &Roster, verdict: Verdict) -> Result<(), OffenceError> {
+        let (signer, said) = match &self.evidence {
+            Evidence::Backing(backing) => {
+                backing.check(roster)?;
+                let backed = backing.body.block == self.block;
+                (backing.body.validator, backed && verdict == Verdict::Valid)
+            }
+            Evidence::Votes(votes) => {
+                votes.check(roster)?;
+                (votes.body.validator, votes.body.verdicts.contains(&(self.serial, verdict)))
+            }
+            Evidence::Approval { book, claim, approval } => {
+                book.check(roster)?;
+                let approved = claim.opens(roster, &book.body)
+                    && claim.serial == self.serial
+                    && approval.lock(roster) == claim.lock
+                    && (approval.validator, approval.serial) == (claim.validator, claim.serial);
+                (claim.validator, approved && verdict == Verdict::Valid)
+            }
+        };
+        (said && signer == self.validator).then_some(()).ok_or(OffenceError::NotOnLosingSide)
+    }
+}
+
+impl State {
+    /// Everything on the log that was signed against this outcome.
+    fn losers(&self, block: &Pending, outcome: Verdict) -> Vec<(ValidatorIndex, Evidence)> {
+        let Some(dispute) = &block.dispute else { return Vec::new() };
+        let (mut losers, serial) = (Vec::new(), block.serial);
+        let (voters, lost) = match outcome {
+            Verdict::Valid => (&dispute.invalid, Verdict::Invalid),
+            Verdict::Invalid => (&dispute.valid, Verdict::Valid),
+        };
+        if outcome == Verdict::Invalid {
+            let backings = block.backings.iter().cloned().map(Evidence::Backing);
+            losers.extend(block.backers.into_iter().zip(backings));
+            losers.extend(block.checkers.iter().filter_map(|checker| {
+                let validator = checker.claim.validator;
+                let approval = Approval { validator, serial, secret: checker.approval? };
+                let book = Box::new(self.books.ticket(validator, serial)?.clone());
+                let claim = Box::new(checker.claim.clone());
+                Some((validator, Evidence::Approval { book, claim, approval }))
+            }));
+        }
+        losers.extend(voters.iter().filter_map(|validator| {
+            let votes = self.ballots.find(validator, (serial, lost))?;
+            Some((validator, Evidence::Votes(Signed::clone(votes))))
+        }));
+        losers
+    }
+}
+
+impl Draft<'_> {
+    pub fn punish(&mut self, block: &Pending, outcome: Verdict) {
+        let state = &mut self.state;
+        for (validator, evidence) in state.losers(block, outcome) {
+            if state.disabled.insert(validator) {
+                let (block, serial, height) = (block.id, block.serial, state.height());
+                let offence = Offence { validator, block, serial, height, evidence };
+                state.offences.edit().push(Shared::new(offence));
+                state.forget_note(validator);
+                state.ballots.forget(validator);
+                self.events.push(Event::Disabled { validator });
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The entries that a leader has been sent, and the relay block that it makes of them.
+//!
+//! Nothing is verified on the way in. Instead each sender has room of its own, so a forgery can
+//! displace only its sender's entries. What does not fit is dropped: senders repeat themselves.
+
+use crate::{Applied, MAX_CANDIDATES, Rejection, Standing, State, draft::Draft};
+use lattice_protocol::{
+    Candidate, Digest, Entry, Roster, SavedCertificate, SignedOrder, ValidatorIndex,
+};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+/// An entry that is still early after this many heights makes room.
+const KEEP_HEIGHTS: u64 = 64;
+
+/// A sender that was caught with a forgery is not heard, on that kind, for this many heights.
+const SHUN_HEIGHTS: u64 = 256;
+
+/// Orders are large, so they are verified on the way in and share one room.
+const ORDER_BYTES: usize = 16 << 20;
+
+/// In the order in which they go into a block: each may rest on those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Nonce,
+    Beacon,
+    Order,
+    Book,
+    Votes,
+    Claim,
+    Approval,
+    Candidate,
+}
+
+const KINDS: usize = Kind::Candidate as usize + 1;
+
+impl Kind {
+    /// How many entries one sender may have waiting.
+    fn room(self) -> usize {
+        match self {
+            Self::Nonce => 1,
+            Self::Book => 4,
+            Self::Order | Self::Beacon | Self::Votes | Self::Candidate => 64,
+            Self::Claim | Self::Approval => 256,
+        }
+    }
+}
+
+/// Entries of one sender and kind that have the same key say the same, and the newer one is kept.
+type Key = (u64, u64);
+
+fn classify(entry: &Entry) -> (Kind, Key) {
+    let mark = |signature| (0, Digest::of("pooled", signature).number());
+    match entry {
+        Entry::Nonce(_) => (Kind::Nonce, (0, 0)),
+        Entry::Beacon(beacon) => (Kind::Beacon, (beacon.height, 0)),
+        Entry::Order(order) => (Kind::Order, mark(&order.signature)),
+        Entry::Book(book) => (Kind::Book, (book.body.number, book.body.validator.into())),
+        Entry::Votes(votes) => (Kind::Votes, mark(&votes.signature)),
+        Entry::Claim(claim) => (Kind::Claim, (claim.serial, claim.validator.into())),
+        Entry::Approval(one) => (Kind::Approval, (one.serial, one.validator.into())),
+        Entry::Candidate(candidate) => (Kind::Candidate, mark(&candidate.header.signature)),
+    }
+}
+
+#[derive(Clone)]
+struct Waiting {
+    entry: Arc<Entry>,
+    since_height: u64,
+}
+
+type Room = Arc<BTreeMap<Key, Waiting>>;
+
+/// Clones are cheap, so a block can be built on a worker.
+#[derive(Clone)]
+pub struct Pool {
+    roster: Arc<Roster>,
+    rooms: [BTreeMap<ValidatorIndex, Room>; KINDS],
+    /// For each sender and kind, the height until which it is shunned. Clones share it, which is
+    /// how the pool learns what a build on a worker found.
+    shunned: Arc<[[AtomicU64; KINDS]]>,
+    dropped: u64,
+}
+
+impl Pool {
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let shunned = roster.committee().indices().map(|_| Default::default()).collect();
+        Self { roster, rooms: Default::default(), shunned, dropped: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rooms.iter().flat_map(BTreeMap::values).map(|room| room.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// How many entries were dropped for lack of room, or because their sender was shunned.
+    pub fn dropped(&self) -> u64 {
+        self.dropped
+    }
+
+    /// `from` must be the authenticated sender, who answers for the entry's signatures.
+    pub fn add(&mut self, state: &State, from: ValidatorIndex, entry: Entry) {
+        let (kind, key) = classify(&entry);
+        let room = self.rooms[kind as usize].get(&from);
+        let full = room.is_some_and(|room| room.len() >= kind.room() && !room.contains_key(&key));
+        if full || self.is_shunned(state, from, kind as usize) {
+            self.dropped += 1;
+            return;
+        }
+        if matches!(state.standing(&self.roster, &entry), Standing::Spent(_)) {
+            return;
+        }
+        if let Entry::Order(order) = &entry
+            && !self.takes_order(state, from, order)
+        {
+            return;
+        }
+        let waiting = Waiting { entry: Arc::new(entry), since_height: state.height() };
+        Arc::make_mut(self.rooms[kind as usize].entry(from).or_default()).insert(key, waiting);
+    }
+
+    /// One genuine order for each chain, so that no owner can crowd out another.
+    fn takes_order(&mut self, state: &State, from: ValidatorIndex, order: &SignedOrder) -> bool {
+        let size = |order| borsh::object_length(order).unwrap_or(ORDER_BYTES);
+        let mut bytes = size(order);
+        for (_, entry) in self.waiting(Kind::Order as usize) {
+            match entry {
+                Entry::Order(held) if held.body.chain() == order.body.chain() => return false,
+                Entry::Order(held) => bytes += size(held),
+                _ => {}
+            }
+        }
+        if bytes > ORDER_BYTES {
+            self.dropped += 1;
+            return false;
+        }
+        let genuine = order.check(&self.roster).is_ok();
+        if !genuine {
+            self.shun(state, from, Kind::Order as usize);
+        }
+        genuine
+    }
+
+    /// Drops what is spent, stale or forged. `state` should be final.
+    pub fn prune(&mut self, state: &State) {
+        for kind in 0..KINDS {
+            let mut rooms = std::mem::take(&mut self.rooms[kind]);
+            rooms.retain(|&from, room| {
+                Arc::make_mut(room).retain(|_, waiting| {
+                    match state.standing(&self.roster, &waiting.entry) {
+                        Standing::Ready => true,
+                        Standing::Early => state.height() < waiting.since_height + KEEP_HEIGHTS,
+                        Standing::Spent(_) => false,
+                    }
+                });
+                !room.is_empty() && !self.is_shunned(state, from, kind)
+            });
+            self.rooms[kind] = rooms;
+        }
+    }
+
+    /// Whether a block on top of `state` would do something. Timers and token buckets move only
+    /// with the log, so waiting for either is work too.
+    pub fn has_work(&self, state: &State) -> bool {
+        let has_use = |kind, from, entry| {
+            !self.is_shunned(state, from, kind)
+                && matches!(state.vet(&self.roster, entry), Ok(()) | Err(Rejection::TooFast))
+        };
+        state.pending().any(|block| block.is_being_checked())
+            || (0..KINDS).any(|kind| self.waiting(kind).any(|(from, e)| has_use(kind, from, e)))
+    }
+
+    /// The best valid block on top of `state`, and its result. A `time_ms` before the state's own
+    /// is taken as that.
+    pub fn build(&self, state: &State, time_ms: u64) -> (Vec<Entry>, Applied) {
+        let mut draft = Draft::new(&self.roster, state, time_ms);
+        let mut entries = Vec::new();
+        for kind in 0..KINDS {
+            let mut waiting: Vec<_> = self.waiting(kind).collect();
+            if kind == Kind::Candidate as usize {
+                self.prepare_candidates(&draft.state, &mut waiting);
+            }
+            for (from, entry) in waiting {
+                if self.is_shunned(state, from, kind) {
+                    continue;
+                }
+                match draft.push(entry) {
+                    Ok(()) => entries.push(entry.clone()),
+                    Err(rejection) if rejection.is_forgery() => self.shun(state, from, kind),
+                    Err(_) => {}
+                }
+            }
+        }
+        (entries, draft.finish())
+    }
+
+    /// Puts parents first and suspects last, and checks the saved certificates as one batch.
+    fn prepare_candidates(&self, state: &State, waiting: &mut [(ValidatorIndex, &Entry)]) {
+        fn candidate(entry: &Entry) -> Option<&Candidate> {
+            if let Entry::Candidate(candidate) = entry { Some(candidate) } else { None }
+        }
+        waiting.sort_by_cached_key(|(_, entry)| {
+            let header = &candidate(entry)?.header;
+            let chain = state.chain(&header.body.chain)?;
+            let ahead = header.body.number.saturating_sub(chain.included.number);
+            Some((chain.is_suspect(&header.key), ahead))
+        });
+        let mut batch = BTreeMap::new();
+        for &(from, entry) in &*waiting {
+            if let Some(candidate) = candidate(entry)
+                && batch.len() < MAX_CANDIDATES
+                && !self.is_shunned(state, from, Kind::Candidate as usize)
+                && let Ok(id) = state.vet_candidate(&self.roster, candidate)
+            {
+                batch.entry(&candidate.header.body.chain).or_insert((id, &candidate.saved));
+            }
+        }
+        // If the batch fails, each is checked alone as it goes in.
+        let _ = SavedCertificate::check_all(&self.roster, &Vec::from_iter(batch.into_values()));
+    }
+
+    fn waiting(&self, kind: usize) -> impl Iterator<Item = (ValidatorIndex, &Entry)> {
+        let rooms = self.rooms[kind].iter();
+        rooms.flat_map(|(&from, room)| room.values().map(move |waiting| (from, &*waiting.entry)))
+    }
+
+    /// Senders outside the committee always are.
+    fn is_shunned(&self, state: &State, from: ValidatorIndex, kind: usize) -> bool {
+        let until = self.shunned.get(usize::from(from));
+        until.is_none_or(|until| until[kind].load(Relaxed) > state.height())
+    }
+
+    fn shun(&self, state: &State, from: ValidatorIndex, kind: usize) {
+        self.shunned[usize::from(from)][kind].store(state.height() + SHUN_HEIGHTS, Relaxed);
+    }
+}

@@ -1,0 +1,115 @@
+//! Why an entry cannot go on the log, now or ever.
+
+use lattice_protocol::{BadSignature, ValidatorIndex};
+
+/// Why nobody should work on a block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no chain of this name is registered")]
+    UnknownChain,
+    #[error("this key is not one of the chain's producers")]
+    UnknownProducer,
+    #[error("the header does not name the rules that are registered for its number")]
+    WrongRules,
+    #[error("the bundle is empty")]
+    Empty,
+    #[error("the bundle has {bytes} bytes, and the chain allows {limit}")]
+    TooLarge { bytes: u32, limit: u32 },
+    #[error("the chain already has a final block with this number")]
+    Stale,
+    #[error("the block does not extend the chain's newest included block")]
+    WrongParent,
+    #[error("a dispute found this block invalid")]
+    KnownInvalid,
+    #[error("too many of the chain's blocks are not final yet")]
+    WindowFull,
+    #[error("the validators are behind with their checks")]
+    Backlog { retry_after_ms: u64 },
+    #[error("the approval of one of the chain's blocks is long overdue")]
+    Overdue,
+}
+
+impl Refusal {
+    /// When to ask again, if the same block may be accepted later.
+    pub fn retry_after_ms(&self) -> Option<u64> {
+        match self {
+            Self::WindowFull => Some(500),
+            Self::Backlog { retry_after_ms } => Some(*retry_after_ms),
+            Self::Overdue => Some(1000),
+            _ => None,
+        }
+    }
+}
+
+/// Why an entry, and so a relay block that holds it, is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Signature(#[from] BadSignature),
+    #[error("log time may not go back")]
+    TimeWentBack,
+    #[error("the relay block is too large")]
+    BlockFull,
+    #[error("it is on the log already")]
+    Duplicate,
+    #[error("it must wait for {0}")]
+    Awaits(&'static str),
+    #[error("it must wait for the chain's rate limit")]
+    TooFast,
+    #[error("it comes too late to matter")]
+    Obsolete,
+    #[error("{0} is out of range")]
+    OutOfRange(&'static str),
+    #[error("there is no validator {0}")]
+    UnknownValidator(ValidatorIndex),
+    #[error("validator {0} is disabled")]
+    Disabled(ValidatorIndex),
+    #[error("validator {0} had no book on the log when the block was included")]
+    NoTicket(ValidatorIndex),
+    #[error("it needs two different backers of this block, in good standing, from the group")]
+    WrongBackers,
+    #[error("the saved certificate is older than the last period")]
+    SavedTooLongAgo,
+    #[error("the order is not signed with the {0}'s key")]
+    Unauthorised(&'static str),
+    #[error("a chain of this name is registered already")]
+    NameTaken,
+    #[error("the chain's next order has sequence number {expected}")]
+    WrongSequence { expected: u64 },
+    #[error("an upgrade must start after block {included}, which is included already")]
+    UpgradeInThePast { included: u64 },
+    #[error("the network has no room for more {0}")]
+    NoRoom(&'static str),
+    #[error("the module is refused: {0}")]
+    Module(String),
+}
+
+impl Rejection {
+    /// Whether an honest validator would never have passed the entry on.
+    pub(crate) fn is_forgery(&self) -> bool {
+        matches!(self, Self::Signature(_) | Self::Module(_))
+    }
+}
+
+/// What a state thinks of an entry, if its signatures are good.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Ready,
+    /// It may be ready later.
+    Early,
+    /// It is on the log already, or never will be.
+    Spent(Rejection),
+}
+
+impl From<Result<(), Rejection>> for Standing {
+    fn from(result: Result<(), Rejection>) -> Self {
+        match result {
+            Ok(()) => Self::Ready,
+            Err(Rejection::Awaits(_) | Rejection::TooFast) => Self::Early,
+            Err(Rejection::Refused(refusal)) if refusal.retry_after_ms().is_some() => Self::Early,
+            Err(rejection) => Self::Spent(rejection),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Everything that the validators agree on after a relay block.
+
+use crate::{
+    Chain, EndedDispute, Offence, Pending, Rejection, Standing, Tuning,
+    ballots::Ballots,
+    books::Books,
+    clock::Moment,
+    groups::Groups,
+    shared::{Commit, Shared, commit_whole, write},
+    turnout::Turnout,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Entry, Nonce, Roster, Serial, Signers, ValidatorIndex,
+};
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+/// Clones are cheap. Its borsh form is a snapshot, to be trusted once its [`State::root`] matches.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    pub(crate) now: Moment,
+    pub(crate) time_ms: u64,
+    pub(crate) next_serial: Serial,
+    pub(crate) tuning: Tuning,
+    pub(crate) groups: Groups,
+    pub(crate) disabled: Signers,
+    pub(crate) turnout: Shared<Turnout>,
+    pub(crate) chains: Shared<BTreeMap<ChainName, Shared<Chain>>>,
+    pub(crate) books: Books,
+    pub(crate) pending: Shared<BTreeMap<Serial, Shared<Pending>>>,
+    pub(crate) ballots: Ballots,
+    pub(crate) ended_disputes: Shared<Vec<Shared<EndedDispute>>>,
+    /// One for each disabled validator.
+    pub(crate) offences: Shared<Vec<Shared<Offence>>>,
+    /// Each validator's newest (R12).
+    pub(crate) nonces: Shared<BTreeMap<ValidatorIndex, Digest>>,
+}
+
+commit_whole!(Digest);
+
+impl Commit for State {
+    fn commit(&self, out: &mut Vec<u8>) {
+        // No `..`, so that a new field cannot be left out of the root.
+        let Self {
+            now,
+            time_ms,
+            next_serial,
+            tuning,
+            groups,
+            disabled,
+            turnout,
+            chains,
+            books,
+            pending,
+            ballots,
+            ended_disputes,
+            offences,
+            nonces,
+        } = self;
+        write(out, &(now, time_ms, next_serial, tuning, groups, disabled));
+        let parts: [&dyn Commit; 8] =
+            [turnout, chains, books, pending, ballots, ended_disputes, offences, nonces];
+        parts.iter().for_each(|part| part.commit(out));
+    }
+}
+
+impl State {
+    /// The state at height zero. Fails if one of the genesis's chains could not be registered.
+    pub fn genesis(roster: &Roster) -> Result<Self, Rejection> {
+        Self::genesis_tuned(roster, Tuning::default())
+    }
+
+    /// The same with other escalation constants, for experiments. The root covers them.
+    pub fn genesis_tuned(roster: &Roster, tuning: Tuning) -> Result<Self, Rejection> {
+        let mut state = Self {
+            now: Moment::default(),
+            time_ms: 0,
+            next_serial: 0,
+            tuning,
+            groups: Groups::new(roster),
+            disabled: Signers::default(),
+            turnout: Shared::default(),
+            chains: Shared::default(),
+            books: Books::new(roster),
+            pending: Shared::default(),
+            ballots: Ballots::default(),
+            ended_disputes: Shared::default(),
+            offences: Shared::default(),
+            nonces: Shared::default(),
+        };
+        for registration in &roster.genesis().chains {
+            state.register_founding_chain(roster, registration)?;
+        }
+        Ok(state)
+    }
+
+    /// Commits to the whole state. Only parts that changed are hashed again.
+    pub fn root(&self) -> Digest {
+        self.digest()
+    }
+
+    pub fn height(&self) -> u64 {
+        self.now.height
+    }
+
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    pub fn next_serial(&self) -> Serial {
+        self.next_serial
+    }
+
+    pub fn chain(&self, name: &ChainName) -> Option<&Chain> {
+        self.chains.get(name).map(|chain| &**chain)
+    }
+
+    pub fn chains(&self) -> impl Iterator<Item = &Chain> {
+        self.chains.values().map(|chain| &**chain)
+    }
+
+    /// The blocks that are included and not yet final, by serial.
+    pub fn pending(&self) -> impl Iterator<Item = &Arc<Pending>> {
+        self.pending.values().map(Shared::arc)
+    }
+
+    pub fn pending_at(&self, serial: Serial) -> Option<&Arc<Pending>> {
+        self.pending.get(&serial).map(Shared::arc)
+    }
+
+    pub fn pending_block(&self, id: &BlockId) -> Option<&Arc<Pending>> {
+        self.pending().find(|block| block.id == *id)
+    }
+
+    pub fn is_disabled(&self, validator: ValidatorIndex) -> bool {
+        self.disabled.contains(validator)
+    }
+
+    pub fn offences(&self) -> impl Iterator<Item = &Offence> {
+        self.offences.iter().map(|offence| &**offence)
+    }
+
+    /// The newest of this validator's nonces on the log.
+    pub fn nonce(&self, validator: ValidatorIndex) -> Option<Digest> {
+        self.nonces.get(&validator).copied()
+    }
+
+    /// Whether `entry` could go on the log now. It checks no signature.
+    pub fn standing(&self, roster: &Roster, entry: &Entry) -> Standing {
+        self.vet(roster, entry).into()
+    }
+
+    pub(crate) fn vet(&self, roster: &Roster, entry: &Entry) -> Result<(), Rejection> {
+        match entry {
+            Entry::Order(order) => self.vet_order(roster, order),
+            Entry::Book(book) => self.vet_book(roster, &book.body),
+            Entry::Beacon(beacon) => self.vet_beacon(beacon),
+            Entry::Votes(votes) => self.vet_votes(roster, &votes.body),
+            Entry::Claim(claim) => self.vet_claim(roster, claim).map(drop),
+            Entry::Approval(approval) => self.vet_approval(approval).map(drop),
+            Entry::Candidate(candidate) => self.vet_candidate(roster, candidate).map(drop),
+            Entry::Nonce(nonce) => self.vet_nonce(roster, &nonce.body),
+        }
+    }
+
+    pub(crate) fn vet_nonce(&self, roster: &Roster, nonce: &Nonce) -> Result<(), Rejection> {
+        known(roster, nonce.validator)?;
+        if self.nonce(nonce.validator) == Some(nonce.nonce) {
+            return Err(Rejection::Duplicate);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn edit_pending(&mut self, serial: Serial) -> &mut Pending {
+        self.pending.edit().get_mut(&serial).expect("the block was found pending").edit()
+    }
+
+    pub(crate) fn edit_chain(&mut self, name: &ChainName) -> &mut Chain {
+        self.chains.edit().get_mut(name).expect("chains are never removed").edit()
+    }
+
+    /// The serials of the pending blocks that pass `test`, for loops that change the state.
+    pub(crate) fn serials(&self, test: impl Fn(&Pending) -> bool) -> Vec<Serial> {
+        self.pending().filter(|block| test(block)).map(|block| block.serial).collect()
+    }
+}
+
+pub(crate) fn known(roster: &Roster, validator: ValidatorIndex) -> Result<(), Rejection> {
+    let known = roster.committee().contains(validator);
+    known.then_some(()).ok_or(Rejection::UnknownValidator(validator))
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "State(height {}, {} pending)", self.height(), self.pending.len())
+    }
+}

@@ -1,0 +1,102 @@
+//! How many validators can be expected to answer a draw. It sizes levels, and decides nothing else.
+
+use crate::{Pending, State, shared::commit_whole};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{Level, Roster, Serial, TRANCHES, ValidatorIndex};
+use std::collections::BTreeMap;
+
+/// Rates are fractions of this.
+const WHOLE: usize = 1 << 12;
+
+/// Answers in time that a quiet validator must give before its claims are relied on again.
+const ANSWERS_OWED: u8 = 3;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Turnout {
+    /// Of the trusted validators who were drawn lately, the share that claimed.
+    rate: usize,
+    /// Those noted as quiet, and the answers that each still owes. This is not a punishment.
+    quiet: BTreeMap<ValidatorIndex, u8>,
+}
+
+commit_whole!(Turnout);
+
+impl Default for Turnout {
+    fn default() -> Self {
+        Self { rate: WHOLE, quiet: BTreeMap::new() }
+    }
+}
+
+impl State {
+    /// Whether this validator left a claim unanswered, and has not made up for it.
+    pub fn is_quiet(&self, validator: ValidatorIndex) -> bool {
+        self.turnout.quiet.contains_key(&validator)
+    }
+
+    /// How many validators are expected to answer when drawn. Progress needs a quorum anyway, so
+    /// no false alarm can make it less.
+    pub fn expected_answerers(&self, roster: &Roster) -> usize {
+        // The rate is noisy and misses claims in flight. Without this it would often buy a level.
+        let rate = (self.turnout.rate + WHOLE * self.tuning.optimism_percent / 100).min(WHOLE);
+        (self.trusted(roster) * rate / WHOLE).max(roster.committee().quorum())
+    }
+
+    pub(crate) fn is_trusted(&self, validator: ValidatorIndex) -> bool {
+        !self.is_quiet(validator) && !self.is_disabled(validator)
+    }
+
+    fn trusted(&self, roster: &Roster) -> usize {
+        roster.committee().size().saturating_sub(self.turnout.quiet.len() + self.offences.len())
+    }
+
+    /// Trusted claims from the block's newest step, and a hundred times the number expected if
+    /// `answerers` answer.
+    pub(crate) fn step_turnout(&self, block: &Pending, answerers: usize) -> (usize, usize) {
+        let in_step = block.checkers.iter().filter(|checker| checker.tranche > block.step.above);
+        let claims = in_step.filter(|checker| self.is_trusted(checker.claim.validator)).count();
+        let tranches: Level = block.level - block.step.above;
+        (claims, answerers * usize::from(tranches))
+    }
+
+    /// Adds a block's first step to the rate, once.
+    pub(crate) fn measure_turnout(&mut self, roster: &Roster, serial: Serial) {
+        let Some(block) = self.pending_at(serial).filter(|block| !block.step.measured) else {
+            return;
+        };
+        let (claims, seats) = self.step_turnout(block, self.trusted(roster).max(1));
+        let sample = claims * usize::from(TRANCHES) * WHOLE / seats;
+        let memory = self.tuning.memory_blocks;
+        let rate = &mut self.turnout.edit().rate;
+        *rate = (*rate * memory + sample) / (memory + 1);
+        self.edit_pending(serial).step.measured = true;
+    }
+
+    /// Notes those who left a certified block unanswered. The certificate shows that answers could
+    /// reach the log; if most came late, the block or the network was slow, and nobody is noted.
+    pub(crate) fn note_the_quiet(&mut self, roster: &Roster, serial: Serial) {
+        let Some(block) = self.pending_at(serial).cloned() else { return };
+        let in_time = block.checkers.iter().filter(|c| c.approval.is_some() && !c.quiet).count();
+        let quiet = block.checkers.iter().filter(|checker| checker.quiet);
+        if !self.tuning.guarded || quiet.clone().count() >= in_time {
+            return;
+        }
+        for validator in quiet.filter(|c| c.approval.is_none()).map(|c| c.claim.validator) {
+            let room = self.turnout.quiet.len() < roster.committee().faulty();
+            if room && self.is_trusted(validator) && !block.has_voted(validator) {
+                self.turnout.edit().quiet.insert(validator, ANSWERS_OWED);
+            }
+        }
+    }
+
+    pub(crate) fn credit_answer(&mut self, validator: ValidatorIndex) {
+        match self.turnout.quiet.get(&validator) {
+            Some(&owed) if owed > 1 => drop(self.turnout.edit().quiet.insert(validator, owed - 1)),
+            Some(_) => self.forget_note(validator),
+            None => {}
+        }
+    }
+
+    pub(crate) fn forget_note(&mut self, validator: ValidatorIndex) {
+        self.turnout.edit().quiet.remove(&validator);
+    }
+}
