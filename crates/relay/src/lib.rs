@@ -34,6 +34,8 @@ mod pool;
 mod rejection;
 mod shared;
 mod state;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod turnout;
 
 pub use chain::{Chain, Registered};

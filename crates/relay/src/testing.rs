@@ -1,0 +1,228 @@
+//! A dealt network with all its keys, which makes valid entries. For tests and models only.
+
+use crate::{Applied, Pending, Rejection, State};
+use lattice_protocol::{
+    Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainName, Digest, Entry, Head,
+    Header, KeySigned, Level, Limits, Order, Params, Receipt, Receipts, Registration, Roster,
+    Rules, SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip,
+    ValidatorIndex, ValidatorKeys, Verdict, Votes, deal,
+};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use std::sync::Arc;
+
+/// The name of the genesis's chain with this index.
+pub fn chain(index: usize) -> ChainName {
+    format!("chain-{index}").parse().expect("a valid name")
+}
+
+pub fn rules(variant: u64) -> Rules {
+    Rules { module: lattice_executor::toy::module(variant).into(), limits: Limits::default() }
+}
+
+/// A clone is a fork: the same keys, with a log of its own from there on.
+#[derive(Clone)]
+pub struct Net {
+    pub roster: Arc<Roster>,
+    pub keys: Arc<[ValidatorKeys]>,
+    pub tickets: Arc<[Tickets]>,
+    pub registrar: SigningKey,
+    /// Owns and produces every chain of the genesis.
+    pub producer: SigningKey,
+    pub state: State,
+}
+
+impl Net {
+    /// A network at height 1, with everyone's first book on the log.
+    pub fn new(validators: ValidatorIndex, chains: usize) -> Self {
+        let mut net = Self::at_genesis(validators, chains, Params::default());
+        net.step(&net.books_due());
+        net
+    }
+
+    pub fn at_genesis(validators: ValidatorIndex, chains: usize, params: Params) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(validators.into());
+        let producer = SigningKey::new(&Seed::random(&mut rng));
+        let register = |index| Registration::new(chain(index), producer.public(), rules(0));
+        let chains = (0..chains).map(register).collect();
+        let founded = deal(&mut rng, validators, params, chains, |_| Default::default());
+        let roster = Roster::new(founded.genesis).expect("a dealt genesis");
+        let tickets = (0..).zip(&founded.validators);
+        Self {
+            tickets: tickets.map(|(v, keys)| Tickets::new(roster.clone(), keys, v)).collect(),
+            state: State::genesis(&roster).expect("toy chains"),
+            keys: founded.validators.into(),
+            registrar: SigningKey::new(&founded.registrar),
+            producer,
+            roster,
+        }
+    }
+
+    pub fn everyone(&self) -> std::ops::Range<ValidatorIndex> {
+        self.roster.committee().indices()
+    }
+
+    pub fn identity(&self, validator: ValidatorIndex) -> SigningKey {
+        self.keys[usize::from(validator)].seed.identity()
+    }
+
+    /// What the next relay block would do, one pace later.
+    pub fn try_step(&self, entries: &[Entry]) -> Result<Applied, Rejection> {
+        let time_ms = self.state.time_ms() + u64::from(self.roster.params().pace_ms);
+        self.state.apply(&self.roster, time_ms, entries)
+    }
+
+    /// Applies the next relay block, which must be valid.
+    #[track_caller]
+    pub fn step(&mut self, entries: &[Entry]) -> Applied {
+        let applied = self.try_step(entries).expect("a valid relay block");
+        self.state = applied.state.clone();
+        applied
+    }
+
+    /// Applies empty relay blocks for this long.
+    pub fn idle(&mut self, ms: u64) {
+        let until_ms = self.state.time_ms() + ms;
+        while self.state.time_ms() < until_ms {
+            self.step(&[]);
+        }
+    }
+
+    pub fn book(&self, validator: ValidatorIndex, number: u64) -> Entry {
+        let book = self.tickets[usize::from(validator)].book(number);
+        Entry::Book(Box::new(Signed::new(&self.roster, &self.identity(validator), book)))
+    }
+
+    pub fn books_due(&self) -> Vec<Entry> {
+        let due = |v| self.state.books_due(v).into_iter().map(move |number| self.book(v, number));
+        self.everyone().flat_map(due).collect()
+    }
+
+    pub fn order(&self, key: &SigningKey, order: Order) -> Entry {
+        Entry::Order(Box::new(KeySigned::new(&self.roster, key, order)))
+    }
+
+    /// A child of the chain's newest included block. No bundle exists for it.
+    pub fn header(&self, chain: &ChainName, salt: u64) -> Header {
+        self.child(chain, self.state.chain(chain).expect("a known chain").included, salt)
+    }
+
+    pub fn child(&self, chain: &ChainName, parent: Tip, salt: u64) -> Header {
+        let number = parent.number + 1;
+        Header {
+            chain: chain.clone(),
+            number,
+            parent: parent.id,
+            parent_head: parent.head,
+            head: Head(Digest::of("head", &(parent, salt)).0),
+            rules: self.state.chain(chain).expect("a known chain").rules_at(number).hash,
+            bundle_bytes: 1000,
+            chunk_root: Digest::of("chunks", &salt),
+        }
+    }
+
+    pub fn sign(&self, header: Header) -> SignedHeader {
+        KeySigned::new(&self.roster, &self.producer, header)
+    }
+
+    pub fn backing(&self, validator: ValidatorIndex, block: BlockId) -> Signed<Backing> {
+        let backing = Backing { validator, block, cost_ms: 20 };
+        Signed::new(&self.roster, &self.identity(validator), backing)
+    }
+
+    /// A certificate from the first `two_thirds` validators.
+    pub fn saved(&self, block: BlockId, period: u64) -> SavedCertificate {
+        let mut receipts = Receipts::new(block, period);
+        for (v, keys) in (0..).zip(&self.keys[..self.roster.committee().two_thirds()]) {
+            receipts.add(v, &Receipt::new(&self.roster, keys, block, period));
+        }
+        receipts.certify(&self.roster).expect("enough good receipts")
+    }
+
+    /// The header, signed, saved, and backed by the first two of its group.
+    pub fn candidate(&self, header: Header) -> Candidate {
+        let (id, group) = (header.id(), self.state.backers(&self.roster, &header.chain));
+        Candidate {
+            header: self.sign(header),
+            backings: [group[0], group[1]].map(|backer| self.backing(backer, id)),
+            saved: self.saved(id, self.state.period()),
+        }
+    }
+
+    pub fn beacon(&self, height: u64) -> Beacon {
+        let mut shares = BeaconShares::new(height);
+        for (v, keys) in (0..).zip(&self.keys[..self.roster.committee().quorum()]) {
+            shares.add(v, &BeaconShare::new(&self.roster, keys, height).expect("a dealt share"));
+        }
+        shares.recover(&self.roster).expect("a quorum of good shares")
+    }
+
+    pub fn claim(&self, validator: ValidatorIndex, serial: Serial) -> Entry {
+        Entry::Claim(Box::new(self.tickets[usize::from(validator)].claim(serial)))
+    }
+
+    pub fn approval(&self, validator: ValidatorIndex, serial: Serial) -> Entry {
+        Entry::Approval(self.tickets[usize::from(validator)].approval(serial))
+    }
+
+    pub fn votes(&self, validator: ValidatorIndex, verdicts: &[(Serial, Verdict)]) -> Entry {
+        let votes = Votes { validator, verdicts: verdicts.to_vec() };
+        Entry::Votes(Signed::new(&self.roster, &self.identity(validator), votes))
+    }
+
+    #[track_caller]
+    pub fn block(&self, serial: Serial) -> Arc<Pending> {
+        self.state.pending_at(serial).expect("a pending block").clone()
+    }
+
+    /// Everyone's tranche for a pending block.
+    pub fn tranches(&self, serial: Serial) -> Vec<Level> {
+        let block = self.block(serial);
+        let beacon = block.beacon.unwrap_or_else(|| self.beacon(block.height));
+        let tranche = |t: &Tickets| t.claim(serial).tranche(&self.roster, &block.id, &beacon);
+        self.tickets.iter().map(tranche).collect()
+    }
+
+    /// Those in a pending block's open tranches who may claim, and have not.
+    pub fn drawn(&self, serial: Serial) -> Vec<ValidatorIndex> {
+        let (block, tranches) = (self.block(serial), self.tranches(serial));
+        let able = |v| self.state.has_ticket(v, serial) && !self.state.is_disabled(v);
+        let open = |v| tranches[usize::from(v)] <= block.level && !block.has_claimed(v);
+        self.everyone().filter(|&v| able(v) && open(v)).collect()
+    }
+
+    /// A claim and an approval from each of `validators`.
+    pub fn checks(&self, serial: Serial, validators: &[ValidatorIndex]) -> Vec<Entry> {
+        validators.iter().flat_map(|&v| [self.claim(v, serial), self.approval(v, serial)]).collect()
+    }
+
+    /// Includes the chain's next block, in a relay block of its own.
+    #[track_caller]
+    pub fn include(&mut self, chain: &ChainName) -> Serial {
+        let candidate = self.candidate(self.header(chain, self.state.height()));
+        self.step(&[Entry::Candidate(Box::new(candidate))]);
+        self.state.next_serial() - 1
+    }
+
+    /// Puts a pending block's beacon on the log, if it is not there.
+    #[track_caller]
+    pub fn draw(&mut self, serial: Serial) {
+        let block = self.block(serial);
+        if block.beacon.is_none() {
+            self.step(&[Entry::Beacon(self.beacon(block.height))]);
+        }
+    }
+
+    /// Lets everyone who is drawn answer, until the block is approved.
+    #[track_caller]
+    pub fn approve(&mut self, serial: Serial) {
+        self.draw(serial);
+        for _ in 0..1000 {
+            if self.state.pending_at(serial).is_none_or(|block| block.approved) {
+                return;
+            }
+            self.step(&self.checks(serial, &self.drawn(serial)));
+        }
+        panic!("block {serial} was never approved");
+    }
+}
