@@ -7,7 +7,9 @@
 mod canvass;
 mod deliver;
 mod draft;
+pub mod gateway;
 mod groups;
+pub mod http;
 mod peers;
 mod problem;
 mod reads;

@@ -1,0 +1,181 @@
+//! Taking a bundle: choosing its parent, signing it, and writing it down before the answer.
+
+use super::{Gateway, ledger::QUEUE};
+use crate::{
+    Code, Draft, Problem, RunError, blocking,
+    draft::describes,
+    wire::{BlockStatus, ChainInfo, Stage},
+};
+use bytes::Bytes;
+use lattice_protocol::{BlockId, Head, Header, Tip};
+use std::{sync::Arc, time::Duration};
+
+/// How long a post waits for a doubt about its parent to be settled.
+const DOUBT_TIME: Duration = Duration::from_secs(5);
+
+pub(super) struct Post {
+    pub bundle: Bytes,
+    pub parent: Option<BlockId>,
+    pub head: Option<Head>,
+}
+
+impl Gateway {
+    /// Must not be cancelled: the disk and the ledger change together.
+    pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
+        let terms = self.ledger.borrow().terms.clone()?;
+        self.until(DOUBT_TIME, |ledger| ledger.newest(&terms).is_some()).await;
+        let _writing = self.writing.lock().await;
+        let parent = self.parent(&terms, post.parent).await?;
+        if let Some(child) = self.child_of(parent).await? {
+            return self.again(child, parent, post).await;
+        }
+        self.has_room(&terms, parent, &post)?;
+        let draft = self.draft(&terms, parent, post).await?;
+        let known = self.ledger.borrow().status(draft.id());
+        if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
+            return Ok(status);
+        }
+        let written = draft.clone();
+        self.on_disk(move |disk| disk.accept(&written)).await.map_err(|error| {
+            tracing::error!(%error, "a block cannot be written");
+            Code::Unavailable.because("the gateway cannot write to its disk")
+        })?;
+        let status = BlockStatus::new(&draft.header.body, Stage::Received);
+        self.change(|ledger| {
+            ledger.add(draft.header.body.clone());
+            ledger.counts.accepted += 1;
+        });
+        let _ = self.stages.send(status.clone());
+        self.start_deliveries(Some(draft));
+        Ok(status)
+    }
+
+    async fn parent(&self, terms: &ChainInfo, named: Option<BlockId>) -> Result<Tip, Problem> {
+        let (newest, known) = {
+            let ledger = self.ledger.borrow();
+            (ledger.newest(terms), named.and_then(|id| ledger.status(id)))
+        };
+        let doubt = || Code::Unavailable.because("the log has a rival of a block handed in here");
+        let Some(id) = named else { return newest.ok_or_else(doubt) };
+        if let Some(tip) = newest.into_iter().chain([terms.finalized]).find(|tip| tip.id == id) {
+            return Ok(tip);
+        }
+        if id == BlockId::ZERO {
+            // The chain has begun, so this can only be a repeat, and the head is not needed.
+            return Ok(Tip { number: 0, id, head: Head::ZERO });
+        }
+        let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
+        let status = match known {
+            Some(status) => status,
+            None => match self.client.block(id).await {
+                // Nobody may be seeing it onto the log, and its child would wait for ever.
+                Ok(status) if status.stage < Stage::Included => return Err(unknown()),
+                Ok(status) => status,
+                Err(error) if error.code() == Some(Code::UnknownBlock) => return Err(unknown()),
+                Err(error) => return Err(error.into()),
+            },
+        };
+        match status.stage {
+            _ if status.chain != self.chain => Err(unknown()),
+            dead if dead.is_dead() => {
+                Err(Code::WrongParent.because(format!("the parent is {dead}")))
+            }
+            _ => Ok(status.header.tip()),
+        }
+    }
+
+    /// The block that has taken the number after `parent`, if one has.
+    async fn child_of(&self, parent: Tip) -> Result<Option<BlockStatus>, Problem> {
+        let number = parent.number + 1;
+        let (alive, final_number, included) = {
+            let ledger = self.ledger.borrow();
+            let alive = ledger.alive.get(&number).map(|b| BlockStatus::new(&b.header, b.stage));
+            let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
+            let foreign = included.filter(|tip| ledger.status(tip.id).is_none());
+            (alive, ledger.final_number(), foreign)
+        };
+        if alive.is_some() {
+            return Ok(alive);
+        }
+        if number <= final_number {
+            let proof = self.final_proof(&self.chain, number).await.map_err(|problem| {
+                let lagging = problem.code == Code::NotFinal;
+                if lagging { Code::Unavailable.because(problem) } else { problem }
+            })?;
+            return Ok(Some(BlockStatus::ruled(&proof)));
+        }
+        // An earlier run, or another producer, may have blocks on the log that are not final.
+        let Some(mut tip) = included.filter(|tip| tip.number >= number).map(|tip| tip.id) else {
+            return Ok(None);
+        };
+        loop {
+            let status = self.client.block(tip).await?;
+            if status.number <= number {
+                return Ok(Some(status).filter(|status| !status.stage.is_dead()));
+            }
+            tip = status.parent;
+        }
+    }
+
+    /// The same block again is harmless. Another would fork the chain.
+    async fn again(
+        &self,
+        child: BlockStatus,
+        parent: Tip,
+        post: Post,
+    ) -> Result<BlockStatus, Problem> {
+        let (roster, header) = (self.client.roster().clone(), child.header.clone());
+        let same = move |header: &Header| {
+            header.parent == parent.id
+                && post.head.is_none_or(|head| head == header.head)
+                && describes(&roster, header, &post.bundle)
+        };
+        if blocking(move || same(&header)).await {
+            return Ok(child);
+        }
+        let BlockStatus { number, id, stage, .. } = child;
+        let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
+        Err(Code::WrongParent.because(taken))
+    }
+
+    fn has_room(&self, terms: &ChainInfo, parent: Tip, post: &Post) -> Result<(), Problem> {
+        let producer = self.key.public();
+        if !terms.producers.contains(&producer) {
+            let why = format!("the gateway's key {producer} is not a producer of {}", self.chain);
+            return Err(Code::UnknownProducer.because(why));
+        }
+        let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes;
+        if post.bundle.len() > limit as usize {
+            return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));
+        }
+        let room = {
+            let ledger = self.ledger.borrow();
+            let full = || Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
+            ledger.readiness().and_then(|_| match ledger.alive.len() < QUEUE {
+                true => Ok(()),
+                false => Err(full().retry_in(terms.interval_ms.into())),
+            })
+        };
+        room.inspect_err(|_| self.change(|ledger| ledger.counts.turned_away += 1))
+    }
+
+    async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
+        let (number, Post { bundle, head, .. }) = (parent.number + 1, post);
+        let hash = terms.rules_at(number).hash;
+        let head = match head {
+            Some(head) => head,
+            None => {
+                let rules = self.client.rules(&self.chain, number, hash).await?;
+                let (client, bundle) = (self.client.clone(), bundle.clone());
+                match blocking(move || client.0.runner.run(&rules, parent.head, bundle)).await {
+                    Ok(ran) => ran.head,
+                    Err(why @ RunError::Invalid(_)) => return Err(Code::InvalidBlock.because(why)),
+                    Err(why @ RunError::Fault(_)) => return Err(Code::Unavailable.because(why)),
+                }
+            }
+        };
+        let (roster, key, chain) =
+            (self.client.roster().clone(), self.key.clone(), self.chain.clone());
+        Ok(blocking(move || Draft::new(&roster, &key, chain, parent, hash, head, bundle)).await)
+    }
+}

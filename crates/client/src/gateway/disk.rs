@@ -1,0 +1,197 @@
+//! The gateway's data directory. Each file appears whole or not at all, and is synced.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `owner` | the genesis and chain that it belongs to; locked while a gateway runs |
+//! | `queue/NUMBER-ID` | an accepted block that has not ended |
+//! | `dead/NUMBER-ID` | the status of a block that will not be final |
+//! | `final` | the newest block that was seen final |
+
+use crate::{Draft, draft::describes, wire::BlockStatus};
+use lattice_protocol::{ChainName, Header, Roster, SignedHeader, Tip, decode, encode};
+use parking_lot::Mutex;
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("{0}: {1}")]
+    Io(PathBuf, io::Error),
+    #[error("another gateway is using the data directory {0}")]
+    Locked(PathBuf),
+    #[error("the data directory {0} belongs to another chain or genesis")]
+    Foreign(PathBuf),
+    #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
+    Damaged(PathBuf),
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
+    move |error| DiskError::Io(path.to_owned(), error)
+}
+
+/// What an earlier run left.
+#[derive(Default)]
+pub(super) struct Found {
+    pub queue: Vec<Header>,
+    pub dead: Vec<BlockStatus>,
+    pub finalized: Option<Tip>,
+}
+
+pub(super) struct Disk {
+    root: PathBuf,
+    roster: Arc<Roster>,
+    /// The number in `final`.
+    final_number: Mutex<u64>,
+    _lock: File,
+}
+
+impl Disk {
+    pub fn open(
+        root: &Path,
+        roster: Arc<Roster>,
+        chain: &ChainName,
+    ) -> Result<(Self, Found), DiskError> {
+        for folder in ["queue", "dead"] {
+            fs::create_dir_all(root.join(folder)).map_err(at(root))?;
+        }
+        let _lock = claim(root, &format!("{} {chain}\n", roster.hash()))?;
+        let disk = Self { root: root.to_owned(), roster, final_number: Mutex::new(0), _lock };
+        let mut found = Found::default();
+        // Losing either of these costs only an answer that the network can give again.
+        for path in disk.list("dead")? {
+            found.dead.extend(read_json::<BlockStatus>(&path));
+        }
+        found.finalized = read_json(&root.join("final"));
+        *disk.final_number.lock() = found.finalized.map_or(0, |tip| tip.number);
+        for path in disk.list("queue")? {
+            let header = disk.read(&path)?.header.body;
+            // A crash may come between recording a death and removing the block.
+            match found.dead.iter().any(|dead| dead.header == header) {
+                true => remove(&path)?,
+                false => found.queue.push(header),
+            }
+        }
+        Ok((disk, found))
+    }
+
+    pub fn accept(&self, draft: &Draft) -> Result<(), DiskError> {
+        let header = &draft.header.body;
+        self.forget(header)?;
+        write(&self.path("queue", header), &encode(&(&draft.header, &draft.bundle)))
+    }
+
+    pub fn load(&self, header: &Header) -> Result<Draft, DiskError> {
+        self.read(&self.path("queue", header))
+    }
+
+    /// Records deaths, descendants first, so that a crash never leaves a block without its parent.
+    pub fn bury(&self, family: &[BlockStatus]) -> Result<(), DiskError> {
+        for status in family.iter().rev() {
+            write(&self.path("dead", &status.header), &json(status))?;
+            remove(&self.path("queue", &status.header))?;
+        }
+        sync(&self.root.join("queue"))
+    }
+
+    pub fn finalize(&self, header: &Header) -> Result<(), DiskError> {
+        let mut number = self.final_number.lock();
+        if header.number > *number {
+            write(&self.root.join("final"), &json(&header.tip()))?;
+            *number = header.number;
+        }
+        remove(&self.path("queue", header))
+    }
+
+    /// Removes the record of a death.
+    pub fn forget(&self, header: &Header) -> Result<(), DiskError> {
+        let path = self.path("dead", header);
+        if path.exists() {
+            remove(&path)?;
+            sync(&self.root.join("dead"))?;
+        }
+        Ok(())
+    }
+
+    fn path(&self, folder: &str, header: &Header) -> PathBuf {
+        self.root.join(folder).join(format!("{:020}-{}", header.number, header.id()))
+    }
+
+    /// The folder's files in order. Those that a crash left half written are removed.
+    fn list(&self, folder: &str) -> Result<Vec<PathBuf>, DiskError> {
+        let folder = self.root.join(folder);
+        let mut whole = Vec::new();
+        for entry in fs::read_dir(&folder).map_err(at(&folder))? {
+            let path = entry.map_err(at(&folder))?.path();
+            match path.extension() {
+                Some(extension) if extension == "part" => remove(&path)?,
+                Some(_) => {}
+                None => whole.push(path),
+            }
+        }
+        whole.sort();
+        Ok(whole)
+    }
+
+    /// The signature and the chunk root serve as checksums.
+    fn read(&self, path: &Path) -> Result<Draft, DiskError> {
+        let parts: Option<(SignedHeader, bytes::Bytes)> =
+            decode(&fs::read(path).map_err(at(path))?).ok();
+        let whole = parts.filter(|(header, bundle)| {
+            header.check(&self.roster).is_ok() && describes(&self.roster, &header.body, bundle)
+        });
+        let (header, bundle) = whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
+        Ok(Draft { header, bundle })
+    }
+}
+
+/// Locks the directory, and checks that it is new or has this `owner`.
+fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
+    let path = root.join("owner");
+    let opened = File::options().read(true).append(true).create(true).open(&path);
+    let mut file = opened.map_err(at(&path))?;
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => DiskError::Locked(root.to_owned()),
+        TryLockError::Error(error) => at(&path)(error),
+    })?;
+    let mut written = String::new();
+    file.read_to_string(&mut written).map_err(at(&path))?;
+    let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
+    file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
+    sync(root)?;
+    sync(&root.join(".."))?;
+    Ok(file)
+}
+
+fn write(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+    let part = path.with_extension("part");
+    let written = File::create(&part)
+        .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
+        .and_then(|()| fs::rename(&part, path))
+        .map_err(at(path))
+        .and_then(|()| sync(path.parent().unwrap_or(path)));
+    // What was answered with an error must not come back after a restart.
+    written.inspect_err(|_| drop((fs::remove_file(&part), fs::remove_file(path))))
+}
+
+fn sync(folder: &Path) -> Result<(), DiskError> {
+    File::open(folder).and_then(|folder| folder.sync_all()).map_err(at(folder))
+}
+
+fn remove(path: &Path) -> Result<(), DiskError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(path)(error)),
+        _ => Ok(()),
+    }
+}
+
+fn json(value: &impl serde::Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it is plain data")
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}

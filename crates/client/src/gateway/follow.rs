@@ -1,0 +1,72 @@
+//! Keeping up with the chain's tip and terms, and with whether the network is running.
+
+use super::Gateway;
+use crate::{Code, Error};
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+use tokio::time::{sleep, timeout};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A look that hangs on frozen validators is given up, and the next asks others.
+const LOOK_TIME: Duration = Duration::from_secs(10);
+/// Relay blocks in which what an earlier run had on its way may still reach the log.
+const SETTLING_HEIGHTS: u32 = 4;
+
+impl Gateway {
+    pub(super) async fn follow(&self) -> Infallible {
+        self.learn_tip().await;
+        loop {
+            if let Ok(Err(error)) = timeout(LOOK_TIME, self.look()).await {
+                tracing::debug!(%error, "the network does not answer");
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// The data directory may be empty or old, so nothing is built before the log has been asked.
+    async fn learn_tip(&self) {
+        let pace = Duration::from_millis(self.client.roster().params().pace_ms.into());
+        let mut settled = false;
+        loop {
+            match self.client.certain_chain(&self.chain).await {
+                Ok(terms) if settled => {
+                    return self.change(|ledger| {
+                        ledger.adopt(terms);
+                        ledger.heard = Some(Instant::now());
+                    });
+                }
+                Ok(_) => {
+                    let backers = self.client.prepare(&self.chain);
+                    let _ = tokio::join!(backers, sleep(pace * SETTLING_HEIGHTS));
+                    settled = true;
+                }
+                Err(error) => {
+                    if error.code() == Some(Code::UnknownChain) {
+                        self.change(|ledger| ledger.terms = Err(error.into()));
+                    }
+                    sleep(LOOK_EVERY / 2).await;
+                }
+            }
+        }
+    }
+
+    /// A few validators are asked. Only if they have news are `faulty + 1`.
+    pub(super) async fn look(&self) -> Result<(), Error> {
+        let (client, chain) = (&self.client, &self.chain);
+        let mut info = client.agreed(client.witnesses(), |at| client.chain_at(at, chain)).await?;
+        self.change(|ledger| ledger.heard = Some(Instant::now()));
+        if self.ledger.borrow().is_news(&info) {
+            if client.witnesses() < client.certain() {
+                info = client.certain_chain(chain).await?;
+            }
+            self.change(|ledger| {
+                if ledger.terms.as_ref().is_ok_and(|terms| terms.sequence <= info.sequence) {
+                    ledger.adopt(info);
+                }
+            });
+        }
+        Ok(())
+    }
+}

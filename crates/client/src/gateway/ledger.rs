@@ -1,0 +1,201 @@
+//! What the gateway knows. No I/O.
+
+use super::disk::Found;
+use crate::{
+    Code, Problem,
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, Tip, WINDOW};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+use tokio::task::AbortHandle;
+
+/// Accepted blocks that have not ended. Beyond this, posts get 429.
+pub(super) const QUEUE: usize = 4 * WINDOW as usize;
+/// Deaths and proofs that are remembered. The oldest make room.
+const REMEMBERED: usize = 512;
+/// The network counts as unable to finalize when no synced validators answer for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+
+pub(super) struct Alive {
+    pub header: Header,
+    pub id: BlockId,
+    pub stage: Stage,
+    /// Its delivery. Only the first [`WINDOW`] have one.
+    pub task: Option<AbortHandle>,
+}
+
+#[derive(Default)]
+pub(super) struct Counts {
+    pub accepted: u64,
+    pub finalized: u64,
+    pub dead: u64,
+    pub turned_away: u64,
+}
+
+pub(super) struct Ledger {
+    /// By number. With one block to a number, the gateway cannot fork its own chain.
+    pub alive: BTreeMap<u64, Alive>,
+    dead: VecDeque<BlockStatus>,
+    proofs: VecDeque<Proof>,
+    /// The newest verified final block of each chain that was asked about. They never go back.
+    tips: BTreeMap<ChainName, Tip>,
+    finalized: Option<Tip>,
+    /// The chain as `faulty + 1` validators last gave it, or why it is not known.
+    pub terms: Result<ChainInfo, Problem>,
+    /// When synced validators last answered.
+    pub heard: Option<Instant>,
+    /// The network's status, and when it was given.
+    pub network: (NodeStatus, Instant),
+    pub counts: Counts,
+}
+
+impl Ledger {
+    pub fn resume(found: Found) -> Self {
+        let mut ledger = Self {
+            alive: BTreeMap::new(),
+            dead: found.dead.into(),
+            proofs: VecDeque::new(),
+            tips: BTreeMap::new(),
+            finalized: found.finalized,
+            terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
+            heard: None,
+            network: (NodeStatus::default(), Instant::now()),
+            counts: Counts::default(),
+        };
+        found.queue.into_iter().for_each(|header| ledger.add(header));
+        ledger
+    }
+
+    pub fn add(&mut self, header: Header) {
+        let id = header.id();
+        self.dead.retain(|dead| dead.id != id);
+        self.alive.insert(header.number, Alive { header, id, stage: Stage::Received, task: None });
+    }
+
+    pub fn alive(&self, id: BlockId) -> Option<&Alive> {
+        self.alive.values().find(|block| block.id == id)
+    }
+
+    pub fn proof(&self, id: BlockId) -> Option<&Proof> {
+        self.proofs.iter().rfind(|proof| proof.ruling.block == id)
+    }
+
+    pub fn final_proof(&self, chain: &ChainName, number: u64) -> Option<&Proof> {
+        self.proofs.iter().rfind(|Proof { header, ruling, .. }| {
+            (&header.chain, header.number, ruling.kind) == (chain, number, RulingKind::Final)
+        })
+    }
+
+    pub fn status(&self, id: BlockId) -> Option<BlockStatus> {
+        // A block is not called dead before its parent is free for another.
+        let alive = self.alive(id).map(|block| BlockStatus::new(&block.header, block.stage));
+        let ruled = || self.proof(id).map(BlockStatus::ruled);
+        alive.or_else(ruled).or_else(|| self.dead.iter().find(|dead| dead.id == id).cloned())
+    }
+
+    pub fn final_number(&self) -> u64 {
+        self.finalized.map_or(0, |tip| tip.number)
+    }
+
+    /// Why no block can be taken now, if none can.
+    pub fn readiness(&self) -> Result<&ChainInfo, Problem> {
+        let terms = self.terms.as_ref().map_err(Clone::clone)?;
+        match self.heard {
+            Some(at) if at.elapsed() < STALLED_AFTER => Ok(terms),
+            _ => Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000)),
+        }
+    }
+
+    /// The newest block on the log, unless that is one of those alive here.
+    fn foundation(&self, terms: &ChainInfo) -> Tip {
+        let finalized = self.finalized.unwrap_or(terms.finalized);
+        let included = terms.included;
+        let foreign = included.number > finalized.number && self.status(included.id).is_none();
+        if foreign { included } else { finalized }
+    }
+
+    /// The default parent. `None` while blocks alive here are at odds with the log: their
+    /// deliveries will settle that.
+    pub fn newest(&self, terms: &ChainInfo) -> Option<Tip> {
+        let base = self.foundation(terms);
+        let rival = self.alive.get(&base.number).is_some_and(|block| block.id != base.id);
+        let astray = self.alive.get(&(base.number + 1)).is_some_and(|b| !b.header.extends(&base));
+        let last = self.alive.values().next_back().map(|block| block.header.tip());
+        (!rival && !astray).then(|| last.filter(|last| last.number > base.number).unwrap_or(base))
+    }
+
+    /// Whether `info` says anything that the gateway would act on, and does not know.
+    pub fn is_news(&self, info: &ChainInfo) -> bool {
+        let Ok(terms) = &self.terms else { return true };
+        let known = |tip: Tip| tip.number <= self.final_number() || self.alive(tip.id).is_some();
+        let base = self.foundation(terms);
+        let moved = match base.number > self.final_number() {
+            true => info.included != base,
+            false => !known(info.included),
+        };
+        moved || !known(info.finalized) || info.sequence != terms.sequence
+    }
+
+    pub fn adopt(&mut self, terms: ChainInfo) {
+        self.raise(terms.finalized);
+        self.terms = Ok(terms);
+    }
+
+    fn raise(&mut self, tip: Tip) {
+        self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
+    }
+
+    /// `info`, whose final tip is verified, moved up to the newest that was ever seen.
+    pub fn freshest(&mut self, own: &ChainName, mut info: ChainInfo) -> ChainInfo {
+        let seen =
+            [self.tips.get(&info.name).copied(), self.finalized.filter(|_| info.name == *own)];
+        let newest = seen.into_iter().flatten().max_by_key(|tip| tip.number);
+        info.finalized =
+            newest.filter(|t| t.number > info.finalized.number).unwrap_or(info.finalized);
+        if info.included.number <= info.finalized.number {
+            info.included = info.finalized;
+        }
+        self.tips.insert(info.name.clone(), info.finalized);
+        info
+    }
+
+    /// Takes note of a verified proof.
+    pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
+        let header = &proof.header;
+        if proof.ruling.kind == RulingKind::Final {
+            let tip = self.tips.entry(header.chain.clone()).or_insert(header.tip());
+            *tip = std::cmp::max_by_key(*tip, header.tip(), |tip| tip.number);
+            if header.chain == *own {
+                self.raise(header.tip());
+            }
+        }
+        if self.proof(proof.ruling.block).is_none() {
+            self.proofs.push_back(proof.clone());
+            self.proofs.drain(..self.proofs.len().saturating_sub(REMEMBERED));
+        }
+    }
+
+    /// Block `id` and its descendants, oldest first.
+    pub fn family(&self, id: BlockId) -> Vec<&Alive> {
+        let mut family: Vec<&Alive> = Vec::new();
+        for block in self.alive.values() {
+            if family.last().map_or(block.id == id, |parent| block.header.parent == parent.id) {
+                family.push(block);
+            }
+        }
+        family
+    }
+
+    /// Frees the parent of `family`. Returns the deaths that are no longer remembered.
+    pub fn bury(&mut self, family: &[BlockStatus]) -> Vec<BlockStatus> {
+        for status in family {
+            self.alive.remove(&status.number);
+            self.dead.push_back(status.clone());
+            self.counts.dead += 1;
+        }
+        self.dead.drain(..self.dead.len().saturating_sub(REMEMBERED)).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! The producers' library behind plain HTTP, run by a chain's team beside its own node.
+//!
+//! `accept` takes a bundle and writes it down, `carry` sees it to its end, `follow` keeps up with
+//! the network, and `reads` passes on what it has verified. `ledger` is what they share.
+
+mod accept;
+mod carry;
+mod disk;
+mod follow;
+mod ledger;
+mod reads;
+mod routes;
+
+pub use disk::DiskError;
+
+use crate::{Client, blocking, http};
+use disk::Disk;
+use lattice_protocol::{ChainName, Roster, Seed, SigningKey};
+use ledger::Ledger;
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
+use tokio::{
+    net::TcpListener,
+    sync::{Mutex, broadcast, watch},
+};
+
+/// Changes of stage that an event stream may fall behind by. Beyond that it misses some.
+const STAGE_BACKLOG: usize = 256;
+
+pub struct Config {
+    pub roster: Arc<Roster>,
+    pub chain: ChainName,
+    pub producer: Seed,
+    pub data: PathBuf,
+    /// What every request must carry as `Authorization: Bearer`.
+    pub token: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is not loopback, so the gateway needs a token: it signs whatever it is sent")]
+    NeedsToken(SocketAddr),
+    #[error("the listener has no address: {0}")]
+    Listener(#[from] io::Error),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+struct Gateway {
+    client: Client,
+    chain: ChainName,
+    key: SigningKey,
+    disk: Arc<Disk>,
+    ledger: watch::Sender<Ledger>,
+    /// Posts are taken one at a time, in the order in which their bodies arrived.
+    turn: Arc<Mutex<()>>,
+    /// Held while a parent is taken or freed, from the decision until it is on disk.
+    writing: Mutex<()>,
+    stages: broadcast::Sender<crate::wire::BlockStatus>,
+    limits: Arc<http::Limits>,
+    /// Bundles that may be fetched from the network at once.
+    fetches: tokio::sync::Semaphore,
+}
+
+/// Resumes from the data directory and serves. It returns only if it cannot start.
+pub async fn serve(config: Config, listener: TcpListener) -> Result<(), Error> {
+    let Config { roster, chain, producer, data, token } = config;
+    let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
+    if !address.ip().is_loopback() && token.is_none() {
+        return Err(Error::NeedsToken(address));
+    }
+    let (network, name) = (roster.clone(), chain.clone());
+    let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
+    tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
+    let gateway = Arc::new(Gateway {
+        client: Client::new(roster),
+        chain,
+        key: SigningKey::new(&producer),
+        disk: Arc::new(disk),
+        ledger: watch::Sender::new(Ledger::resume(found)),
+        turn: Arc::default(),
+        writing: Mutex::new(()),
+        stages: broadcast::Sender::new(STAGE_BACKLOG),
+        limits: Arc::default(),
+        fetches: tokio::sync::Semaphore::new(reads::FETCHES),
+    });
+    gateway.start_deliveries(None);
+    tokio::select! {
+        never = http::serve(listener, routes::router(&gateway, token)) => match never {},
+        never = gateway.follow() => match never {},
+    }
+}
+
+impl Gateway {
+    /// Changes the ledger, and wakes those who wait on it.
+    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
+        let mut result = None;
+        self.ledger.send_modify(|ledger| result = Some(change(ledger)));
+        result.expect("the closure has run")
+    }
+
+    /// Waits until the ledger passes `test`, or for `limit`. Returns whether it does.
+    async fn until(&self, limit: std::time::Duration, test: impl FnMut(&Ledger) -> bool) -> bool {
+        let mut ledger = self.ledger.subscribe();
+        tokio::time::timeout(limit, ledger.wait_for(test)).await.is_ok()
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Disk) -> Result<T, DiskError> + Send + 'static,
+    ) -> Result<T, DiskError> {
+        let disk = self.disk.clone();
+        blocking(move || work(&disk)).await
+    }
+}

@@ -1,0 +1,205 @@
+//! The gateway's answers: from its ledger, or from the network once verified.
+
+use super::{Gateway, ledger::Ledger};
+use crate::{
+    Code, Problem,
+    http::Reads,
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
+use lattice_protocol::{BlockId, ChainName, Proof, Rules};
+use std::{fmt::Write, time::Duration};
+use tokio::{
+    sync::broadcast::error::RecvError,
+    time::{Instant, sleep, timeout},
+};
+
+/// Bundles fetched at once. More wait their turn.
+pub(super) const FETCHES: usize = 16;
+/// How long the network may take over details that the answer can do without.
+const DETAIL_TIME: Duration = Duration::from_millis(500);
+/// How long a delivery may lag behind a proof that came another way.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
+const STATUS_TIME: Duration = Duration::from_secs(3);
+
+impl Gateway {
+    fn noted(&self, proof: Proof) -> Proof {
+        self.change(|ledger| ledger.proven(&self.chain, &proof));
+        proof
+    }
+
+    pub(super) async fn final_proof(
+        &self,
+        name: &ChainName,
+        number: u64,
+    ) -> Result<Proof, Problem> {
+        let known = self.ledger.borrow().final_proof(name, number).cloned();
+        match known {
+            Some(proof) => Ok(proof),
+            None => Ok(self.noted(self.client.final_block(name, number).await?)),
+        }
+    }
+
+    /// The status of a block that the gateway knows itself, with the network's timeline.
+    async fn detailed(&self, id: BlockId, own: BlockStatus) -> BlockStatus {
+        let asked = match own.stage {
+            Stage::Received => None,
+            _ => timeout(DETAIL_TIME, self.client.block(id)).await.ok().and_then(Result::ok),
+        };
+        let ended = asked.as_ref().is_some_and(|status| status.stage.is_end());
+        if ended || own.number <= self.ledger.borrow().final_number() {
+            self.until(CATCH_UP_TIME, |ledger| ledger.alive(id).is_none()).await;
+        }
+        let own = self.ledger.borrow().status(id).unwrap_or(own);
+        match asked {
+            Some(status) if status.stage == own.stage && own.stage != Stage::Refused => status,
+            Some(status) if !status.stage.is_end() && status.stage > own.stage => status,
+            _ => own,
+        }
+    }
+}
+
+#[async_trait]
+impl Reads for Gateway {
+    async fn block(
+        &self,
+        id: BlockId,
+        until: Stage,
+        wait: Duration,
+    ) -> Result<BlockStatus, Problem> {
+        let end = Instant::now() + wait;
+        self.until(wait, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= until)).await;
+        let own = self.ledger.borrow().status(id);
+        if let Some(own) = own {
+            return Ok(self.detailed(id, own).await);
+        }
+        loop {
+            let status = self.client.block(id).await;
+            if status.as_ref().is_ok_and(|status| status.stage >= until) || Instant::now() >= end {
+                return Ok(status?);
+            }
+            sleep(DETAIL_TIME / 2).await;
+        }
+    }
+
+    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem> {
+        let _turn = self.fetches.acquire().await;
+        let queued = self.ledger.borrow().alive(id).map(|block| block.header.clone());
+        if let Some(header) = queued
+            && let Ok(draft) = self.on_disk(move |disk| disk.load(&header)).await
+        {
+            return Ok(draft.bundle);
+        }
+        Ok(self.client.bundle(id).await?)
+    }
+
+    async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
+        let known = self.ledger.borrow().proof(id).cloned();
+        if let Some(proof) = known {
+            return Ok(proof);
+        }
+        if !wait.is_zero()
+            && let Ok(proof) = timeout(wait, self.client.wait_ruling(id)).await
+        {
+            return Ok(self.noted(proof));
+        }
+        let own = self.ledger.borrow().status(id);
+        match (self.client.ruling(id).await, own) {
+            (Ok(proof), _) => Ok(self.noted(proof)),
+            (Err(error), Some(own)) if error.code() == Some(Code::UnknownBlock) => {
+                Err(Code::NotFinal.because(format!("the block is {}", own.stage)))
+            }
+            (Err(error), _) => Err(error.into()),
+        }
+    }
+
+    async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
+        let info = self.client.chain(name).await?;
+        Ok(self.change(|ledger| ledger.freshest(&self.chain, info)))
+    }
+
+    async fn rules(&self, name: &ChainName, number: Option<u64>) -> Result<Rules, Problem> {
+        let info = self.client.certain_chain(name).await?;
+        let number = number.unwrap_or(info.included.number + 1).max(info.finalized.number + 1);
+        Ok(self.client.rules(name, number, info.rules_at(number).hash).await?)
+    }
+
+    async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        if *name == self.chain {
+            self.until(wait, |ledger| ledger.final_number() >= number).await;
+            return self.final_proof(name, number).await;
+        }
+        match self.final_proof(name, number).await {
+            Err(problem) if problem.code == Code::NotFinal && !wait.is_zero() => {
+                let proof = timeout(wait, self.client.wait_final_block(name, number)).await;
+                proof.map(|proof| self.noted(proof)).map_err(|_| problem)
+            }
+            answer => answer,
+        }
+    }
+
+    fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {
+        if *name != self.chain {
+            return stream::empty().boxed();
+        }
+        let stages = stream::unfold(self.stages.subscribe(), async |mut stages| {
+            loop {
+                match stages.recv().await {
+                    Ok(status) => return Some((status, stages)),
+                    Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => return None,
+                }
+            }
+        });
+        stages.boxed()
+    }
+
+    async fn status(&self) -> NodeStatus {
+        let heard = timeout(STATUS_TIME, self.client.network_status()).await;
+        let heard = heard.ok().and_then(Result::ok);
+        self.change(|ledger| {
+            let (last, at) = &mut ledger.network;
+            match heard {
+                Some(status) => {
+                    *last = NodeStatus { height: status.height.max(last.height), ..status };
+                    *at = std::time::Instant::now();
+                }
+                None => last.synced = false,
+            }
+            let lag_s = last.lag_s + at.elapsed().as_secs_f64();
+            let status = NodeStatus { lag_s, ..last.clone() };
+            NodeStatus { synced: status.synced && ledger.readiness().is_ok(), ..status }
+        })
+    }
+
+    fn readiness(&self) -> Result<(), Problem> {
+        let ready = self.ledger.borrow().readiness().map(drop);
+        ready.map_err(|problem| Code::NotSynced.because(problem))
+    }
+
+    fn metrics(&self) -> String {
+        let ledger = self.ledger.borrow();
+        let Ledger { counts, alive, .. } = &*ledger;
+        let mut text = String::new();
+        for (name, value) in [
+            ("ready", u64::from(ledger.readiness().is_ok())),
+            ("queued_blocks", alive.len() as u64),
+            ("final_number", ledger.final_number()),
+            ("accepted_total", counts.accepted),
+            ("final_total", counts.finalized),
+            ("failed_total", counts.dead),
+            ("turned_away_total", counts.turned_away),
+        ] {
+            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+            let _ = writeln!(text, "# TYPE gateway_{name} {kind}\ngateway_{name} {value}");
+        }
+        text
+    }
+}

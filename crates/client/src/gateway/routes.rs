@@ -1,0 +1,165 @@
+//! The gateway's one route of its own, and its guard.
+
+use super::{Gateway, accept::Post};
+use crate::{
+    Code, Problem,
+    http::{Binary, Path, Query, Site, receive},
+    wire::{BlockStatus, Stage},
+};
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{Request, State},
+    http::{Method, StatusCode, header},
+    middleware::{self, Next},
+    response::Response,
+    routing::post,
+};
+use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
+use serde::Deserialize;
+use std::{sync::Arc, time::Duration};
+use utoipa::{
+    IntoParams, OpenApi, ToSchema,
+    openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+};
+
+/// How long a post waits for a gateway that has just started.
+const START_TIME: Duration = Duration::from_secs(5);
+/// How long a post waits to hear of a new tip or new rules.
+const LOOK_TIME: Duration = Duration::from_millis(500);
+const DEFAULT_WAIT_MS: u64 = 60_000;
+const LONGEST_WAIT_MS: u64 = 600_000;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Lattice Relay gateway", description = "Hands in one chain's blocks."),
+    paths(post_block),
+    components(schemas(Awaited))
+)]
+struct Document;
+
+pub(super) fn router(gateway: &Arc<Gateway>, token: Option<String>) -> Router {
+    let mut document = Document::openapi();
+    if token.is_some() {
+        let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("token", scheme);
+        document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+    }
+    let own = Router::new().route("/v1/chains/{name}/blocks", post(post_block));
+    let token = token.map(|token| blake3::hash(token.as_bytes()));
+    Site { reads: gateway.clone(), limits: gateway.limits.clone() }
+        .router(own.with_state(gateway.clone()), document)
+        .layer(middleware::from_fn_with_state(token, guard))
+}
+
+async fn guard(
+    State(token): State<Option<blake3::Hash>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let headers = request.headers();
+    let shown = headers.get(header::AUTHORIZATION).and_then(|value| {
+        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))
+    });
+    match token {
+        _ if ["/healthz", "/readyz"].contains(&request.uri().path()) => {}
+        // These hashes are compared in constant time.
+        Some(token) if shown != Some(token) => {
+            return Err(Code::Unauthorized.because("this gateway needs its bearer token"));
+        }
+        // Any web page can make a browser post to loopback.
+        None if request.method() == Method::POST && headers.contains_key(header::ORIGIN) => {
+            return Err(Code::Unauthorized.because("a browser may post only with a token"));
+        }
+        _ => {}
+    }
+    Ok(next.run(request).await)
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Awaited {
+    Saved,
+    Final,
+}
+
+/// A misspelt `parent` must not put a block somewhere else.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Options {
+    /// Answer only when the block has come this far.
+    wait: Option<Awaited>,
+    /// Give up waiting, with 202, after this long. By default a minute.
+    wait_ms: Option<u64>,
+    /// By default, the last block handed in that is still alive. Name it to retry safely.
+    parent: Option<BlockId>,
+    /// The block's new head. By default, the gateway runs the rules to find it.
+    head: Option<Head>,
+}
+
+/// Hands in a block. It is on the gateway's disk before the answer.
+#[utoipa::path(post, path = "/v1/chains/{name}/blocks",
+    params(("name" = ChainName, Path), Options),
+    request_body(description = "The bundle", content = Binary,
+        content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "Accepted, and as far as was waited for", body = BlockStatus),
+        (status = 202, description = "Accepted, but the wait ran out", body = BlockStatus)))]
+async fn post_block(
+    State(gateway): State<Arc<Gateway>>,
+    Path(name): Path<ChainName>,
+    Query(options): Query<Options>,
+    body: Body,
+) -> Result<(StatusCode, Json<BlockStatus>), Problem> {
+    if name != gateway.chain {
+        let why = format!("this gateway hands in blocks of {}, not of {name}", gateway.chain);
+        return Err(Code::UnknownChain.because(why));
+    }
+    let waiting = gateway.limits.waits.take(1)?;
+    let look = tokio::time::timeout(LOOK_TIME, gateway.look());
+    let (received, _) =
+        tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
+    let (bundle, upload) = received?;
+    if bundle.is_empty() {
+        return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
+    }
+    upload.hold(gateway.until(START_TIME, |ledger| ledger.terms.is_ok())).await?;
+    let turn = upload.hold(gateway.turn.clone().lock_owned()).await?;
+    let (post, taker) =
+        (Post { bundle, parent: options.parent, head: options.head }, gateway.clone());
+    let accepted = tokio::spawn(async move {
+        let _held = (turn, upload);
+        taker.accept(post).await
+    });
+    let mut status = accepted.await.map_err(|error| Code::Internal.because(error))??;
+    let awaited = match options.wait {
+        None => Stage::Received,
+        Some(Awaited::Saved) => Stage::Saved,
+        Some(Awaited::Final) => Stage::Final,
+    };
+    if status.stage < awaited {
+        let limit = options.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(LONGEST_WAIT_MS);
+        // The block is accepted, so whatever cuts the wait short, the answer is its status.
+        let reached = gateway.reached(status.id, awaited, Duration::from_millis(limit));
+        status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
+    }
+    if status.stage.is_dead() {
+        let reason = status.reason.as_deref().unwrap_or_default();
+        let problem = Code::BlockFailed.because(format!("the block is {}: {reason}", status.stage));
+        return Err(Problem { block: Some(Box::new(status)), ..problem });
+    }
+    Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))
+}
+
+impl Gateway {
+    async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
+        if self.ledger.borrow().status(id).is_none() {
+            // A repeat of a block that an earlier run got onto the log.
+            return crate::http::Reads::block(self, id, stage, limit).await.ok();
+        }
+        self.until(limit, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= stage)).await;
+        self.ledger.borrow().status(id)
+    }
+}

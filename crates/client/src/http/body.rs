@@ -1,0 +1,66 @@
+//! Large bodies, in and out, each on a seat and against a deadline.
+
+use super::{Limits, Seat};
+use crate::{Code, Problem};
+use axum::{
+    body::{Body, HttpBody},
+    http::header,
+    response::{IntoResponse, Response},
+};
+use bytes::{Bytes, BytesMut};
+use futures::StreamExt;
+use std::{convert::Infallible, time::Duration};
+use tokio::{sync::mpsc, time::timeout};
+
+const TRANSFER_TIME: Duration = Duration::from_secs(60);
+const PIECE_BYTES: usize = 64 << 10;
+
+/// The request's `Content-Length`, if it has one.
+pub fn declared_length(body: &Body) -> Option<u64> {
+    body.size_hint().exact()
+}
+
+/// Reads a body of at most `limit` bytes. Keep the seat for as long as the bytes.
+pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes, Seat), Problem> {
+    let too_large = || Code::TooLarge.because(format!("the body may have at most {limit} bytes"));
+    let size = declared_length(&body).unwrap_or(limit as u64);
+    if size > limit as u64 {
+        return Err(too_large());
+    }
+    let seat = limits.uploads.take(size as usize)?;
+    let read = async {
+        let (mut pieces, mut all) = (body.into_data_stream(), BytesMut::new());
+        while let Some(piece) = pieces.next().await {
+            let piece = piece.map_err(|error| Code::BadRequest.because(error))?;
+            if all.len() + piece.len() > size as usize {
+                return Err(too_large());
+            }
+            all.reserve(size as usize - all.len());
+            all.extend_from_slice(&piece);
+        }
+        Ok(all.freeze())
+    };
+    let read = seat.hold(timeout(TRANSFER_TIME, read)).await?;
+    Ok((read.map_err(|_| Code::SlowRequest.because("the body took too long"))??, seat))
+}
+
+/// Answers with `bytes`. A client that reads slowly holds only copies of a few pieces for long.
+pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
+    let seat = limits.downloads.take(bytes.len())?;
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".to_string()),
+        (header::CONTENT_LENGTH, bytes.len().to_string()),
+    ];
+    let (pieces, mut queue) = mpsc::channel(2);
+    tokio::spawn(async move {
+        let feed = async {
+            for piece in bytes.chunks(PIECE_BYTES) {
+                pieces.send(Ok::<_, Infallible>(Bytes::copy_from_slice(piece))).await.ok()?;
+            }
+            Some(())
+        };
+        let _ = seat.hold(timeout(TRANSFER_TIME, feed)).await;
+    });
+    let body = Body::from_stream(futures::stream::poll_fn(move |cx| queue.poll_recv(cx)));
+    Ok((headers, body).into_response())
+}

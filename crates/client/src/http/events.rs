@@ -1,0 +1,103 @@
+//! A chain's server-sent events.
+//!
+//! An event's id is its block's number, which is the same at every server and after any restart.
+//! The stream reads final blocks one by one as the client takes them, so it misses none, and a
+//! slow client costs no memory.
+
+use super::{Path, Query, Seat, Site};
+use crate::{Code, Problem, wire::BlockStatus};
+use axum::{
+    extract::State,
+    http::HeaderMap,
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{Event, KeepAlive},
+    },
+};
+use futures::{Stream, StreamExt, stream};
+use lattice_protocol::ChainName;
+use serde::Deserialize;
+use std::{convert::Infallible, time::Duration};
+use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
+
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_secs(10);
+/// A server that cannot answer for this long ends the stream, so that its client tries another.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// Start after this block number, unless `Last-Event-ID` says otherwise. By default the
+    /// stream starts with the newest final block.
+    after: Option<u64>,
+    /// Also send the other stages, in events without ids. Those are not replayed.
+    stages: Option<bool>,
+}
+
+/// A chain's final blocks, in order. Each event's data is a block's status.
+#[utoipa::path(get, path = "/v1/chains/{name}/events",
+    params(("name" = ChainName, Path), Options, ("Last-Event-ID" = Option<u64>, Header)),
+    responses((status = 200, description = "Server-sent events", body = String,
+        content_type = "text/event-stream")))]
+pub(super) async fn chain_events(
+    State(site): State<Site>,
+    Path(name): Path<ChainName>,
+    Query(options): Query<Options>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let last = headers.get("last-event-id").filter(|id| !id.is_empty()).map(|id| {
+        let number = id.to_str().ok().and_then(|id| id.parse::<u64>().ok());
+        number.ok_or_else(|| Code::BadRequest.because("Last-Event-ID is a block's number"))
+    });
+    let after = last.transpose()?.or(options.after);
+    let seat = site.limits.streams.take(1)?;
+    let newest = site.reads.chain(&name).await?.finalized.number;
+    let mut next = after.map_or(newest.max(1), |after| after.saturating_add(1));
+    if next <= newest
+        && let Err(problem) = site.reads.final_block(&name, next, Duration::ZERO).await
+        && problem.code == Code::Expired
+    {
+        match after {
+            Some(_) => return Err(problem),
+            None => next += 1,
+        }
+    }
+    let stages = match options.stages {
+        Some(true) => site.reads.stages(&name),
+        _ => stream::empty().boxed(),
+    };
+    let finals = stream::unfold((site, name, next), async |(site, name, number)| {
+        let status = final_status(&site, &name, number).await?;
+        Some((Some(event(&status).id(number.to_string())), (site, name, number + 1)))
+    });
+    let both = stream::select(finals.chain(stream::iter([None])), stages.map(|s| Some(event(&s))));
+    let until_finals_end = both.scan((), |(), event| std::future::ready(event));
+    Ok(event_stream(seat, until_finals_end))
+}
+
+async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {
+    let mut answered = Instant::now();
+    while answered.elapsed() < GIVE_UP_AFTER {
+        match site.reads.final_block(name, number, POLL).await {
+            Ok(proof) => return Some(BlockStatus::ruled(&proof)),
+            Err(problem) if problem.code == Code::NotFinal => answered = Instant::now(),
+            Err(problem) if problem.code == Code::Expired => break,
+            Err(_) => sleep(Duration::from_millis(250)).await,
+        }
+    }
+    None
+}
+
+fn event(status: &BlockStatus) -> Event {
+    let data = serde_json::to_string(status).expect("a status is plain data");
+    Event::default().event(status.stage.name()).data(data)
+}
+
+/// Sends `events` for as long as it keeps `seat`.
+pub fn event_stream(seat: Seat, events: impl Stream<Item = Event> + Send + 'static) -> Response {
+    let evicted = async move { seat.hold(std::future::pending::<()>()).await };
+    let events = events.take_until(evicted).map(Ok::<_, Infallible>);
+    Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response()
+}

@@ -1,0 +1,288 @@
+//! The reads that validators and gateways both answer, and their part of the OpenAPI document.
+
+use super::{Limits, Path, Query, events, send};
+use crate::{
+    Code, Problem,
+    reads::only_final,
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use async_trait::async_trait;
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{Method, Uri, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use lattice_protocol::{BlockId, ChainName, Proof, Rules};
+use serde::Deserialize;
+use std::{sync::Arc, time::Duration};
+use utoipa::{
+    IntoParams, OpenApi, ToSchema,
+    openapi::{self, ContentBuilder, Ref, ResponseBuilder},
+};
+
+const LONGEST_WAIT_MS: u64 = 60_000;
+
+/// Where the answers come from. After `wait`, each gives the answer that it has then.
+#[async_trait]
+pub trait Reads: Send + Sync + 'static {
+    /// Waits until the block has reached `until`.
+    async fn block(
+        &self,
+        id: BlockId,
+        until: Stage,
+        wait: Duration,
+    ) -> Result<BlockStatus, Problem>;
+    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem>;
+    /// The proof that the block is final, invalid or orphaned.
+    async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
+    async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
+    /// By default, those of the next block to be included.
+    async fn rules(&self, name: &ChainName, number: Option<u64>) -> Result<Rules, Problem>;
+    /// Fails with [`Code::NotFinal`] while the chain is shorter.
+    async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem>;
+    /// The chain's blocks as they reach stages other than final. It may miss some.
+    fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
+    async fn status(&self) -> NodeStatus;
+    /// Why it cannot serve now, if it cannot.
+    fn readiness(&self) -> Result<(), Problem>;
+    fn metrics(&self) -> String;
+}
+
+/// What the shared routes need.
+#[derive(Clone)]
+pub struct Site {
+    pub reads: Arc<dyn Reads>,
+    pub limits: Arc<Limits>,
+}
+
+impl Site {
+    /// Joins the shared routes with the server's `own`, which `document` describes.
+    pub fn router(self, own: Router, mut document: openapi::OpenApi) -> Router {
+        document.merge(Shared::openapi());
+        add_problems(&mut document);
+        let json = Bytes::from(document.to_pretty_json().expect("the document is plain data"));
+        Router::new()
+            .route("/v1/blocks/{id}", get(block))
+            .route("/v1/blocks/{id}/bundle", get(bundle))
+            .route("/v1/blocks/{id}/proof", get(proof))
+            .route("/v1/blocks/{id}/ruling", get(ruling))
+            .route("/v1/chains/{name}", get(chain))
+            .route("/v1/chains/{name}/rules", get(rules))
+            .route("/v1/chains/{name}/final/{number}", get(final_block))
+            .route("/v1/chains/{name}/events", get(events::chain_events))
+            .route("/v1/status", get(status))
+            .route("/healthz", get(health))
+            .route("/readyz", get(readiness))
+            .route("/metrics", get(metrics))
+            .route("/openapi.json", get(move || schema(json.clone())))
+            .with_state(self)
+            .merge(own)
+            .fallback(async |uri: Uri| {
+                Code::NoRoute.because(format!("there is no {} here; see /openapi.json", uri.path()))
+            })
+            .method_not_allowed_fallback(async |method: Method| {
+                Code::WrongMethod.because(format!("this route does not take {method}"))
+            })
+    }
+
+    /// Runs a read that may take long.
+    async fn seated<T>(
+        &self,
+        read: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        self.limits.waits.take(1)?.hold(read).await?
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    paths(
+        block,
+        bundle,
+        proof,
+        ruling,
+        chain,
+        rules,
+        final_block,
+        events::chain_events,
+        status,
+        health,
+        readiness,
+        metrics,
+        schema
+    ),
+    components(schemas(Problem))
+)]
+struct Shared;
+
+/// Any operation may fail with a problem document.
+fn add_problems(document: &mut openapi::OpenApi) {
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
+    let problem = ResponseBuilder::new()
+        .description("What went wrong. A 429 or 503 carries `Retry-After`.")
+        .content("application/problem+json", content)
+        .build();
+    let items = document.paths.paths.values_mut();
+    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
+        operation.responses.responses.insert("default".into(), problem.clone().into());
+    }
+}
+
+/// Raw bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(pub Vec<u8>);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Wait {
+    /// How long to wait for it, up to a minute.
+    wait_ms: Option<u64>,
+}
+
+impl Wait {
+    fn time(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Until {
+    /// The stage that `wait_ms` waits for; by default an end.
+    until: Option<Stage>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct At {
+    /// A block that is not final yet; by default the next to be included.
+    number: Option<u64>,
+}
+
+/// A block's status.
+#[utoipa::path(get, path = "/v1/blocks/{id}", params(("id" = BlockId, Path), Until, Wait),
+    responses((status = 200, description = "Its status", body = BlockStatus)))]
+async fn block(
+    State(site): State<Site>,
+    Path(id): Path<BlockId>,
+    Query(Until { until }): Query<Until>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<BlockStatus>, Problem> {
+    let until = until.unwrap_or(Stage::Final).min(Stage::Final);
+    site.seated(site.reads.block(id, until, wait.time())).await.map(Json)
+}
+
+/// The bundle of any saved block, rebuilt if need be.
+#[utoipa::path(get, path = "/v1/blocks/{id}/bundle", params(("id" = BlockId, Path)),
+    responses((status = 200, description = "Its bundle", body = Binary,
+        content_type = "application/octet-stream")))]
+async fn bundle(State(site): State<Site>, Path(id): Path<BlockId>) -> Result<Response, Problem> {
+    send(&site.limits, site.seated(site.reads.bundle(id)).await?)
+}
+
+/// A block's finality proof, for `lattice verify`.
+#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait),
+    responses((status = 200, description = "Its proof", body = Proof)))]
+async fn proof(
+    State(site): State<Site>,
+    Path(id): Path<BlockId>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Proof>, Problem> {
+    Ok(Json(only_final(site.seated(site.reads.ruling(id, wait.time())).await?)?))
+}
+
+/// The proof of a block's end: final, invalid or orphaned.
+#[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait),
+    responses((status = 200, description = "Its proof", body = Proof)))]
+async fn ruling(
+    State(site): State<Site>,
+    Path(id): Path<BlockId>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Proof>, Problem> {
+    site.seated(site.reads.ruling(id, wait.time())).await.map(Json)
+}
+
+/// A chain's tips, backers and terms.
+#[utoipa::path(get, path = "/v1/chains/{name}", params(("name" = ChainName, Path)),
+    responses((status = 200, description = "The chain", body = ChainInfo)))]
+async fn chain(
+    State(site): State<Site>,
+    Path(name): Path<ChainName>,
+) -> Result<Json<ChainInfo>, Problem> {
+    site.seated(site.reads.chain(&name)).await.map(Json)
+}
+
+/// A chain's module and limits.
+#[utoipa::path(get, path = "/v1/chains/{name}/rules", params(("name" = ChainName, Path), At),
+    responses((status = 200, description = "Its rules", body = Rules)))]
+async fn rules(
+    State(site): State<Site>,
+    Path(name): Path<ChainName>,
+    Query(At { number }): Query<At>,
+) -> Result<Response, Problem> {
+    let rules = site.seated(site.reads.rules(&name, number)).await?;
+    let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
+        .into_response())
+}
+
+/// The finality proof of a chain's block, by number.
+#[utoipa::path(get, path = "/v1/chains/{name}/final/{number}",
+    params(("name" = ChainName, Path), ("number" = u64, Path), Wait),
+    responses((status = 200, description = "Its proof", body = Proof)))]
+async fn final_block(
+    State(site): State<Site>,
+    Path((name, number)): Path<(ChainName, u64)>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Proof>, Problem> {
+    if number == 0 {
+        return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
+    }
+    site.seated(site.reads.final_block(&name, number, wait.time())).await.map(Json)
+}
+
+/// The log's height, and whether the answers here are current.
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = 200, description = "The status", body = NodeStatus)))]
+async fn status(State(site): State<Site>) -> Json<NodeStatus> {
+    Json(site.reads.status().await)
+}
+
+/// Whether the process is alive.
+#[utoipa::path(get, path = "/healthz",
+    responses((status = 200, description = "It is", body = String)))]
+async fn health() -> &'static str {
+    "ok\n"
+}
+
+/// Whether it is worth sending requests here.
+#[utoipa::path(get, path = "/readyz",
+    responses((status = 200, description = "It is", body = String)))]
+async fn readiness(State(site): State<Site>) -> Result<&'static str, Problem> {
+    site.reads.readiness().map(|()| "ready\n")
+}
+
+/// Prometheus metrics.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "The metrics", body = String)))]
+async fn metrics(State(site): State<Site>) -> impl IntoResponse {
+    let text = site.limits.metrics() + &site.reads.metrics();
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+}
+
+/// This document.
+#[utoipa::path(get, path = "/openapi.json",
+    responses((status = 200, description = "The document", body = Object)))]
+async fn schema(json: Bytes) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], json)
+}

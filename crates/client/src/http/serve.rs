@@ -1,0 +1,68 @@
+//! Accepting connections, with a bound on their number, their buffers and their idle time.
+
+use super::Seats;
+use axum::Router;
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+};
+
+/// Beyond this, the connection that has gone longest without a request is closed.
+const CONNECTIONS: usize = 2048;
+const BUFFER_BYTES: usize = 128 << 10;
+/// For a request's head, and so also between requests.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+const LINGER_TIME: Duration = Duration::from_secs(10);
+
+/// Serves `router` until the future is dropped.
+pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+    let seats = Seats::new("connections", CONNECTIONS, Duration::ZERO);
+    let mut connections = tokio::task::JoinSet::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        while connections.try_join_next().is_some() {}
+        let Ok(seat) = seats.take(1).map(Arc::new) else { continue };
+        let _ = stream.set_nodelay(true);
+        let (routes, active) = (TowerToHyperService::new(router.clone()), seat.clone());
+        let service = service_fn(move |request| {
+            active.renew();
+            routes.call(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIME)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+            .without_shutdown();
+        let life = async move {
+            if let Ok(parts) = connection.await {
+                linger(parts.io.into_inner()).await;
+            }
+        };
+        connections.spawn(async move { drop(seat.hold(life).await) });
+    }
+}
+
+/// Closing on a client that is still sending would reset the connection, and it would never read
+/// why its body was refused.
+async fn linger(mut stream: TcpStream) {
+    let _ = stream.shutdown().await;
+    let mut sink = tokio::io::sink();
+    let _ = tokio::time::timeout(LINGER_TIME, tokio::io::copy(&mut stream, &mut sink)).await;
+}
