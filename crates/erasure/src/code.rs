@@ -64,8 +64,7 @@ impl Code {
     pub fn encode_shared(&self, bundle: Bytes) -> Encoding {
         let chunk_len = self.chunk_len(bundle.len());
         let data = self.split(&bundle);
-        // One allocation for each chunk: the allocator reuses small ones, where one large one
-        // would be mapped and faulted in afresh, and a chunk that is kept holds only itself.
+        // One allocation for each chunk, so that a chunk that is kept holds only itself.
         let mut recovery: Vec<Vec<u8>> =
             (0..self.recovery_chunks()).map(|_| Vec::with_capacity(chunk_len)).collect();
         let leaves = self.sweep(&data, 0, |i, piece| recovery[i].extend_from_slice(piece));

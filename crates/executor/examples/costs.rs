@@ -76,13 +76,21 @@ fn largest(module: impl Fn(usize) -> Vec<u8>) -> usize {
     n
 }
 
+fn each(n: usize, item: &dyn Fn(usize) -> String) -> String {
+    (0..n).map(item).collect()
+}
+
+fn bump(local: usize) -> String {
+    format!("(local.set {local} (i32.load (local.get {local})))")
+}
+
+/// Keeps `n` locals alive across `body`.
+fn many(n: usize, body: &str) -> String {
+    format!("(local {}) {} {body} {}", "i32 ".repeat(n), each(n, &bump), each(n, &bump))
+}
+
 fn compile_the_worst(executor: &Executor) {
-    let each = |n, item: &dyn Fn(usize) -> String| (0..n).map(item).collect::<String>();
-    let bump = |i| format!("(local.set {i} (i32.load (local.get {i})))");
-    let many = |n, body: &str| {
-        format!("(local {}) {} {body} {}", "i32 ".repeat(n), each(n, &bump), each(n, &bump))
-    };
-    let shapes: [(&str, &dyn Fn(usize) -> String); 12] = [
+    let shapes: [(&str, &dyn Fn(usize) -> String); 19] = [
         ("small functions", &|_| String::new()),
         ("arithmetic", &|n| "(local.set 0 (i32.mul (local.get 0) (local.get 0)))".repeat(n)),
         ("loads", &|n| format!("local.get 0 {} drop", "i32.load ".repeat(n))),
@@ -96,6 +104,25 @@ fn compile_the_worst(executor: &Executor) {
         ("table copies", &|n| "(table.copy (local.get 0) (local.get 0) (local.get 0))".repeat(n)),
         ("ifs", &|n| format!("(if (local.get 0) (then {}))", bump(0)).repeat(n)),
         ("nested loops", &|n| "loop ".repeat(n) + &"(br_if 0 (local.get 0)) end ".repeat(n)),
+        ("nested blocks", &|n| "block ".repeat(n) + &"(br_if 0 (local.get 0)) end ".repeat(n)),
+        ("nested ifs", &|n| "local.get 0 if ".repeat(n) + &format!("{} end ", bump(0)).repeat(n)),
+        ("deep loop's body", &|n| {
+            "loop ".repeat(8) + &bump(0).repeat(n) + &"(br_if 0 (local.get 0)) end ".repeat(8)
+        }),
+        ("branch table", &|n| {
+            format!("(loop (block (br_table {} (local.get 0))) {})", "0 1 ".repeat(n), bump(0))
+        }),
+        ("rewrites", &|n| {
+            let step =
+                |i| format!("i32.const {i} i32.add local.get 0 i32.xor i32.const 3 i32.shl ");
+            format!("local.get 0 {} i32.load drop", each(n, &step))
+        }),
+        ("conversions", &|n| {
+            format!("local.get 0 {} i32.load drop", "f32.convert_i32_u i32.trunc_f32_u ".repeat(n))
+        }),
+        ("locals over ifs", &|n| {
+            many(n, &each(n, &|i| format!("(if (local.get 0) (then {}))", bump(i))))
+        }),
         ("locals over loops", &|n| many(n, &"(loop (br_if 0 (local.get 0)))".repeat(n))),
         ("locals over calls", &|n| many(n, &"(call 0 (local.get 0))".repeat(n))),
     ];

@@ -13,14 +13,18 @@ pub(crate) const NATIVE_STACK_BYTES: usize = STACK_SLOTS as usize * 32;
 /// The return address, saved registers and alignment.
 const SLOTS_PER_CALL: u64 = 16;
 
+/// Keeps the sums far from overflow. Such nesting is unaffordable long before this.
+const MAX_COUNTED_DEPTH: usize = 1_000;
+
 /// One function's measurements.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Frame {
     /// Parameters and declared locals.
     pub locals: u32,
     /// Whether it calls anything.
     pub calls: bool,
-    instructions: u64,
+    work: u64,
+    open_loops: Vec<u32>,
     computed_values: u64,
     /// Places where the compiled code splits or joins.
     branches: u64,
@@ -39,7 +43,8 @@ impl Frame {
         while !reader.eof() {
             let (operator, offset) = reader.read_with_offset()?;
             validator.op(offset, &operator)?;
-            frame.count(&operator);
+            frame.count(&operator, body.as_bytes()[offset - body.range().start]);
+            frame.nest(&operator, validator.control_stack_height());
             let height = u64::from(validator.operand_stack_height());
             frame.tallest_operand_stack = frame.tallest_operand_stack.max(height);
         }
@@ -47,30 +52,51 @@ impl Frame {
         Ok(frame)
     }
 
-    fn count(&mut self, operator: &Operator<'_>) {
+    fn count(&mut self, operator: &Operator<'_>, opcode: u8) {
         use Operator::*;
-        self.instructions += 1;
-        match operator {
-            LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | Drop | Nop | End => {}
-            I32Const { .. } | I64Const { .. } | Return | Unreachable => {}
-            Block { .. } | Br { .. } | BrIf { .. } | Else => self.branches += 1,
-            If { .. } => self.branches += 2,
-            Loop { .. } => self.branches += 4,
-            BrTable { targets } => self.branches += 1 + u64::from(targets.len()),
-            Call { .. } | CallIndirect { .. } => {
-                self.calls = true;
-                self.computed_values += 1;
-                self.branches += if matches!(operator, Call { .. }) { 0 } else { 4 };
+        // The work of compiling it, the branches that it becomes, and the values that it computes.
+        let (work, branches, values) = match operator {
+            LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | Drop | Nop | End => (1, 0, 0),
+            I32Const { .. } | I64Const { .. } => (1, 0, 0),
+            Return | Unreachable => (8, 0, 0),
+            Block { .. } | Br { .. } | BrIf { .. } | Else => (12, 1, 0),
+            If { .. } => (24, 2, 0),
+            Loop { .. } => (64, 8, 0),
+            BrTable { targets } => {
+                let targets = 1 + u64::from(targets.len());
+                (8 + 4 * targets, targets, 0)
             }
+            Call { .. } => (16, 1, 1),
+            CallIndirect { .. } | TableGet { .. } | TableSet { .. } => (96, 4, 1),
             MemoryCopy { .. } | MemoryFill { .. } | MemoryInit { .. } | MemoryGrow { .. } => {
-                self.branches += 4;
+                (96, 4, 0)
             }
-            TableGet { .. } | TableSet { .. } => self.branches += 4,
             TableCopy { .. } | TableFill { .. } | TableInit { .. } | TableGrow { .. } => {
-                self.branches += 16;
+                (320, 16, 0)
             }
-            _ => self.computed_values += 1,
+            _ => match opcode {
+                // Globals, loads and stores, and integer division.
+                0x23..=0x3e | 0x6d..=0x70 | 0x7f..=0x82 => (5, 0, 1),
+                // Other integer arithmetic, and `select`.
+                0x1b | 0x45..=0x5a | 0x67..=0x8a | 0xa7 | 0xac | 0xad | 0xc0..=0xc4 => (3, 0, 1),
+                // Floats and vectors, whose NaNs have to be made canonical, and the rest.
+                _ => (24, 0, 1),
+            },
+        };
+        // The optimiser goes over a loop's body again for each loop around it.
+        let depth = self.open_loops.len().min(MAX_COUNTED_DEPTH) as u64;
+        self.work += work + work * depth * depth / 64;
+        self.branches += branches;
+        self.computed_values += values;
+        self.calls |= matches!(operator, Call { .. } | CallIndirect { .. });
+    }
+
+    /// Follows how deeply loops are nested, given the height of the control stack.
+    fn nest(&mut self, operator: &Operator<'_>, height: u32) {
+        if matches!(operator, Operator::Loop { .. }) {
+            self.open_loops.push(height);
         }
+        self.open_loops.pop_if(|opened_at| *opened_at > height);
     }
 
     /// An upper bound on the native frame. Locals and operands alone are not one: an optimiser
@@ -79,10 +105,13 @@ impl Frame {
         SLOTS_PER_CALL + self.variables() + self.computed_values
     }
 
-    /// An estimate of the compiler's work.
+    /// An estimate of the compiler's work. The weights come from `examples/costs.rs`, and make a
+    /// unit about a microsecond for the worst shapes that it tries.
     pub fn compile_cost(&self) -> u64 {
-        let size = self.instructions + 4 * self.branches;
-        64 + size + self.variables() * (1 + self.branches) / 16
+        // Some passes are quadratic. This also keeps `br_table` within the compiler's own limit.
+        let tangle = (self.branches.saturating_mul(self.branches) / 128)
+            + self.variables() * (1 + self.branches) / 16;
+        64 + self.work + tangle
     }
 
     fn variables(&self) -> u64 {

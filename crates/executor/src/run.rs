@@ -11,7 +11,8 @@ use crate::growth::Growth;
 use crate::instrument::{STACK_EXPORT, START_EXPORT};
 use crate::{Fault, Invalid, Outcome, Program};
 
-/// The fuel in one [`Run::step`]: 5 to 20 ms of ordinary work.
+/// The fuel in one [`Run::step`]: about 10 ms of ordinary work, but over 2 s of nothing but cache
+/// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
 pub const SLICE_FUEL: u64 = 50_000_000;
 
 type Ending = Result<Outcome, Fault>;
@@ -109,6 +110,17 @@ fn blame(error: &Error, growth: &Growth) -> Result<Invalid, Fault> {
     })
 }
 
+/// Backs fresh memory with one system call, rather than a fault for each page. Only a hint.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn prefault(room: &mut [u8]) {
+    const ALIGNMENT: usize = 1 << 16;
+    if let Some(pages) = room.get_mut(room.as_ptr().align_offset(ALIGNMENT)..) {
+        // SAFETY: the memory is ours, and this advice changes none of its contents.
+        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_POPULATE_WRITE) };
+    }
+}
+
 /// An instance, seen through the interface of rules.
 struct Guest<'a> {
     store: &'a mut Store<Growth>,
@@ -142,7 +154,12 @@ impl<'a> Guest<'a> {
     async fn hand_over(&mut self, bytes: &[u8]) -> Result<(u32, u32), Error> {
         let len = u32::try_from(bytes.len()).map_err(|_| Invalid::Memory)?;
         let at: u32 = self.call("alloc", len).await?;
-        self.memory.write(&mut *self.store, at as usize, bytes).map_err(|_| Invalid::BadPointer)?;
+        let from_there = self.memory.data_mut(&mut *self.store).get_mut(at as usize..);
+        let room = from_there.and_then(|rest| rest.get_mut(..bytes.len()));
+        let room = room.ok_or(Invalid::BadPointer)?;
+        #[cfg(target_os = "linux")]
+        prefault(room);
+        room.copy_from_slice(bytes);
         Ok((at, len))
     }
 

@@ -71,6 +71,8 @@ fn small_modules_that_are_costly_to_compile_are_refused() {
     for items in [
         format!("(func (local {locals}) {loops})"),
         format!("(func {})", "(loop)".repeat(50_000)),
+        format!("(func {}{})", "loop ".repeat(1_000), "end ".repeat(1_000)),
+        format!("(func (br_table {} (i32.const 0)))", "0 ".repeat(70_000)),
         "(func)".repeat(100_000),
     ] {
         let refused = with(&items).unwrap_err();
