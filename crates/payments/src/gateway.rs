@@ -1,0 +1,150 @@
+//! The chain as its gateway shows it. The gateway verifies proofs and bundles, so we trust it.
+
+use std::time::Duration;
+
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
+use serde::Deserialize;
+
+use crate::{Error, Ledger};
+
+const TRIES: u32 = 30;
+const LONGEST_PAUSE_S: u64 = 10;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// One chain, at one gateway.
+pub struct Gateway {
+    http: Client,
+    url: String,
+    chain: String,
+    token: Option<String>,
+}
+
+/// The chain's newest final block.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Tip {
+    /// Its number; zero before the first block.
+    pub number: u64,
+    /// Its id.
+    pub id: String,
+    /// The head that it leaves.
+    pub head: String,
+}
+
+/// How far a block has come.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    /// The block's id.
+    pub id: String,
+    /// Its number.
+    pub number: u64,
+    /// Its parent's id.
+    pub parent: String,
+    /// The head that it claims.
+    pub head: String,
+    /// `final`, `refused` and so on.
+    pub stage: String,
+    /// Why, if it was refused or found invalid.
+    pub reason: Option<String>,
+}
+
+impl Gateway {
+    /// The token is needed only if the gateway demands one.
+    pub fn new(url: &str, chain: &str, token: Option<String>) -> Self {
+        let url = url.trim_end_matches('/').into();
+        Self { http: Client::new(), url, chain: chain.into(), token }
+    }
+
+    /// Moves the ledger over the final blocks that it lacks, and returns the last of them. So a
+    /// producer may be stopped at any moment, even between a block's finality and saving its ledger.
+    ///
+    /// # Errors
+    /// If the gateway fails, or the ledger is not this chain's.
+    pub async fn catch_up(&self, ledger: &mut Ledger) -> Result<Tip, Error> {
+        #[derive(Deserialize)]
+        struct Chain {
+            r#final: Tip,
+        }
+        let tip = self.get(&format!("chains/{}", self.chain)).await?.json::<Chain>().await?.r#final;
+        let mut missing = Vec::new();
+        let mut id = tip.id.clone();
+        let mut reached = tip.head == hex::encode(ledger.head());
+        while !reached {
+            if missing.len() as u64 == tip.number {
+                return Err(Error::OtherChain);
+            }
+            let bundle = self.get(&format!("blocks/{id}/bundle")).await?.bytes().await?;
+            reached = ledger.after(&bundle).is_ok();
+            missing.push(bundle);
+            id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
+        }
+        for bundle in missing.iter().rev() {
+            *ledger = ledger.after(bundle)?;
+        }
+        Ok(tip)
+    }
+
+    /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and
+    /// naming the head leaves the judging to the validators.
+    ///
+    /// # Errors
+    /// [`Error::Refused`] if the block will never be final. After any other error it still may be.
+    pub async fn finalize(
+        &self,
+        parent: &Tip,
+        head: [u8; 32],
+        bundle: Vec<u8>,
+    ) -> Result<Status, Error> {
+        let (chain, parent, head) = (&self.chain, &parent.id, hex::encode(head));
+        let path = format!("chains/{chain}/blocks?wait=final&parent={parent}&head={head}");
+        for _ in 0..TRIES {
+            let post = || self.request(Method::POST, &path).body(bundle.clone());
+            let status: Status = send(post).await?.json().await?;
+            match status.stage.as_str() {
+                "final" => return Ok(status),
+                "refused" | "invalid" | "orphaned" => {
+                    return Err(Error::Refused(status.reason.unwrap_or(status.stage)));
+                }
+                _ => tokio::time::sleep(Duration::from_secs(1)).await,
+            }
+        }
+        Err(Error::Gateway("that the block is still not final".into()))
+    }
+
+    async fn get(&self, path: &str) -> Result<Response, Error> {
+        send(|| self.request(Method::GET, path)).await
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}/v1/{path}", self.url));
+        let request = request.timeout(REQUEST_TIMEOUT);
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+}
+
+/// Sends a request, and again for as long as the gateway asks for patience.
+async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
+    #[derive(Default, Deserialize)]
+    struct Problem {
+        detail: String,
+    }
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        let response = request().send().await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let busy =
+            matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
+        if !busy || tries == TRIES {
+            let problem: Problem = response.json().await.unwrap_or_default();
+            return Err(Error::Gateway(format!("{status}: {}", problem.detail)));
+        }
+        let pause = response.headers().get(RETRY_AFTER).and_then(|s| s.to_str().ok()?.parse().ok());
+        tokio::time::sleep(Duration::from_secs(pause.unwrap_or(1).min(LONGEST_PAUSE_S))).await;
+    }
+}

@@ -1,0 +1,190 @@
+//! `lattice-payments`: the payments chain's wallet and producer.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Parser, Subcommand};
+use hex::FromHex;
+use lattice_payments::rules::{Address, Transfer};
+use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, wallet};
+use serde_json::json;
+
+/// The payments chain's wallet and producer. An ACCOUNT is an address, or the file of its key.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    /// The file that holds every account
+    #[arg(long, global = true, env = "PAYMENTS_LEDGER", default_value = "payments.ledger")]
+    ledger: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make an account's key, and print its address
+    Keygen { file: PathBuf },
+    /// Start a new ledger, and print the first head to register the chain with
+    Init {
+        /// An account that starts with money; may be repeated
+        #[arg(long, value_name = "ACCOUNT=AMOUNT", required = true, value_parser = fund)]
+        fund: Vec<(Address, u64)>,
+    },
+    /// Write the chain's rules to a file
+    Rules {
+        file: PathBuf,
+        /// The second version, which caps a transfer at 1,000
+        #[arg(long)]
+        v2: bool,
+    },
+    /// Print the ledger's head
+    Head,
+    /// Print an account's balance in the ledger
+    Balance {
+        #[arg(value_parser = account)]
+        account: Address,
+    },
+    /// Make a block with one transfer, and wait until it is final
+    Transfer {
+        /// The payer's key
+        #[arg(long, value_name = "FILE")]
+        from: PathBuf,
+        #[arg(long, value_name = "ACCOUNT", value_parser = account)]
+        to: Address,
+        #[arg(long)]
+        amount: u64,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Try a double spend: make a block that repeats the last transfer
+    Replay(Destination),
+    /// Bring the ledger up to the chain's newest final block, and print its head
+    Sync(Connection),
+}
+
+#[derive(Args)]
+struct Connection {
+    /// The chain's gateway
+    #[arg(long, value_name = "URL", env = "PAYMENTS_GATEWAY")]
+    gateway: Option<String>,
+    /// The chain's name
+    #[arg(long, default_value = "payments")]
+    chain: String,
+    /// The gateway's token, if it demands one
+    #[arg(long, env = "PAYMENTS_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+#[derive(Args)]
+struct Destination {
+    #[command(flatten)]
+    connection: Connection,
+    /// Only write the bundle to this file; the ledger stays as it is
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+/// What a command has to say, for a person and for a script.
+type Report = (String, serde_json::Value);
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let cli = Cli::parse();
+    let (text, json) = run(&cli.ledger, cli.command).await?;
+    println!("{}", if cli.json { json.to_string() } else { text });
+    Ok(())
+}
+
+async fn run(path: &Path, command: Command) -> Result<Report> {
+    match command {
+        Command::Keygen { file } => Ok(value("address", wallet::address(&wallet::create(&file)?))),
+        Command::Init { fund } => {
+            let ledger = Ledger::found(rand::random(), &fund)?;
+            ledger.create(path)?;
+            Ok(value("head", ledger.head()))
+        }
+        Command::Rules { file, v2 } => {
+            write(&file, if v2 { MODULE_V2 } else { MODULE })?;
+            Ok((format!("wrote {}", file.display()), json!({ "file": file })))
+        }
+        Command::Head => Ok(value("head", Ledger::load(path)?.head())),
+        Command::Balance { account } => {
+            let account = Ledger::load(path)?.account(&account);
+            let json = json!({ "balance": account.balance, "nonce": account.nonce });
+            Ok((account.balance.to_string(), json))
+        }
+        Command::Transfer { from, to, amount, destination } => {
+            let key = wallet::load(&from)?;
+            let transfer = |ledger: &Ledger| {
+                let transfer = ledger.sign(&key, to, amount);
+                ledger.after(&ledger.bundle(vec![transfer.clone()]))?;
+                Ok(transfer)
+            };
+            produce(path, destination, transfer).await
+        }
+        Command::Replay(destination) => {
+            let again = |ledger: &Ledger| {
+                ledger.last_transfer().cloned().context("there has been no transfer to repeat")
+            };
+            produce(path, destination, again).await
+        }
+        Command::Sync(connection) => {
+            let mut ledger = Ledger::load(path)?;
+            connection.open()?.catch_up(&mut ledger).await?;
+            ledger.save(path)?;
+            Ok(value("head", ledger.head()))
+        }
+    }
+}
+
+async fn produce(
+    path: &Path,
+    destination: Destination,
+    transfer: impl Fn(&Ledger) -> Result<Transfer>,
+) -> Result<Report> {
+    let mut ledger = Ledger::load(path)?;
+    if let Some(file) = destination.out {
+        write(&file, &ledger.bundle(vec![transfer(&ledger)?]))?;
+        let parent_head = hex::encode(ledger.head());
+        let text = format!("wrote {}, for parent head {parent_head}", file.display());
+        return Ok((text, json!({ "file": file, "parent_head": parent_head })));
+    }
+    let gateway = destination.connection.open()?;
+    let parent = gateway.catch_up(&mut ledger).await?;
+    ledger.save(path)?;
+    let bundle = ledger.bundle(vec![transfer(&ledger)?]);
+    // A double spend leads to no ledger. It is handed in all the same, to be refused.
+    let next = ledger.after(&bundle).unwrap_or(ledger);
+    eprintln!("waiting for block {} to become final", parent.number + 1);
+    let block = gateway.finalize(&parent, next.head(), bundle).await?;
+    next.save(path)?;
+    let text = format!("block {} is final: {}", block.number, block.id);
+    Ok((text, json!({ "id": block.id, "number": block.number, "head": block.head })))
+}
+
+impl Connection {
+    fn open(self) -> Result<Gateway> {
+        let Some(url) = self.gateway else { bail!("name the chain's gateway with --gateway URL") };
+        Ok(Gateway::new(&url, &self.chain, self.token))
+    }
+}
+
+fn value(name: &str, bytes: [u8; 32]) -> Report {
+    (hex::encode(bytes), json!({ name: hex::encode(bytes) }))
+}
+
+fn write(file: &Path, bytes: &[u8]) -> Result<()> {
+    std::fs::write(file, bytes).with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn account(text: &str) -> Result<Address> {
+    Address::from_hex(text).or_else(|_| Ok(wallet::address(&wallet::load(text.as_ref())?)))
+}
+
+fn fund(text: &str) -> Result<(Address, u64)> {
+    let (name, amount) = text.rsplit_once('=').context("expected ACCOUNT=AMOUNT")?;
+    Ok((account(name)?, amount.parse()?))
+}
