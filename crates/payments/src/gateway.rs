@@ -99,13 +99,10 @@ impl Gateway {
         for _ in 0..TRIES {
             let post = || self.request(Method::POST, &path).body(bundle.clone());
             let status: Status = send(post).await?.json().await?;
-            match status.stage.as_str() {
-                "final" => return Ok(status),
-                "refused" | "invalid" | "orphaned" => {
-                    return Err(Error::Refused(status.reason.unwrap_or(status.stage)));
-                }
-                _ => tokio::time::sleep(Duration::from_secs(1)).await,
+            if status.stage == "final" {
+                return Ok(status);
             }
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
         Err(Error::Gateway("that the block is still not final".into()))
     }
@@ -129,6 +126,8 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
     #[derive(Default, Deserialize)]
     struct Problem {
         detail: String,
+        /// Present if the problem is that a block has failed.
+        block: Option<Status>,
     }
     let mut tries = 0;
     loop {
@@ -142,7 +141,10 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
             matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         if !busy || tries == TRIES {
             let problem: Problem = response.json().await.unwrap_or_default();
-            return Err(Error::Gateway(format!("{status}: {}", problem.detail)));
+            return Err(match problem.block {
+                Some(block) => Error::Refused(block.reason.unwrap_or(block.stage)),
+                None => Error::Gateway(format!("{status}: {}", problem.detail)),
+            });
         }
         let pause = response.headers().get(RETRY_AFTER).and_then(|s| s.to_str().ok()?.parse().ok());
         tokio::time::sleep(Duration::from_secs(pause.unwrap_or(1).min(LONGEST_PAUSE_S))).await;
