@@ -28,6 +28,8 @@ pub(crate) struct Times {
 
 pub(crate) struct Group {
     members: Vec<ValidatorIndex>,
+    /// From the last period. They may lapse at any time, so they come after the others.
+    spares: Vec<ValidatorIndex>,
     fetched: Option<Instant>,
     used: Instant,
     times: Times,
@@ -50,10 +52,10 @@ impl Client {
         let group = groups.entry(chain.clone()).or_insert_with(|| {
             tokio::spawn(tend(Arc::downgrade(&self.0), chain.clone()));
             let (members, times) = (Vec::new(), Times::default());
-            Group { members, fetched: None, used: Instant::now(), times }
+            Group { members, spares: Vec::new(), fetched: None, used: Instant::now(), times }
         });
         group.used = Instant::now();
-        self.ranked(&group.members)
+        [self.ranked(&group.members), self.ranked(&group.spares)].concat()
     }
 
     fn ranked(&self, members: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
@@ -71,10 +73,12 @@ impl Client {
 
     /// A false group costs only time, and is replaced when its members fail, so a few will do.
     pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
-        let ask = |at| async move { Ok(self.chain_at(at, chain).await?.backers) };
-        let members = self.agreed(self.witnesses().min(3), ask).await?;
+        let ask = |at| async move {
+            self.chain_at(at, chain).await.map(|info| (info.backers, info.spare_backers))
+        };
+        let (members, spares) = self.agreed(self.witnesses().min(3), ask).await?;
         if let Some(group) = self.0.groups.lock().get_mut(chain) {
-            (group.members, group.fetched) = (members, Some(Instant::now()));
+            (group.members, group.spares, group.fetched) = (members, spares, Some(Instant::now()));
         }
         Ok(())
     }

@@ -42,7 +42,8 @@ impl Client {
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
         let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
         let committee = self.roster().committee();
-        let sound = info.name == *name && info.backers.iter().all(|&v| committee.contains(v));
+        let mut named = info.backers.iter().chain(&info.spare_backers);
+        let sound = info.name == *name && named.all(|&backer| committee.contains(backer));
         sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
     }
 

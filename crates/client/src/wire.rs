@@ -12,6 +12,9 @@ use utoipa::ToSchema;
 /// The request header of a hand-in that holds the signed block header, as hex of its borsh form.
 pub const SIGNED_HEADER: &str = "lattice-header";
 
+/// The most backers that one hand-in may name.
+pub const MAX_TEAM: usize = 10;
+
 /// How often a backer that is at work says so. It is how a producer tells busy from frozen.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
@@ -152,6 +155,8 @@ pub struct ChainInfo {
     pub included: Tip,
     /// This period's backing group.
     pub backers: Vec<ValidatorIndex>,
+    /// The rest of the last period's group, who may still back.
+    pub spare_backers: Vec<ValidatorIndex>,
     /// The hash of the rules that the next block to be included must name.
     pub rules: Digest,
     /// The limits of those rules.

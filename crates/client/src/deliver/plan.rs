@@ -1,7 +1,7 @@
 //! Whom to ask for one block, and when. No I/O: times are since the delivery began.
 
 use super::lineage::Fate;
-use crate::Code;
+use crate::{Code, wire::MAX_TEAM};
 use lattice_protocol::ValidatorIndex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -232,6 +232,7 @@ impl Plan {
             self.backers.insert(index, backer);
         }
         team.retain(|index| group.contains(index));
+        team.truncate(MAX_TEAM - to.len());
         team.extend(&to);
         (!to.is_empty()).then_some(Step::HandIn { to, team })
     }

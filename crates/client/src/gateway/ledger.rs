@@ -49,6 +49,8 @@ pub(super) struct Ledger {
     pub heard: Option<Instant>,
     /// The network's status, and when it was given.
     pub network: (NodeStatus, Instant),
+    /// Blocks up to this number may have come further in an earlier run than their stage says.
+    pub resumed: u64,
     pub counts: Counts,
 }
 
@@ -63,6 +65,7 @@ impl Ledger {
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             heard: None,
             network: (NodeStatus::default(), Instant::now()),
+            resumed: found.queue.last().map_or(0, |header| header.number),
             counts: Counts::default(),
         };
         found.queue.into_iter().for_each(|header| ledger.add(header));

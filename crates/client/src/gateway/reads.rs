@@ -44,8 +44,9 @@ impl Gateway {
 
     /// The status of a block that the gateway knows itself, with the network's timeline.
     async fn detailed(&self, id: BlockId, own: BlockStatus) -> BlockStatus {
+        let resumed = own.number <= self.ledger.borrow().resumed;
         let asked = match own.stage {
-            Stage::Received => None,
+            Stage::Received if !resumed => None,
             _ => timeout(DETAIL_TIME, self.client.block(id)).await.ok().and_then(Result::ok),
         };
         let ended = asked.as_ref().is_some_and(|status| status.stage.is_end());
