@@ -1,0 +1,148 @@
+//! Answering the engine: propose, verify and certify.
+
+use super::{
+    Done, Follower,
+    block::{Block, Outcome},
+    tree::{Check, Step, Storage},
+};
+use crate::{
+    engine::{Question, Standing},
+    timing::CLOCK_SLACK_MS,
+};
+use commonware_utils::channel::oneshot;
+use lattice_host::Runtime;
+use lattice_protocol::{Digest, EngineDigest};
+use lattice_relay::State;
+
+/// With this many heights waiting to be final, a leader adds no more entries to the pile.
+const UNFINAL_HEIGHTS: u64 = 32;
+
+impl<E: Runtime> Follower<E> {
+    /// Answers `question` if it can, and otherwise gives it back.
+    pub(super) fn try_answer(&mut self, question: Question, asked_ms: u64) -> Option<Question> {
+        // A vote that is cast before the gate opens is lost.
+        if self.standing == Standing::Starting {
+            return Some(question).filter(|question| !question.is_closed());
+        }
+        match question {
+            _ if question.is_closed() => None,
+            Question::Propose { view, .. } if !self.signs_in(view) => None,
+            Question::Propose { view, parent, reply } => match self.reach(parent) {
+                Step::Have(state) if self.is_time_to_propose(&state, asked_ms) => {
+                    let (mut pool, now_ms) = (self.pool.clone(), self.now_ms());
+                    if state.height() > self.catch_up.known + UNFINAL_HEIGHTS {
+                        pool = lattice_relay::Pool::new(self.shared.roster.clone());
+                    }
+                    self.work(move || {
+                        Done::Built(
+                            Box::new(Block::build(&pool, (parent, &state), view, now_ms)),
+                            reply,
+                        )
+                    });
+                    None
+                }
+                _ => Some(Question::Propose { view, parent, reply }),
+            },
+            Question::Verify { view, parent, block, reply } => {
+                let Some(valid) = self.verify(view, parent, block) else {
+                    return Some(Question::Verify { view, parent, block, reply });
+                };
+                let _ = reply.send(valid);
+                None
+            }
+            // Some honest validator has verified it, so it is enough that it survives a power cut.
+            Question::Certify { block, reply } => {
+                if !self.store(block) {
+                    return Some(Question::Certify { block, reply });
+                }
+                let _ = reply.send(true);
+                None
+            }
+        }
+    }
+
+    fn signs_in(&self, view: u64) -> bool {
+        matches!(self.standing, Standing::Signing(first) if view >= first)
+    }
+
+    fn is_time_to_propose(&mut self, parent: &State, asked_ms: u64) -> bool {
+        let (now_ms, timing) = (self.now_ms(), self.shared.timing);
+        // If our clock is behind the log's, the wait starts when we were asked.
+        let since_ms = parent.time_ms().min(asked_ms);
+        let (paced_ms, idle_ms) = (since_ms + timing.pace_ms, since_ms + timing.heartbeat_ms());
+        if now_ms >= idle_ms || (now_ms >= paced_ms && self.pool.has_work(parent)) {
+            return true;
+        }
+        self.wake_at(if now_ms < paced_ms { paced_ms } else { idle_ms });
+        false
+    }
+
+    pub(super) fn on_built(
+        &mut self,
+        (block, outcome): (Block, Outcome),
+        reply: oneshot::Sender<EngineDigest>,
+    ) {
+        if reply.send(block.digest.0.into()).is_ok() {
+            self.shared.schedule.lock().note_proposal(block.header.view);
+            self.push(&block);
+            let digest = block.digest;
+            self.tree.insert(block).check = Check::Valid(outcome);
+            self.store(digest);
+            self.set_head(digest);
+        }
+    }
+
+    /// `None` until it is known.
+    fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Option<bool> {
+        let Some(node) = self.tree.get(&digest) else {
+            self.wanted.insert(digest);
+            self.reach(parent);
+            return None;
+        };
+        let header = &node.block.header;
+        if header.view != view || header.parent != parent {
+            return Some(false);
+        }
+        let timely_ms = header.time_ms.saturating_sub(CLOCK_SLACK_MS);
+        if self.now_ms() < timely_ms {
+            self.wake_at(timely_ms);
+            return None;
+        }
+        match self.reach(digest) {
+            Step::Have(_) => {
+                // The write runs while the votes travel, so that certifying need not wait for it.
+                self.store(digest);
+                self.set_head(digest);
+                Some(true)
+            }
+            Step::Invalid => Some(false),
+            _ => None,
+        }
+    }
+
+    /// Works towards having the block synced, and says whether it is.
+    fn store(&mut self, digest: Digest) -> bool {
+        let Some(node) = self.tree.get_mut(&digest) else {
+            self.wanted.insert(digest);
+            return false;
+        };
+        if node.storage == Storage::Memory {
+            node.storage = Storage::Writing;
+            let (archive, block) = (self.shared.archive.clone(), node.block.clone());
+            self.jobs.push(Box::pin(async move {
+                let stored = archive.put_block(&block.header, block.bytes).await;
+                stored.map_or_else(Done::Failed, |()| Done::Stored(digest))
+            }));
+        }
+        node.storage == Storage::Synced
+    }
+}
+
+impl Question {
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Propose { reply, .. } => reply.is_closed(),
+            Self::Verify { reply, .. } | Self::Certify { reply, .. } => reply.is_closed(),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! One relay block: building it, and checking it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, Roster, decode, encode};
+use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
+use std::{io, sync::Arc};
+
+/// Room for the header and the count of entries.
+const OVERHEAD_BYTES: usize = 1024;
+
+/// An encoded block whose entries match its header. It may still be invalid.
+#[derive(Clone)]
+pub struct Block {
+    pub digest: Digest,
+    pub header: RelayHeader,
+    pub bytes: Bytes,
+    entries: Bytes,
+}
+
+/// What a valid block did.
+pub struct Outcome {
+    pub state: Arc<State>,
+    pub events: Vec<Event>,
+    pub ruled: Vec<Ruled>,
+}
+
+impl From<lattice_relay::Applied> for Outcome {
+    fn from(applied: lattice_relay::Applied) -> Self {
+        Self { state: Arc::new(applied.state), events: applied.events, ruled: applied.ruled }
+    }
+}
+
+/// Bytes that are an encoding already.
+struct Encoded<'a>(&'a [u8]);
+
+impl BorshSerialize for Encoded<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+impl Block {
+    /// Only the header, which is enough to tell whether the rest is worth hashing.
+    pub fn peek(mut bytes: &[u8]) -> Option<RelayHeader> {
+        RelayHeader::deserialize(&mut bytes).ok()
+    }
+
+    pub fn read(bytes: Bytes) -> Option<Self> {
+        let mut rest = &bytes[..];
+        let header = RelayHeader::deserialize(&mut rest).ok()?;
+        // The same as `RelayBlock::entries_hash`, without decoding.
+        let intact = rest.len() <= MAX_BLOCK_BYTES + OVERHEAD_BYTES
+            && Digest::of("entries", &Encoded(rest)) == header.entries;
+        let entries = bytes.slice_ref(rest);
+        intact.then(|| Self { digest: header.digest(), header, bytes, entries })
+    }
+
+    pub fn build(
+        pool: &Pool,
+        (parent, state): (Digest, &State),
+        view: u64,
+        now_ms: u64,
+    ) -> (Self, Outcome) {
+        let time_ms = now_ms.max(state.time_ms() + 1);
+        let (entries, applied) = pool.build(state, time_ms);
+        let header = RelayHeader {
+            height: state.height() + 1,
+            view,
+            parent,
+            time_ms,
+            entries: RelayBlock::entries_hash(&entries),
+            state: applied.state.root(),
+            rulings: applied.rulings_root(),
+        };
+        let block = Self::read(encode(&RelayBlock { header, entries }).into());
+        (block.expect("the pool keeps to the size limit"), applied.into())
+    }
+
+    /// `None` if the block is not valid on top of `parent`.
+    pub fn apply(&self, roster: &Roster, parent: &State) -> Option<Outcome> {
+        let header = &self.header;
+        if header.height != parent.height() + 1 || header.time_ms <= parent.time_ms() {
+            return None;
+        }
+        let entries: Vec<Entry> = decode(&self.entries).ok()?;
+        let applied = parent
+            .apply(roster, header.time_ms, &entries)
+            .inspect_err(|why| tracing::warn!(view = header.view, "invalid relay block: {why}"))
+            .ok()?;
+        let agreed =
+            applied.state.root() == header.state && applied.rulings_root() == header.rulings;
+        agreed.then(|| applied.into())
+    }
+}

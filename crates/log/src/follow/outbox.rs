@@ -1,0 +1,112 @@
+//! This validator's entries on their way to the log.
+
+use lattice_protocol::{Digest, Entry, Roster, ValidatorIndex};
+use lattice_relay::{MAX_BLOCK_BYTES, Standing, State};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// How many coming leaders hold each entry. With two, it is in time for the next block even when
+/// it just misses this one.
+pub const LEADERS: usize = 2;
+/// Entries wait this long for others to share a message with.
+const BATCH_MS: u64 = 3;
+/// Beyond either bound the oldest entries are given up.
+const MAX_ENTRIES: usize = 4096;
+const MAX_BYTES: usize = 32 << 20;
+/// An entry that is early for this many heights in a row is given up.
+const EARLY_HEIGHTS: u32 = 1024;
+
+struct Waiting {
+    id: Digest,
+    entry: Entry,
+    bytes: usize,
+    /// The turns whose leaders have it.
+    sent: Vec<u64>,
+    early_heights: u32,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    waiting: VecDeque<Waiting>,
+    ids: BTreeSet<Digest>,
+    bytes: usize,
+    due_ms: Option<u64>,
+}
+
+impl Outbox {
+    /// Returns how many entries were given up to make room.
+    pub fn add(&mut self, entry: Entry, now_ms: u64) -> u64 {
+        let id = Digest::of("outbox", &entry);
+        if !self.ids.insert(id) {
+            return 0;
+        }
+        let bytes = borsh::object_length(&entry).unwrap_or(0);
+        self.bytes += bytes;
+        self.waiting.push_back(Waiting { id, entry, bytes, sent: Vec::new(), early_heights: 0 });
+        self.due_ms.get_or_insert(now_ms + BATCH_MS);
+        let mut lost = 0;
+        while self.waiting.len() > MAX_ENTRIES || self.bytes > MAX_BYTES {
+            let oldest = self.waiting.pop_front().expect("it is over its bound");
+            self.ids.remove(&oldest.id);
+            self.bytes -= oldest.bytes;
+            lost += 1;
+        }
+        lost
+    }
+
+    /// The coming leaders have changed, or a block did not take what it was sent.
+    pub fn look_again(&mut self, now_ms: u64) {
+        self.due_ms = Some(now_ms).filter(|_| !self.waiting.is_empty());
+    }
+
+    pub fn due_ms(&self) -> Option<u64> {
+        self.due_ms
+    }
+
+    /// Messages for those of `turns` that lack an entry which is not in the speculative `head`.
+    pub fn flush(
+        &mut self,
+        roster: &Roster,
+        head: &State,
+        turns: &[(u64, ValidatorIndex)],
+    ) -> Vec<(ValidatorIndex, Vec<Entry>)> {
+        self.due_ms = None;
+        let mut batches = BTreeMap::<_, (usize, Vec<_>)>::new();
+        for waiting in &mut self.waiting {
+            waiting.sent.retain(|sent| turns.iter().any(|(view, _)| view == sent));
+            if waiting.sent.len() == turns.len()
+                || matches!(head.standing(roster, &waiting.entry), Standing::Spent(_))
+            {
+                continue;
+            }
+            for (view, leader) in turns {
+                let (bytes, batch) = batches.entry(*leader).or_default();
+                // More than a block holds can wait for the next leader.
+                let fits = batch.is_empty() || *bytes + waiting.bytes <= MAX_BLOCK_BYTES;
+                if fits && !waiting.sent.contains(view) {
+                    waiting.sent.push(*view);
+                    *bytes += waiting.bytes;
+                    batch.push(waiting.entry.clone());
+                }
+            }
+        }
+        let batches = batches.into_iter().map(|(leader, (_, batch))| (leader, batch));
+        batches.filter(|(_, batch)| !batch.is_empty()).collect()
+    }
+
+    /// Forgets what is spent in the final `state`.
+    pub fn prune(&mut self, roster: &Roster, state: &State) {
+        self.waiting.retain_mut(|waiting| {
+            waiting.early_heights = match state.standing(roster, &waiting.entry) {
+                Standing::Ready => 0,
+                Standing::Early => waiting.early_heights + 1,
+                Standing::Spent(_) => EARLY_HEIGHTS,
+            };
+            let keep = waiting.early_heights < EARLY_HEIGHTS;
+            if !keep {
+                self.ids.remove(&waiting.id);
+                self.bytes -= waiting.bytes;
+            }
+            keep
+        });
+    }
+}

@@ -1,0 +1,142 @@
+//! Answering peers that are missing something, each within a budget of its own.
+
+use super::{
+    Done, Follower,
+    catch_up::{PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+};
+use crate::{budget::Budgets, wire::LogMessage};
+use bytes::Bytes;
+use lattice_host::{Runtime, To};
+use lattice_protocol::{Digest, ValidatorIndex};
+use std::collections::BTreeSet;
+
+const BYTES_PER_SECOND: u64 = 16 << 20;
+/// What a request costs, whatever the answer.
+const REQUEST_BYTES: u64 = 64 << 10;
+/// Peers for whom the disk is being read. Others are told to ask elsewhere.
+const MAX_READS: usize = 8;
+/// A snapshot is offered for this long after it was made, and kept this long after its last use.
+const SNAPSHOT_MS: u64 = 10_000;
+
+struct Offer {
+    height: u64,
+    bytes: Bytes,
+    made_ms: u64,
+    used_ms: u64,
+}
+
+pub struct Server {
+    budgets: Budgets,
+    reading: BTreeSet<ValidatorIndex>,
+    offer: Option<Offer>,
+    /// Who waits for the snapshot that is being made.
+    waiting: BTreeSet<ValidatorIndex>,
+}
+
+impl Server {
+    pub fn new(size: usize) -> Self {
+        let budgets = Budgets::new(size, BYTES_PER_SECOND);
+        Self { budgets, reading: BTreeSet::new(), offer: None, waiting: BTreeSet::new() }
+    }
+
+    pub fn expire(&mut self, now_ms: u64) {
+        self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
+    }
+
+    fn may_read(&mut self, peer: ValidatorIndex) -> bool {
+        self.reading.len() < MAX_READS && self.reading.insert(peer)
+    }
+}
+
+impl<E: Runtime> Follower<E> {
+    fn may_serve(&mut self, peer: ValidatorIndex) -> bool {
+        let now_ms = self.now_ms();
+        let allowed = self.server.budgets.allow(peer, REQUEST_BYTES, now_ms);
+        self.shared.counters.refused.inc_by(u64::from(!allowed));
+        allowed
+    }
+
+    fn answer(&mut self, peer: ValidatorIndex, message: &LogMessage) {
+        self.server.budgets.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
+        self.shared.send_log(To::One(peer), message);
+    }
+
+    pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &LogMessage) {
+        self.server.reading.remove(&peer);
+        self.answer(peer, message);
+    }
+
+    pub(super) fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest) {
+        if !self.may_serve(peer) {
+            return;
+        }
+        let message = move |block: Option<Bytes>| match block {
+            Some(block) => LogMessage::Block { block, forward: Vec::new() },
+            None => LogMessage::NoBlock(digest),
+        };
+        let block = self.tree.get(&digest).map(|node| node.block.bytes.clone());
+        let archive = self.shared.archive.clone();
+        if block.is_none() && archive.has_block(digest) && self.server.may_read(peer) {
+            let read = async move { Done::Answer(peer, message(archive.block(digest).await)) };
+            self.jobs.push(Box::pin(read));
+        } else {
+            self.answer(peer, &message(block));
+        }
+    }
+
+    pub(super) fn serve_finals(&mut self, peer: ValidatorIndex, from: u64) {
+        if !self.may_serve(peer) {
+            return;
+        }
+        if !self.server.may_read(peer) {
+            return self.answer(peer, &LogMessage::Finals { from, blocks: Vec::new() });
+        }
+        let archive = self.shared.archive.clone();
+        self.jobs.push(Box::pin(async move {
+            let blocks = archive.run_of_sealed(from, RUN_HEIGHTS, RUN_BYTES).await;
+            Done::Answer(peer, LogMessage::Finals { from, blocks })
+        }));
+    }
+
+    pub(super) fn serve_snapshot(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
+        if !self.may_serve(peer) {
+            return;
+        }
+        let now_ms = self.now_ms();
+        let offer = self.server.offer.as_ref();
+        // An old offer stays while it is being fetched, but nobody can keep it for ever.
+        let fresh = offer.is_some_and(|offer| {
+            let in_use = offer.used_ms.abs_diff(now_ms) < SNAPSHOT_MS / 5;
+            offer.made_ms.abs_diff(now_ms) < SNAPSHOT_MS * if in_use { 6 } else { 1 }
+        });
+        if piece > 0 || fresh {
+            let height = offer.filter(|_| piece == 0).map_or(height, |offer| offer.height);
+            return self.send_piece(peer, height, piece);
+        }
+        if self.server.waiting.is_empty() {
+            let tip = self.tree.tip.clone();
+            self.work(move || Done::Offer(tip.height(), tip.to_snapshot().unwrap_or_default()));
+        }
+        self.server.waiting.insert(peer);
+    }
+
+    pub(super) fn on_offer(&mut self, height: u64, bytes: Bytes) {
+        let now_ms = self.now_ms();
+        self.server.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
+        for peer in std::mem::take(&mut self.server.waiting) {
+            self.send_piece(peer, height, 0);
+        }
+    }
+
+    fn send_piece(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
+        let now_ms = self.now_ms();
+        let (mut pieces, mut bytes) = (0, Bytes::new());
+        if let Some(offer) = self.server.offer.as_mut().filter(|offer| offer.height == height)
+            && let Some(part) = offer.bytes.chunks(PIECE_BYTES).nth(piece as usize)
+        {
+            pieces = offer.bytes.len().div_ceil(PIECE_BYTES) as u32;
+            (bytes, offer.used_ms) = (offer.bytes.slice_ref(part), now_ms);
+        }
+        self.answer(peer, &LogMessage::Snapshot { height, piece, pieces, bytes });
+    }
+}

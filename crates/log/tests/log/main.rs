@@ -1,0 +1,7 @@
+//! Whole networks of logs, in simulated time. Throughout, a witness checks that nobody contradicts
+//! itself (R10), and that all deliver the same sealed blocks in order.
+
+mod catching_up;
+mod net;
+mod progress;
+mod restarts;
