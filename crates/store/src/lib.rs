@@ -47,7 +47,8 @@ pub enum Error {
     /// because nobody knows what reached the disk.
     #[error(
         "the disk failed under the store `{shelf}` ({cause}); free some space or repair the disk \
-         that holds the data directory, then restart: nothing confirmed as saved is lost"
+         that holds the data directory, then restart; if it fails again, empty that directory \
+         and the validator will restore itself from its peers"
     )]
     Disk {
         /// The shelf's [`Config::name`].

@@ -89,8 +89,8 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
             Some(contents) => contents,
             None => read_segment(&*blob, number, len).await?,
         };
-        // A segment is synced to its end before the next one is made.
-        contents.synced = contents.synced.max(len);
+        // A segment holds a record, and is synced to its end, before the next one is made.
+        contents.synced = contents.synced.max(len).max(FIRST_OFFSET + 1);
         replay.index.add_segment(number, blob);
         replay.apply(&contents);
     }

@@ -4,7 +4,7 @@ mod common;
 
 use bytes::Bytes;
 use common::{key, open, simulate, value};
-use commonware_runtime::{Clock, Storage, deterministic::Context};
+use commonware_runtime::{Blob, Clock, Storage, deterministic::Context};
 use lattice_store::{Error, Shelf, disk::SimDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -233,7 +233,6 @@ fn sealing_an_indexed_segment_survives_a_power_cut_at_any_operation() {
 
 #[test]
 fn a_missing_or_shortened_segment_is_damage() {
-    use commonware_runtime::Blob;
     simulate(|context| async move {
         let disk = SimDisk::new(0);
         fill(&context, &disk, 150, 8, 8).await;
@@ -248,5 +247,16 @@ fn a_missing_or_shortened_segment_is_damage() {
             shelf.put(key(50), value(50, 8), 1).await.unwrap();
             disk.crash();
         }
+    });
+}
+
+#[test]
+fn an_emptied_segment_is_damage() {
+    simulate(|context| async move {
+        let disk = SimDisk::new(0);
+        fill(&context, &disk, 150, 8, 8).await;
+        let names = disk.scan("test").await.unwrap();
+        disk.open("test", &names[0]).await.unwrap().0.resize(0).await.unwrap();
+        assert_eq!(open(&context, &disk, 150).await.unwrap().damage_at_open(), 1);
     });
 }

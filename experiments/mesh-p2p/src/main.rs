@@ -94,7 +94,8 @@ fn join(context: &Context, listen: SocketAddr, mesh: mesh::Config) -> anyhow::Re
     let keys: Vec<_> = members.iter().map(|(key, _)| key.clone()).collect();
     oracle.track(0, Map::<_, Address>::from_iter_dedup(members));
 
-    let indices: Arc<HashMap<_, ValidatorIndex>> = Arc::new(keys.iter().cloned().zip(0..).collect());
+    let indices: Arc<HashMap<_, ValidatorIndex>> =
+        Arc::new(keys.iter().cloned().zip(0..).collect());
     let quota = |burst| Quota::per_second(NZU32!(1_000_000)).allow_burst(NZU32!(burst));
     let mut senders = Vec::new();
     let inboxes = Lane::ALL.map(|lane| {

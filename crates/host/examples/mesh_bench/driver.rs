@@ -1,7 +1,7 @@
 //! Starts the benchmark's processes, and reads their costs from the operating system.
 
 use super::node::{self, Join, Load, Order, Tally};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use std::{
     io::{BufRead, BufReader, Write},
@@ -122,6 +122,15 @@ fn measure(processes: &mut [Process], name: &str, load: Load, seconds: u64) -> R
     Ok(())
 }
 
+fn signal(processes: &[Process], signal: &str) -> Result<()> {
+    let pids = processes.iter().map(|process| process.child.id().to_string());
+    ensure!(Command::new("kill").arg(signal).args(pids).status()?.success(), "kill failed");
+    Ok(())
+}
+
+/// Sent to the frozen too, so a quarter of it should not arrive.
+const FROZEN_LOAD: Load = Load { every_ms: 500, peers: 1, count: 64, bytes: 26_000 };
+
 fn loads(nodes: usize) -> Vec<(&'static str, Load)> {
     let load = |every_ms, peers, count, bytes| Load { every_ms, peers, count, bytes };
     if nodes == 2 {
@@ -155,8 +164,16 @@ pub fn main(join: Join) -> Result<()> {
         measure(&mut processes, name, load, args.seconds)?;
     }
 
+    let live = args.nodes * 3 / 4;
+    signal(&processes[live..], "-STOP")?;
+    measure(&mut processes[..live], "frozen", FROZEN_LOAD, 4 * args.seconds)?;
+    signal(&processes[live..], "-CONT")?;
+    let start = Instant::now();
+    ask(&mut processes, &Order::Connect)?;
+    println!("a frozen quarter rejoined in {:.1?}", start.elapsed());
+
     // Long enough for the others to have backed off.
-    processes.truncate(args.nodes * 3 / 4);
+    processes.truncate(live);
     sleep(Duration::from_secs(2 * args.seconds));
     let before = cpu_seconds(&processes)?;
     sleep(Duration::from_secs(args.seconds));

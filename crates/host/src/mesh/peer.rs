@@ -26,9 +26,9 @@ use tokio::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Knocks are not authenticated, so they cause at most one call or probe in this time.
 pub const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
-/// Between calls that get no answer: nobody will say when a partition has healed.
-const LONGEST_PAUSE_CUT_OFF: Duration = Duration::from_secs(2);
-/// Between calls that are refused: the peer will call us when it starts.
+/// The most between calls that get no answer, as nobody will say when a partition has healed. The
+/// least between calls that are refused, as the peer will call us when it starts.
+const MIDDLE_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Peer {
@@ -96,12 +96,13 @@ struct Backoff(Duration);
 
 impl Backoff {
     fn after(&mut self, failure: Option<&io::Error>) -> Duration {
-        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
-        let longest = match failure.map(io::Error::kind) {
-            Some(TimedOut | HostUnreachable | NetworkUnreachable) => LONGEST_PAUSE_CUT_OFF,
-            _ => LONGEST_PAUSE,
+        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+        let (shortest, longest) = match failure.map(io::Error::kind) {
+            Some(TimedOut | HostUnreachable | NetworkUnreachable) => (SHORTEST_PAUSE, MIDDLE_PAUSE),
+            Some(ConnectionRefused) => (MIDDLE_PAUSE, LONGEST_PAUSE),
+            _ => (SHORTEST_PAUSE, LONGEST_PAUSE),
         };
-        self.0 = (2 * self.0).clamp(SHORTEST_PAUSE, longest);
+        self.0 = (2 * self.0).clamp(shortest, longest);
         self.0.mul_f32(rand::random_range(0.8..1.0))
     }
 }
@@ -189,7 +190,7 @@ async fn keep_knocking(me: ValidatorIndex, peer: &Peer) -> Infallible {
             io::Result::Ok(())
         };
         match knock.await {
-            Ok(()) => sleep(backoff.after(None).max(LONGEST_PAUSE_CUT_OFF)).await,
+            Ok(()) => sleep(backoff.after(None).max(MIDDLE_PAUSE)).await,
             Err(cause) => sleep_until(began + backoff.after(Some(&cause))).await,
         }
     }

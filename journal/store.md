@@ -1,0 +1,76 @@
+# The shelf
+
+A validator keeps five kinds of thing by key for a while: chunks (864,000 of 26 KB at full load),
+verdicts, the archive, relay blocks and snapshots. One small store, `Shelf`, holds them all.
+
+## Why plain blobs
+
+Earlier research measured a durable 26 KB write at 0.30 ms of CPU on an append-only file, 0.33 ms
+on fjall and 0.80 ms on redb, and the two databases grew to 134 and 381 MB of memory. They also do
+their own I/O, so they cannot run under the simulator.
+
+commonware's journals and archives can. We did not build on them, and did not measure them, because
+of what we would have had to add around them: a deadline for each record that can be extended (R3),
+and a count of *synced* records lost, as opposed to a torn tail (R11). That is most of the work. So
+the shelf is segments on the runtime's blobs. A batch of puts is one `pwritev2(RWF_DSYNC)`: one
+system call and one thread hop before the answer.
+
+## Damage or a torn tail
+
+A bad record at the end is harmless if it was never synced, and must fence the validator if it was.
+Syncing a commit mark after the data would tell them apart, at two syncs a put. Instead each header
+says how much was synced before it, and an idle writer notes the synced length at the front of the
+segment, without a sync: the note is true whenever it lands.
+
+One case stays ambiguous. If the power fails before that note reaches the disk, *and* a bit flips in
+the very last batch, the batch looks torn. For the log's votes R11's question to the peers covers
+that. Nor can a shelf notice that its first or last segment file was deleted whole.
+
+A header with one flipped bit is mended from its checksum, since losing it would lose the start of
+every later record. We do not search for the next header after worse damage: values come from
+peers, who could plant one. The rest of that segment is then lost and reported, unless it has an
+index file. A test flips every bit of a small shelf in turn. Only the bits of live values cost a
+record, and each of those is reported.
+
+Damage is reported at every opening, not just the first. Otherwise a crash just after opening would
+let a validator forget that it should be fenced.
+
+## Pruning
+
+The first idea was to delete any segment whose deadlines had all passed. On paper that brings old
+values back: the newer value's segment can go first. Segments now go strictly oldest first, and the
+few records that outlive theirs are copied forward, once at least half of what is removed is waste.
+The chunk shelf should almost never copy, as its deadlines come in order.
+
+## Figures
+
+`shelf_bench` in `crates/store/examples`, one run each, on ext4 on a virtual disk, with about 8 of
+32 cores busy with other work.
+
+| 864,000 records, 23.0 GB | |
+|---|---|
+| Opening, files in the page cache / evicted from it | 0.57 s / 0.67 s |
+| Opening with the index files deleted | 24.6 s |
+| Memory for the index | 53 MB |
+| A read, p50 / p99, evicted | 159 / 275 µs |
+| Filling it | 85 s |
+
+| One synced put at a time | p50 / p99 | CPU |
+|---|---|---|
+| 100 bytes | 409 / 925 µs | 0.26 ms |
+| 26.6 KB | 562 / 1,145 µs | 0.32 ms |
+
+The index keeps whole keys. Short fingerprints would halve it, but a producer chooses block ids and
+could make two collide.
+
+## What the fault tests found
+
+`SimDisk` strikes at every operation of a random workload in turn, and again during the recovery.
+
+Our wrong guess: that syncing whatever is read back at opening makes it durable. After a *failed*
+sync Linux keeps the pages readable but calls them clean. A validator that stopped on that error and
+was restarted would read the record, sync nothing, and sign a receipt for a chunk that was not on
+the disk. `a_failed_sync_is_not_trusted_after_a_restart` failed at its first step. Opening now writes
+the unconfirmed tail again before it syncs.
+
+Opening also padded a shortened segment with zeros, so two openings disagreed about the damage.
