@@ -41,7 +41,7 @@ The price of winning is about 1,200 lines of our own that face the network.
 
 Two guesses were wrong. The spike saw no gain from AES-GCM, but with the other costs gone it saves a
 third to a half for each byte, on this CPU with VAES. And we expected small messages to get much
-cheaper. They did not: a profile puts about 60% of a lone one in the kernel, much of it waking the
+cheaper. They did not: a profile puts roughly half of one in system calls, much of it waking the
 receiver's core. **The cost is the number of writes.** Whatever a validator sends to one peer before
 it next yields shares one write, so batching pays six times over.
 
