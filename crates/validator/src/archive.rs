@@ -1,0 +1,149 @@
+//! What the log ruled on each block, with the proof. Records outlive their chunks, so that the
+//! answer for an old block is "expired" rather than "unknown".
+
+use crate::{
+    Error, Known, Stage,
+    chunks::{Chunks, read},
+    wire::Query,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_log::Finalized;
+use lattice_protocol::{
+    BlockId, Digest, Proof, Roster, RulingKind, SignedHeader, Timeline, encode, merkle::Tree,
+};
+use lattice_store::{Key, Shelf};
+
+/// What one validator tells another about a block. The header and the proof are checked; the rest
+/// is only for people.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub header: SignedHeader,
+    pub proof: Option<Proof>,
+    pub timeline: Option<Timeline>,
+}
+
+impl Record {
+    /// Whether this is a genuine answer to `query`.
+    pub(crate) fn answers(&self, query: &Query, roster: &Roster) -> bool {
+        let header = &self.header.body;
+        let asked_for = match query {
+            Query::Block(block) => header.id() == *block,
+            Query::Final(chain, number) => {
+                (&header.chain, header.number) == (chain, *number) && self.stage() == Stage::Final
+            }
+        };
+        let proven = |proof: &Proof| {
+            self.stage() >= Stage::Final
+                && proof.header == *header
+                && proof.verify_ruling(roster).is_ok()
+        };
+        asked_for && self.header.check(roster).is_ok() && self.proof.as_ref().is_none_or(proven)
+    }
+
+    fn stage(&self) -> Stage {
+        match self.proof.as_ref().map(|proof| proof.ruling.kind) {
+            Some(RulingKind::Final) => Stage::Final,
+            Some(RulingKind::Invalid) => Stage::Invalid,
+            Some(RulingKind::Orphaned) => Stage::Orphaned,
+            Some(RulingKind::Upheld) | None => Stage::Received,
+        }
+    }
+
+    pub(crate) fn known(self, saved_ms: Option<u64>) -> Known {
+        let stage = self.stage();
+        let Self { header, proof, timeline } = self;
+        Known { header, stage, timeline, saved_ms, proof, pending: None }
+    }
+}
+
+/// The log time of a proof's ruling.
+pub fn ruled_ms(proof: &Proof) -> u64 {
+    proof.seal.headers.first().map_or(0, |header| header.time_ms)
+}
+
+#[derive(Clone)]
+pub struct Archive {
+    shelf: Shelf,
+    life_ms: u64,
+}
+
+fn key(query: &Query) -> Key {
+    Digest::of("query", query).0
+}
+
+fn upheld_key(block: &BlockId) -> Key {
+    Digest::of("upheld", block).0
+}
+
+impl Archive {
+    pub fn new(shelf: Shelf, retention_ms: u64) -> Self {
+        Self { shelf, life_ms: 2 * retention_ms }
+    }
+
+    /// Files a relay block's rulings. They are durable after the next [`Self::sync`].
+    pub async fn file(&self, roster: &Roster, finalized: &Finalized) -> Result<(), Error> {
+        let tree = Tree::new(finalized.ruled.iter().map(|ruled| ruled.ruling.leaf()).collect());
+        let writes = finalized.ruled.iter().zip(0..).map(|(ruled, index)| {
+            let proof = Proof {
+                genesis: roster.hash(),
+                header: ruled.header.body.clone(),
+                ruling: ruled.ruling,
+                index,
+                path: tree.path(index as usize),
+                seal: finalized.seal.clone(),
+            };
+            let (header, timeline) = (ruled.header.clone(), Some(ruled.timeline.clone()));
+            self.put(Record { header, proof: Some(proof), timeline })
+        });
+        futures::future::try_join_all(writes).await.map(drop)
+    }
+
+    /// Keeps `record` if it holds a proof.
+    pub async fn put(&self, record: Record) -> Result<(), Error> {
+        let Some(proof) = &record.proof else { return Ok(()) };
+        let (block, until_ms) = (proof.ruling.block, ruled_ms(proof) + self.life_ms);
+        let put = |key, value: Vec<u8>| self.shelf.put_unsynced(key, value.into(), until_ms);
+        match proof.ruling.kind {
+            RulingKind::Upheld => put(upheld_key(&block), encode(proof)).await?,
+            RulingKind::Final => {
+                let number = Query::Final(proof.header.chain.clone(), proof.header.number);
+                let by_id = put(key(&Query::Block(block)), encode(&record));
+                futures::future::try_join(by_id, put(key(&number), encode(&block))).await?;
+            }
+            _ => put(key(&Query::Block(block)), encode(&record)).await?,
+        }
+        Ok(())
+    }
+
+    pub async fn get(&self, query: &Query) -> Option<Record> {
+        let block = match query {
+            Query::Block(block) => *block,
+            Query::Final(..) => read(&self.shelf, key(query)).await?,
+        };
+        read(&self.shelf, key(&Query::Block(block))).await
+    }
+
+    /// The ruling if there is one, else the header that came with this validator's chunk.
+    pub async fn get_or_header(&self, query: &Query, chunks: &Chunks) -> Option<Record> {
+        match (self.get(query).await, query) {
+            (None, Query::Block(block)) => {
+                let header = chunks.read(block).await?.header;
+                Some(Record { header, proof: None, timeline: None })
+            }
+            (record, _) => record,
+        }
+    }
+
+    /// The proof that a dispute found `block` valid.
+    pub async fn upheld(&self, block: &BlockId) -> Option<Proof> {
+        read(&self.shelf, upheld_key(block)).await
+    }
+
+    pub async fn sync(&self) -> Result<(), Error> {
+        Ok(self.shelf.sync().await?)
+    }
+
+    pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
+        Ok(self.shelf.prune(now_ms).await?)
+    }
+}

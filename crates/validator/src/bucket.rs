@@ -1,0 +1,65 @@
+//! Token buckets: the bound on what a chain or a peer can make this validator do.
+
+use lattice_protocol::{ChainName, PublicKey};
+use lattice_relay::Chain;
+use std::collections::BTreeMap;
+
+/// Prices and bursts are in units of refill time, so one number is the whole state.
+#[derive(Clone, Copy, Default)]
+pub struct Bucket {
+    full_at: u64,
+}
+
+impl Bucket {
+    /// How long until `price` can be taken from a bucket that holds `burst`.
+    pub fn wait(&self, now: u64, price: u64, burst: u64) -> u64 {
+        (self.full_at.saturating_sub(now) + price).saturating_sub(burst)
+    }
+
+    /// Takes `price`, even if that leaves a debt.
+    pub fn charge(&mut self, now: u64, price: u64) {
+        self.full_at = self.full_at.max(now) + price;
+    }
+
+    pub fn take(&mut self, now: u64, price: u64, burst: u64) -> bool {
+        let allowed = self.wait(now, price, burst) == 0;
+        if allowed {
+            self.charge(now, price);
+        }
+        allowed
+    }
+}
+
+/// One bucket of blocks for each registered chain. It is twice as generous as the log's, so that
+/// it never stops a chain that the log would accept.
+#[derive(Default)]
+pub struct ChainBuckets(BTreeMap<ChainName, Bucket>);
+
+impl ChainBuckets {
+    /// How long until this producer may bring another block.
+    pub fn wait(&self, now: u64, chain: &Chain, producer: &PublicKey) -> u64 {
+        // A producer caught with an invalid block leaves half of the bucket to the others.
+        let bursts = if chain.is_suspect(producer) { 1 } else { 2 };
+        let burst = Self::price(chain) * (u64::from(chain.burst) + 2) * bursts;
+        self.0.get(&chain.name).map_or(0, |bucket| bucket.wait(now, Self::price(chain), burst))
+    }
+
+    pub fn charge(&mut self, now: u64, chain: &Chain) {
+        self.0.entry(chain.name.clone()).or_default().charge(now, Self::price(chain));
+    }
+
+    fn price(chain: &Chain) -> u64 {
+        u64::from(chain.interval_ms).div_ceil(2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_burst_and_then_the_rate() {
+        let mut bucket = super::Bucket::default();
+        assert_eq!((0..9).filter(|_| bucket.take(1000, 10, 40)).count(), 4);
+        assert_eq!(bucket.wait(1003, 10, 40), 7);
+        assert!(bucket.take(1010, 10, 40));
+    }
+}

@@ -1,0 +1,146 @@
+//! Carries out the stages' chores on the disk and the workers.
+
+use crate::{
+    Check, Error, Handle, Judge, Missing, Step,
+    archive::ruled_ms,
+    chunks::{Held, life_ms},
+    desk::Chore,
+    gate::Recorded,
+    judge::code,
+    scheduler::Owner,
+    stages::repair::INVENTORY_PAGE,
+    wire::{Message, Purpose, Query},
+};
+use bytes::Bytes;
+use lattice_erasure::{Chunk, RebuildError};
+use lattice_host::{Urgency, Workers};
+use lattice_protocol::{Beacon, BlockId, RulingKind, SavedCertificate, ValidatorIndex};
+use std::sync::Arc;
+
+/// The result of a [`Chore`].
+pub enum Done {
+    Slice { owner: Owner, check: Box<dyn Check>, step: Step, took_ms: u64 },
+    Prepared,
+    Recorded(Recorded),
+    Held { block: BlockId, period: u64, held: Option<Held> },
+    Certified(BlockId, Result<SavedCertificate, Vec<ValidatorIndex>>),
+    Recovered(u64, Result<Beacon, Vec<ValidatorIndex>>),
+    ChunkRead(BlockId, Option<Chunk>),
+    Answer(ValidatorIndex, Message),
+    Rebuilt(BlockId, Result<Bytes, Missing>),
+    Restored(BlockId, Result<u64, Missing>),
+}
+
+pub struct Chores {
+    pub handle: Handle,
+    pub workers: Arc<dyn Workers>,
+    pub judge: Arc<dyn Judge>,
+}
+
+impl Chores {
+    async fn work<T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        lattice_host::run(&*self.workers, urgency, work).await.ok_or(Error::Stopped)
+    }
+
+    pub async fn run(self: Arc<Self>, chore: Chore) -> Result<Done, Error> {
+        let shared = &self.handle.0;
+        let (roster, chunks) = (shared.roster.clone(), &shared.chunks);
+        Ok(match chore {
+            Chore::Slice(owner, mut check) => {
+                let began_ms = shared.local_ms();
+                let (step, check) =
+                    self.work(Urgency::Check, move || (check.step(), check)).await?;
+                Done::Slice {
+                    owner,
+                    check,
+                    step,
+                    took_ms: shared.local_ms().saturating_sub(began_ms),
+                }
+            }
+            Chore::Prepare(rules) => {
+                let judge = self.judge.clone();
+                self.work(Urgency::Check, move || judge.prepare(&rules)).await?;
+                Done::Prepared
+            }
+            Chore::Record(block, verdict) => {
+                let until_ms = shared.latest_ms() + life_ms(roster.params());
+                let recorded = shared.gate.record(block, verdict, until_ms).await?;
+                let ruling = shared.archive.get(&Query::Block(block)).await.and_then(|r| r.proof);
+                if ruling.is_some_and(|proof| proof.ruling.kind == RulingKind::Final) {
+                    shared.sound_alarm_if_invalid(block);
+                }
+                Done::Recorded(recorded)
+            }
+            Chore::Hold { block, period, new } => {
+                let held = match new {
+                    Some(new) => Some(chunks.hold(new.0, new.1, shared.latest_ms()).await?),
+                    None => chunks.hold_again(block, shared.latest_ms()).await?,
+                };
+                Done::Held { block, period, held }
+            }
+            Chore::Certify(block, receipts) => Done::Certified(
+                block,
+                self.work(Urgency::Prompt, move || receipts.certify(&roster)).await?,
+            ),
+            Chore::Recover(height, shares) => Done::Recovered(
+                height,
+                self.work(Urgency::Prompt, move || shares.recover(&roster)).await?,
+            ),
+            Chore::ReadChunk(block) => {
+                Done::ChunkRead(block, chunks.read(&block).await.map(|stored| stored.chunk))
+            }
+            Chore::ReadRecord(peer, query) => {
+                let record = shared.archive.get_or_header(&query, chunks).await.map(Box::new);
+                Done::Answer(peer, Message::Found { query, record })
+            }
+            Chore::ReadInventory(peer, before) => {
+                let (blocks, next) = chunks.inventory(before, INVENTORY_PAGE).await;
+                Done::Answer(peer, Message::Inventory { blocks, next })
+            }
+            Chore::Rebuild(header, proven) => {
+                let (root, length) = (header.chunk_root.0, header.bundle_bytes as usize);
+                let rebuild = move || code(&roster).rebuild(&root, length, &proven);
+                let result =
+                    self.work(Urgency::Check, rebuild).await?.map_err(|error| match error {
+                        RebuildError::BadEncoding => Missing::BadEncoding,
+                        RebuildError::TooFew => Missing::Unavailable,
+                    });
+                Done::Rebuilt(header.id(), result)
+            }
+            Chore::Restore(block, hint) => Done::Restored(block, self.restore(block, hint).await?),
+        })
+    }
+
+    /// Rebuilds a block to get this validator's chunk of it. Gives the bundle's size.
+    async fn restore(
+        &self,
+        block: BlockId,
+        hint: Option<ValidatorIndex>,
+    ) -> Result<Result<u64, Missing>, Error> {
+        let shared = &self.handle.0;
+        let rebuilt = async {
+            let known = self.handle.find_near(block, hint).await?;
+            let bundle = self.handle.rebuild(&known, Purpose::Repair).await?;
+            Ok((known, bundle))
+        };
+        let (known, bundle) = match rebuilt.await {
+            Ok(rebuilt) => rebuilt,
+            Err(missing) => return Ok(Err(missing)),
+        };
+        let (code, header) = (code(&shared.roster), &known.header.body);
+        let (root, length) = (header.chunk_root.0, bundle.len());
+        let index = shared.roster.committee().chunk_of(&block, shared.me);
+        let cut = move || code.prove(&root, length, code.encode(&bundle).chunk(index));
+        let Ok(chunk) = self.work(Urgency::Check, cut).await? else {
+            return Ok(Err(Missing::BadEncoding));
+        };
+        // Counting from the ruling keeps repair from making a block immortal.
+        let from_ms = known.proof.as_ref().map_or(shared.latest_ms(), ruled_ms);
+        shared.chunks.hold(known.header, chunk, from_ms).await?;
+        Ok(Ok(length as u64))
+    }
+}

@@ -1,0 +1,104 @@
+//! R3: the chunks that this validator holds, one for each block.
+
+use crate::Error;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_erasure::{Chunk, ProvenChunk};
+use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
+use lattice_store::{Cursor, Key, Shelf};
+
+/// The life given to a new record. The slack spares a rewrite when its block becomes final.
+pub fn life_ms(params: &Params) -> u64 {
+    params.retention_ms + slack_ms(params)
+}
+
+pub fn slack_ms(params: &Params) -> u64 {
+    params.retention_ms / 24
+}
+
+/// Reads a record. A damaged one is as good as absent: the shelf forgets it, and repair follows.
+pub async fn read<T: BorshDeserialize>(shelf: &Shelf, key: Key) -> Option<T> {
+    let bytes = shelf.get(key).await.inspect_err(|error| tracing::warn!(%error, "a read failed"));
+    decode(&bytes.ok()??).ok()
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Stored {
+    pub header: SignedHeader,
+    pub chunk: Chunk,
+    pub stored_ms: u64,
+}
+
+/// Evidence that the right chunk of a block is synced, and will stay for the retention time.
+pub struct Held(BlockId);
+
+impl Held {
+    pub fn block(&self) -> BlockId {
+        self.0
+    }
+}
+
+#[derive(Clone)]
+pub struct Chunks {
+    shelf: Shelf,
+    params: Params,
+}
+
+impl Chunks {
+    pub fn new(shelf: Shelf, params: Params) -> Self {
+        Self { shelf, params }
+    }
+
+    pub fn contains(&self, block: &BlockId) -> bool {
+        self.shelf.contains(block.0)
+    }
+
+    pub async fn read(&self, block: &BlockId) -> Option<Stored> {
+        read(&self.shelf, block.0).await
+    }
+
+    /// Keeps `chunk` for the retention time from `from_ms`.
+    pub async fn hold(
+        &self,
+        header: SignedHeader,
+        chunk: ProvenChunk,
+        from_ms: u64,
+    ) -> Result<Held, Error> {
+        let block = header.body.id();
+        if let Some(held) = self.hold_again(block, from_ms).await? {
+            return Ok(held);
+        }
+        let stored = Stored { header, chunk: chunk.into_inner(), stored_ms: from_ms };
+        self.shelf.put(block.0, encode(&stored).into(), from_ms + life_ms(&self.params)).await?;
+        Ok(Held(block))
+    }
+
+    /// The same for a chunk that is here already, if it still reads back.
+    pub async fn hold_again(&self, block: BlockId, from_ms: u64) -> Result<Option<Held>, Error> {
+        let readable = self.contains(&block) && self.read(&block).await.is_some();
+        Ok((readable && self.extend(&block, from_ms).await?).then_some(Held(block)))
+    }
+
+    /// Makes a chunk last for the retention time from `from_ms`. False if it is not here.
+    pub async fn extend(&self, block: &BlockId, from_ms: u64) -> Result<bool, Error> {
+        match self.shelf.kept_until(block.0) {
+            None => Ok(false),
+            Some(until_ms) if until_ms >= from_ms + self.params.retention_ms => Ok(true),
+            Some(_) => {
+                match self.shelf.keep_until(block.0, from_ms + life_ms(&self.params)).await {
+                    Err(lattice_store::Error::Damaged { .. }) => Ok(false),
+                    other => Ok(other?),
+                }
+            }
+        }
+    }
+
+    pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
+        Ok(self.shelf.prune(now_ms).await?)
+    }
+
+    /// One page of the blocks held, newest first, and where the next page starts.
+    pub async fn inventory(&self, before: Option<u64>, most: usize) -> (Vec<BlockId>, Option<u64>) {
+        let (keys, next) = self.shelf.list(before.map(Cursor), most).await.unwrap_or_default();
+        (keys.into_iter().map(BlockId).collect(), next.map(|cursor| cursor.0))
+    }
+}

@@ -1,0 +1,114 @@
+//! What every stage has to hand, and the effects that it can ask for.
+
+use crate::{
+    Check, Judge,
+    chunks::Chunks,
+    gate::Gate,
+    meters::Meters,
+    peers::Peers,
+    recent::Recent,
+    scheduler::{Owner, Scheduler},
+    wire::{Message, Query},
+};
+use bytes::Bytes;
+use lattice_erasure::{Code, ProvenChunk};
+use lattice_host::To;
+use lattice_log::Mode;
+use lattice_protocol::{
+    BeaconShares, BlockId, Committee, Entry, Header, Receipts, Roster, SignedHeader,
+    ValidatorIndex, Verdict, encode,
+};
+use lattice_relay::{Registered, State};
+use std::sync::Arc;
+
+pub enum Effect {
+    Send(To, lattice_host::Lane, Bytes),
+    /// To the next leaders, until it is on the log.
+    Submit(Entry),
+    /// To this validator's own pool.
+    Offer(Entry),
+    Chore(Chore),
+}
+
+/// Disk or CPU work. Its result comes back as a [`Done`](crate::chores::Done).
+pub enum Chore {
+    Slice(Owner, Box<dyn Check>),
+    Prepare(Arc<Registered>),
+    Record(BlockId, Verdict),
+    /// Syncs a chunk, or makes sure of one that is held, and signs the receipt.
+    Hold {
+        block: BlockId,
+        period: u64,
+        new: Option<Box<(SignedHeader, ProvenChunk)>>,
+    },
+    Certify(BlockId, Receipts),
+    Recover(u64, BeaconShares),
+    ReadChunk(BlockId),
+    ReadRecord(ValidatorIndex, Query),
+    ReadInventory(ValidatorIndex, Option<u64>),
+    Rebuild(Box<Header>, Vec<ProvenChunk>),
+    /// Finds, rebuilds and stores this validator's chunk of a block that a peer may know of.
+    Restore(BlockId, Option<ValidatorIndex>),
+}
+
+pub struct Desk {
+    /// Milliseconds on a clock that never jumps. Only timers use it.
+    pub now: u64,
+    /// The newest final state.
+    pub state: Arc<State>,
+    pub mode: Mode,
+    pub roster: Arc<Roster>,
+    pub me: ValidatorIndex,
+    pub code: Code,
+    pub gate: Arc<Gate>,
+    pub judge: Arc<dyn Judge>,
+    /// Stages only ask its index. Reads and writes are chores.
+    pub chunks: Chunks,
+    pub peers: Peers,
+    pub scheduler: Scheduler,
+    /// Small bundles that this validator found valid, for peers who want them whole.
+    pub bundles: Recent<BlockId, Bytes>,
+    pub meters: Meters,
+    pub effects: Vec<Effect>,
+}
+
+impl Desk {
+    pub const BUNDLES_BYTES: usize = 8 << 20;
+
+    pub fn committee(&self) -> Committee {
+        self.roster.committee()
+    }
+
+    /// R11, R12.
+    pub fn may_sign(&self) -> bool {
+        matches!(self.mode, Mode::Behind | Mode::Voting)
+    }
+
+    pub fn synced(&self) -> bool {
+        matches!(self.mode, Mode::Voting)
+    }
+
+    /// Whether a bundle is so small that messages would cost more than its bytes.
+    pub fn fetched_whole(&self, bundle_bytes: usize) -> bool {
+        bundle_bytes <= (self.committee().data_chunks() * 2048).max(64 << 10)
+    }
+
+    pub fn keep_bundle(&mut self, block: BlockId, bundle: Bytes) {
+        if self.fetched_whole(bundle.len()) {
+            // The floor bounds the count. The copy lets go of any larger buffer behind the bytes.
+            self.bundles.insert(block, Bytes::copy_from_slice(&bundle), bundle.len().max(4096));
+        }
+    }
+
+    pub fn send(&mut self, to: To, message: &Message) {
+        self.effects.push(Effect::Send(to, message.lane(), encode(message).into()));
+    }
+
+    pub fn submit(&mut self, entry: Entry) {
+        self.effects.push(Effect::Submit(entry));
+    }
+
+    pub fn chore(&mut self, chore: Chore) {
+        self.effects.push(Effect::Chore(chore));
+    }
+}

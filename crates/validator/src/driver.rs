@@ -1,0 +1,95 @@
+//! The event loop: feeds the stages, and carries out their effects.
+
+use crate::{
+    Error,
+    chores::{Chores, Done},
+    desk::{Chore, Effect},
+    duties::{Duties, Request},
+    follower::Newest,
+};
+use commonware_runtime::Clock;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use lattice_host::{Inbox, Links};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+const TICK_MS: u64 = 100;
+const TICKS_PER_MEASURE: u64 = 5;
+/// A larger step of the local clock is a jump or a pause. Timers do not count it.
+const LONGEST_STEP_MS: u64 = 2000;
+/// Messages taken from one lane before the others get a turn.
+const BATCH: usize = 64;
+
+pub struct Driver {
+    pub duties: Duties,
+    pub chores: Arc<Chores>,
+    pub links: Arc<dyn Links>,
+    pub newest: watch::Receiver<Newest>,
+    pub requests: mpsc::Receiver<Request>,
+    pub duty_inbox: Inbox,
+    pub bulk_inbox: Inbox,
+}
+
+type Running = FuturesUnordered<BoxFuture<'static, Result<Done, Error>>>;
+
+impl Driver {
+    pub async fn run(mut self, clock: impl Clock) -> Result<(), Error> {
+        let sleep = || clock.sleep(Duration::from_millis(TICK_MS)).boxed();
+        let (mut running, mut tick, mut ticks) = (Running::new(), sleep(), 0_u64);
+        let (mut duty, mut bulk) = (Vec::new(), Vec::new());
+        let mut local_ms = lattice_host::now_ms(&clock);
+        loop {
+            let (mut request, mut done, mut ticked, mut log_moved) = (None, None, false, false);
+            // The order is fixed, so that a simulated run replays.
+            tokio::select! {
+                biased;
+                () = &mut tick => ticked = true,
+                moved = self.newest.changed() => log_moved = moved.map_err(|_| Error::Stopped).map(|()| true)?,
+                Some(result) = running.next() => done = Some(result?),
+                Some(next) = self.requests.recv() => request = Some(next),
+                1.. = self.duty_inbox.recv_many(&mut duty, BATCH) => {}
+                1.. = self.bulk_inbox.recv_many(&mut bulk, BATCH) => {}
+            }
+            let earlier_ms = std::mem::replace(&mut local_ms, lattice_host::now_ms(&clock));
+            self.duties.desk.now += local_ms.saturating_sub(earlier_ms).min(LONGEST_STEP_MS);
+            if log_moved {
+                let Newest { state, mode } = self.newest.borrow_and_update().clone();
+                self.duties.on_log(state, mode);
+            }
+            done.into_iter().for_each(|done| self.duties.on_done(done));
+            request.into_iter().for_each(|request| self.duties.on_request(request));
+            // Both lanes get a turn whatever woke us, so that a flood on one starves nothing. It
+            // also means that a timer sees the answers that have already arrived.
+            for (inbox, batch) in
+                [(&mut self.duty_inbox, &mut duty), (&mut self.bulk_inbox, &mut bulk)]
+            {
+                let room = BATCH - batch.len();
+                batch.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(room));
+                batch.drain(..).for_each(|(from, bytes)| self.duties.on_bytes(from, &bytes));
+            }
+            if ticked {
+                (tick, ticks) = (sleep(), ticks + 1);
+                self.duties.on_tick();
+                if ticks.is_multiple_of(TICKS_PER_MEASURE) {
+                    self.chores.handle.publish(self.duties.measure());
+                }
+            }
+            self.carry_out(&mut running);
+        }
+    }
+
+    fn carry_out(&mut self, running: &mut Running) {
+        let desk = &mut self.duties.desk;
+        while let Some((owner, check)) = desk.scheduler.next_slice() {
+            desk.chore(Chore::Slice(owner, check));
+        }
+        for effect in desk.effects.drain(..) {
+            match effect {
+                Effect::Send(to, lane, bytes) => self.links.send(to, lane, bytes),
+                Effect::Submit(entry) => self.chores.handle.log().submit(entry),
+                Effect::Offer(entry) => self.chores.handle.log().offer(entry),
+                Effect::Chore(chore) => running.push(self.chores.clone().run(chore).boxed()),
+            }
+        }
+    }
+}

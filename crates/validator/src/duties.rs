@@ -1,0 +1,241 @@
+//! Routes every event to the stage that it concerns.
+
+use crate::{
+    HandIn, Progress, Stage, Step,
+    chores::Done,
+    desk::{Chore, Desk},
+    recent::Recent,
+    scheduler::Owner,
+    stages::{
+        backing::{self, Backer},
+        checking::Checker,
+        draw::Draw,
+        holding::Holder,
+        lookups::{self, Lookups},
+        rebuilds::{self, Rebuilds},
+        repair::Repair,
+        serving::Server,
+        voting::Voter,
+    },
+    wire::{Message, Purpose, Query},
+};
+use bytes::Bytes;
+use lattice_log::Mode;
+use lattice_protocol::{BlockId, Digest, Header, Serial, SignedHeader, ValidatorIndex, decode};
+use lattice_relay::State;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+/// Rules remembered as compiled. It is more than there can be chains.
+const PREPARED_KEPT: usize = 4096;
+
+/// What the [`Handle`](crate::Handle) asks of the stages.
+pub enum Request {
+    HandIn(Box<HandIn>, backing::Reply),
+    BackerStage(BlockId, oneshot::Sender<Option<(SignedHeader, Stage)>>),
+    Lookup(Query, Option<ValidatorIndex>, lookups::Reply),
+    Rebuild(Box<Header>, Purpose, rebuilds::Reply),
+    ChecksBegun(oneshot::Sender<Vec<Serial>>),
+}
+
+pub struct Duties {
+    pub desk: Desk,
+    backer: Backer,
+    holder: Holder,
+    draw: Draw,
+    voter: Voter,
+    checker: Checker,
+    server: Server,
+    lookups: Lookups,
+    rebuilds: Rebuilds,
+    repair: Repair,
+    prepared: Recent<Digest, ()>,
+    preparing: bool,
+}
+
+impl Duties {
+    pub fn new(desk: Desk) -> Self {
+        Self {
+            desk,
+            backer: Backer::default(),
+            holder: Holder::default(),
+            draw: Draw::default(),
+            voter: Voter::default(),
+            checker: Checker::default(),
+            server: Server::default(),
+            lookups: Lookups::default(),
+            rebuilds: Rebuilds::default(),
+            repair: Repair::default(),
+            prepared: Recent::new(PREPARED_KEPT),
+            preparing: false,
+        }
+    }
+
+    /// The log has a newer final state, or the validator's mode has changed.
+    pub fn on_log(&mut self, state: Arc<State>, mode: Mode) {
+        let desk = &mut self.desk;
+        let (was_synced, seen) = (desk.synced(), desk.state.next_serial());
+        (desk.state, desk.mode) = (state.clone(), mode);
+        for pending in state.pending().filter(|pending| pending.serial >= seen) {
+            desk.peers.certified(&pending.holders, desk.now);
+            self.repair.expect(desk, pending.id);
+        }
+        if desk.synced() && !was_synced {
+            self.repair.on_synced(desk);
+        }
+        self.draw.reconcile(desk);
+        self.reconcile();
+        self.prepare();
+    }
+
+    fn reconcile(&mut self) {
+        let owed = self.voter.reconcile(&mut self.desk, &self.draw);
+        self.checker.reconcile(&mut self.desk, owed);
+    }
+
+    /// Compiles chains' rules ahead of their blocks, one at a time.
+    fn prepare(&mut self) {
+        let state = self.desk.state.clone();
+        let mut rules = state.chains().map(|chain| chain.rules_at(chain.included.number + 2));
+        if !self.preparing
+            && let Some(rules) = rules.find(|rules| !self.prepared.contains(&rules.hash))
+        {
+            self.preparing = true;
+            self.prepared.insert(rules.hash, (), 1);
+            self.desk.chore(Chore::Prepare(rules.clone()));
+        }
+    }
+
+    pub fn on_tick(&mut self) {
+        let desk = &mut self.desk;
+        self.backer.on_tick(desk);
+        self.draw.reconcile(desk);
+        self.checker.on_tick(desk);
+        self.lookups.on_tick(desk);
+        self.rebuilds.on_tick(desk);
+        self.repair.on_tick(desk);
+        self.reconcile();
+    }
+
+    pub fn on_bytes(&mut self, from: ValidatorIndex, bytes: &Bytes) {
+        match decode(bytes) {
+            Ok(message) if self.desk.committee().contains(from) => {
+                self.desk.peers.heard(from, self.desk.now);
+                self.on_message(from, message);
+            }
+            _ => self.desk.meters.dropped("malformed"),
+        }
+    }
+
+    fn on_message(&mut self, from: ValidatorIndex, message: Message) {
+        let desk = &mut self.desk;
+        if matches!(message, Message::Chunk { .. } | Message::Whole { .. } | Message::Lack { .. }) {
+            desk.peers.answered(from);
+        }
+        match message {
+            Message::Spread(spread) => {
+                if let Some((block, chunk)) = self.holder.on_spread(desk, from, *spread) {
+                    self.server.cache(block, chunk.into_inner());
+                }
+            }
+            Message::AskReceipt { block, period } => self.holder.on_ask(desk, from, block, period),
+            Message::Receipt(receipt) => self.backer.on_receipt(desk, from, receipt),
+            Message::Backing(backing) => self.backer.on_backing(desk, from, backing),
+            Message::Share(share) => self.draw.on_share(desk, from, share),
+            Message::Beacon(beacon) => {
+                if self.draw.on_beacon(desk, from, beacon) {
+                    self.reconcile();
+                }
+            }
+            Message::Want { block, purpose, whole } => {
+                self.server.on_want(desk, from, block, purpose, whole);
+            }
+            Message::Chunk { block, chunk } => {
+                self.checker.on_chunk(desk, from, block, &chunk);
+                self.rebuilds.on_chunk(desk, from, block, &chunk);
+            }
+            Message::Whole { block, bundle } => self.checker.on_whole(desk, from, block, bundle),
+            Message::Lack { block, whole } => {
+                let fetches = [self.checker.fetch_of(&block), self.rebuilds.fetch_of(&block)];
+                fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(desk, from, whole));
+            }
+            Message::Lookup(query) => self.server.on_lookup(desk, from, query),
+            Message::Found { query, record } => {
+                self.lookups.on_found(desk, from, query, record.map(|record| *record));
+            }
+            Message::AskInventory { before } => self.server.on_ask_inventory(desk, from, before),
+            Message::Inventory { blocks, next } => {
+                self.repair.on_inventory(desk, from, blocks, next)
+            }
+        }
+    }
+
+    pub fn on_request(&mut self, request: Request) {
+        let desk = &mut self.desk;
+        match request {
+            Request::HandIn(hand_in, reply) => self.backer.on_hand_in(desk, *hand_in, reply),
+            Request::BackerStage(block, reply) => drop(reply.send(self.backer.stage(&block))),
+            Request::Lookup(query, hint, reply) => self.lookups.start(desk, query, hint, reply),
+            Request::Rebuild(header, purpose, reply) => {
+                self.rebuilds.start(desk, *header, purpose, reply);
+            }
+            Request::ChecksBegun(reply) => drop(reply.send(self.checker.begun())),
+        }
+    }
+
+    pub fn on_done(&mut self, done: Done) {
+        let desk = &mut self.desk;
+        match done {
+            Done::Slice { owner, check, step, took_ms } => {
+                let Some(ran_ms) = desk.scheduler.sliced(owner, check, took_ms) else { return };
+                if matches!(step, Step::Done(_)) {
+                    desk.scheduler.remove(owner);
+                }
+                match owner {
+                    Owner::HandIn(check) => self.backer.on_step(desk, check, step, ran_ms),
+                    Owner::Block(..) => self.checker.on_step(desk, owner, step),
+                }
+            }
+            Done::Prepared => {
+                self.preparing = false;
+                self.prepare();
+            }
+            Done::Recorded(recorded) => {
+                self.backer.on_recorded(desk, &recorded);
+                self.checker.on_recorded(&recorded.block());
+                self.voter.on_recorded(recorded);
+                self.reconcile();
+            }
+            Done::Held { block, period, held } => self.holder.on_held(desk, period, block, held),
+            Done::Certified(block, result) => self.backer.on_certified(desk, block, result),
+            Done::Recovered(height, result) => {
+                if self.draw.on_recovered(desk, height, result) {
+                    self.reconcile();
+                }
+            }
+            Done::ChunkRead(block, chunk) => {
+                if chunk.is_none() {
+                    self.repair.expect(desk, block);
+                }
+                self.server.on_read(desk, block, chunk);
+            }
+            Done::Answer(to, answer) => self.server.on_answer(desk, to, &answer),
+            Done::Rebuilt(block, result) => self.rebuilds.finish(&block, result),
+            Done::Restored(block, result) => self.repair.on_restored(desk, block, result),
+        }
+    }
+
+    /// Updates the queues' gauges. Gives the checks that are owed, and the repair's progress.
+    pub fn measure(&self) -> (usize, Progress) {
+        let (meters, repair) = (&self.desk.meters, self.repair.progress(&self.desk));
+        meters.queued("backing", self.backer.count());
+        meters.queued("holding", self.holder.count());
+        meters.queued("checking", self.checker.count());
+        meters.queued("workers", self.desk.scheduler.count());
+        meters.queued("serving", self.server.count());
+        meters.queued("lookups", self.lookups.count());
+        meters.queued("rebuilds", self.rebuilds.count());
+        meters.queued("repair", repair.missing as usize);
+        (self.checker.count(), repair)
+    }
+}

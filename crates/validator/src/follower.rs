@@ -1,0 +1,98 @@
+//! Follows the log: tells the stages, files the rulings, and frees what has expired.
+
+use crate::{Error, Handle};
+use lattice_log::{Finalized, Mode, Update};
+use lattice_protocol::RulingKind;
+use lattice_relay::State;
+use std::{collections::VecDeque, sync::Arc};
+use tokio::sync::{mpsc, watch};
+
+/// The archive is synced this often. After a crash the log replays the rest.
+const SYNC_HEIGHTS: u64 = 16;
+/// A receipt may be for the next period, and its certificate is good for one more. So a chunk may
+/// be needed until this many periods after it was signed for, however long the log stalls.
+const CERTIFICATE_PERIODS: u64 = 3;
+
+/// The newest final state, and whether the validator may act on it.
+#[derive(Clone)]
+pub struct Newest {
+    pub state: Arc<State>,
+    pub mode: Mode,
+}
+
+pub struct Follower {
+    handle: Handle,
+    stages: watch::Sender<Newest>,
+    /// The first log time seen in each of the last few periods.
+    periods: VecDeque<(u64, u64)>,
+}
+
+impl Follower {
+    pub fn new(handle: Handle, stages: watch::Sender<Newest>) -> Self {
+        Self { handle, stages, periods: VecDeque::new() }
+    }
+
+    pub async fn run(mut self, mut updates: mpsc::Receiver<Update>) -> Result<(), Error> {
+        while let Some(update) = updates.recv().await {
+            match update {
+                Update::State(state) => {
+                    self.stages.send_modify(|newest| newest.state = state.clone());
+                    self.handle.0.newest.lock().state = state;
+                }
+                Update::Mode(mode) => {
+                    self.stages.send_modify(|newest| newest.mode = mode);
+                    self.handle.0.newest.lock().mode = mode;
+                }
+                Update::Finalized(finalized) => self.on_finalized(finalized).await?,
+                Update::Failed(why) => return Err(Error::Log(why)),
+            }
+        }
+        Err(Error::Stopped)
+    }
+
+    async fn on_finalized(&mut self, finalized: Arc<Finalized>) -> Result<(), Error> {
+        let (shared, state) = (&self.handle.0, &finalized.state);
+        // The stages need not wait for the disk. Clients must, or a block would briefly vanish.
+        self.stages.send_modify(|newest| newest.state = state.clone());
+        shared.archive.file(&shared.roster, &finalized).await?;
+        shared.newest.lock().state = state.clone();
+        let _ = shared.finalized.send(finalized.clone());
+        for ruled in &finalized.ruled {
+            shared.chunks.extend(&ruled.ruling.block, state.time_ms()).await?;
+            if ruled.ruling.kind == RulingKind::Final {
+                shared.sound_alarm_if_invalid(ruled.ruling.block);
+            }
+        }
+        if state.height().is_multiple_of(SYNC_HEIGHTS) {
+            shared.archive.sync().await?;
+            shared.log.archived(state.height());
+        }
+        if self.periods.back().is_none_or(|&(period, _)| period < state.period()) {
+            self.periods.push_back((state.period(), state.time_ms()));
+            self.prune(state).await?;
+        }
+        Ok(())
+    }
+
+    /// R3: deletes only what log time and the local clock both allow, and nothing that is pending.
+    async fn prune(&mut self, state: &State) -> Result<(), Error> {
+        let mut settled_ms = None;
+        while let Some(&(period, time_ms)) = self.periods.front()
+            && period + CERTIFICATE_PERIODS <= state.period()
+        {
+            settled_ms = Some(time_ms);
+            self.periods.pop_front();
+        }
+        let shared = &self.handle.0;
+        let Some(now_ms) = settled_ms.map(|ms| ms.min(shared.local_ms())) else { return Ok(()) };
+        let pending: Vec<_> = state.pending().map(|pending| pending.id).collect();
+        for block in &pending {
+            shared.chunks.extend(block, state.time_ms()).await?;
+        }
+        shared.chunks.prune(now_ms).await?;
+        let until_ms = state.time_ms() + shared.roster.params().retention_ms;
+        shared.gate.prune(&pending, until_ms, now_ms).await?;
+        shared.archive.prune(now_ms).await?;
+        Ok(())
+    }
+}

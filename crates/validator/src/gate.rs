@@ -1,0 +1,146 @@
+//! R10: the one place that holds the validator's keys, apart from the engine.
+//!
+//! A verdict can be signed only with a [`Recorded`], and a receipt only with a [`Held`]. Neither
+//! exists before its record is synced.
+
+use crate::{Error, chunks::Held};
+use bytes::Bytes;
+use lattice_protocol::{
+    Approval, Backing, BeaconShare, BlockId, Book, Claim, Digest, Receipt, Roster, Serial, Signed,
+    SigningKey, Tickets, ValidatorIndex, ValidatorKeys, Verdict, Votes,
+};
+use lattice_relay::Pending;
+use lattice_store::{Key, Shelf};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// This validator's only verdict on a block, safely on disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Recorded {
+    block: BlockId,
+    verdict: Verdict,
+}
+
+impl Recorded {
+    pub fn block(&self) -> BlockId {
+        self.block
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    fn is_valid(&self) -> bool {
+        self.verdict == Verdict::Valid
+    }
+}
+
+pub struct Gate {
+    roster: Arc<Roster>,
+    me: ValidatorIndex,
+    keys: ValidatorKeys,
+    identity: SigningKey,
+    tickets: Tickets,
+    verdicts: Shelf,
+    /// Verdicts on their way to the disk, with the number of writers of each.
+    unsynced: Mutex<BTreeMap<BlockId, (Verdict, usize)>>,
+}
+
+/// The verdict is part of the key, so the index alone answers what was signed.
+fn key(block: &BlockId, verdict: Verdict) -> Key {
+    Digest::of("verdict", &(block, verdict)).0
+}
+
+impl Gate {
+    pub fn new(
+        roster: Arc<Roster>,
+        keys: ValidatorKeys,
+        me: ValidatorIndex,
+        verdicts: Shelf,
+    ) -> Self {
+        let (identity, tickets) = (keys.seed.identity(), Tickets::new(roster.clone(), &keys, me));
+        Self { roster, me, keys, identity, tickets, verdicts, unsynced: Mutex::default() }
+    }
+
+    /// The verdict reached earlier, perhaps before a restart. It reads no disk.
+    pub fn recall(&self, block: BlockId) -> Option<Recorded> {
+        let recorded = |verdict: &Verdict| self.verdicts.contains(key(&block, *verdict));
+        let verdict = [Verdict::Valid, Verdict::Invalid].into_iter().find(recorded)?;
+        Some(Recorded { block, verdict })
+    }
+
+    /// Syncs a verdict, unless it contradicts an earlier one.
+    pub async fn record(
+        &self,
+        block: BlockId,
+        verdict: Verdict,
+        until_ms: u64,
+    ) -> Result<Recorded, Error> {
+        {
+            let mut unsynced = self.unsynced.lock();
+            let earlier = self.recall(block).map(|recorded| recorded.verdict);
+            let (first, writers) = unsynced.entry(block).or_insert((earlier.unwrap_or(verdict), 0));
+            if *first != verdict {
+                return Err(Error::Contradiction(block));
+            }
+            *writers += 1;
+        }
+        self.verdicts.put(key(&block, verdict), Bytes::new(), until_ms).await?;
+        let mut unsynced = self.unsynced.lock();
+        match unsynced.get_mut(&block) {
+            Some((_, writers)) if *writers > 1 => *writers -= 1,
+            _ => drop(unsynced.remove(&block)),
+        }
+        Ok(Recorded { block, verdict })
+    }
+
+    /// Frees verdicts that are past their time, except on blocks that are still `pending`.
+    pub async fn prune(
+        &self,
+        pending: &[BlockId],
+        until_ms: u64,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        for Recorded { block, verdict } in pending.iter().filter_map(|&block| self.recall(block)) {
+            self.verdicts.keep_until(key(&block, verdict), until_ms).await?;
+        }
+        self.verdicts.prune(now_ms).await?;
+        Ok(())
+    }
+
+    pub fn backing(&self, recorded: &Recorded, cost_ms: u32) -> Option<Signed<Backing>> {
+        let backing = Backing { validator: self.me, block: recorded.block, cost_ms };
+        recorded.is_valid().then(|| Signed::new(&self.roster, &self.identity, backing))
+    }
+
+    pub fn approval(&self, recorded: &Recorded, pending: &Pending) -> Option<Approval> {
+        let approves = recorded.is_valid() && recorded.block == pending.id;
+        approves.then(|| self.tickets.approval(pending.serial))
+    }
+
+    pub fn votes(&self, verdicts: &[(Recorded, &Pending)]) -> Signed<Votes> {
+        let own = verdicts.iter().filter(|(recorded, pending)| recorded.block == pending.id);
+        let verdicts = own.map(|(recorded, pending)| (pending.serial, recorded.verdict)).collect();
+        Signed::new(&self.roster, &self.identity, Votes { validator: self.me, verdicts })
+    }
+
+    /// R3.
+    pub fn receipt(&self, held: &Held, period: u64) -> Receipt {
+        Receipt::new(&self.roster, &self.keys, held.block(), period)
+    }
+
+    // Books, claims and shares are functions of the keys alone, so they cannot contradict.
+
+    pub fn book(&self, number: u64) -> Signed<Book> {
+        Signed::new(&self.roster, &self.identity, self.tickets.book(number))
+    }
+
+    pub fn claim(&self, serial: Serial) -> Claim {
+        self.tickets.claim(serial)
+    }
+
+    /// R5: `finalized` is the newest height that this validator has seen finalized.
+    pub fn share(&self, height: u64, finalized: u64) -> Option<BeaconShare> {
+        BeaconShare::new(&self.roster, &self.keys, height).filter(|_| height <= finalized)
+    }
+}

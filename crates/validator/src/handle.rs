@@ -1,0 +1,265 @@
+//! The way in to a running validator, for its API and for tests.
+
+use crate::{
+    Declined, HandIn, Known, Missing, Progress, Record, Stage, Status,
+    archive::{Archive, ruled_ms},
+    chunks::{Chunks, life_ms},
+    duties::Request,
+    follower::Newest,
+    gate::Gate,
+    meters::Meters,
+    stages::backing,
+    wire::{Purpose, Query},
+};
+use bytes::Bytes;
+use lattice_host::Links;
+use lattice_log::{Finalized, Log, Mode};
+use lattice_protocol::{
+    BlockId, Candidate, ChainName, Entry, Proof, Roster, Serial, SignedHeader, SignedOrder,
+    ValidatorIndex, Verdict,
+};
+use lattice_relay::{Rejection, State};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+pub(crate) struct Shared {
+    pub roster: Arc<Roster>,
+    pub me: ValidatorIndex,
+    pub log: Log,
+    pub links: Arc<dyn Links>,
+    pub gate: Arc<Gate>,
+    pub chunks: Chunks,
+    pub archive: Archive,
+    pub meters: Meters,
+    pub clock: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// Every ruling up to this state is in the archive, unless a snapshot skipped it.
+    pub newest: Mutex<Newest>,
+    pub measured: Mutex<(usize, Progress)>,
+    pub finalized: broadcast::Sender<Arc<Finalized>>,
+    pub requests: mpsc::Sender<Request>,
+}
+
+impl Shared {
+    pub fn local_ms(&self) -> u64 {
+        (self.clock)()
+    }
+
+    /// The later of the local clock and log time: the safe start for a promise to keep something.
+    pub fn latest_ms(&self) -> u64 {
+        self.local_ms().max(self.newest.lock().state.time_ms())
+    }
+
+    /// R8: call for a final block. Nothing is reverted.
+    pub fn sound_alarm_if_invalid(&self, block: BlockId) {
+        if self.gate.recall(block).is_some_and(|recorded| recorded.verdict() == Verdict::Invalid) {
+            self.meters.alarms.inc();
+            tracing::error!(%block, "ALARM: this validator found a final block invalid");
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+impl Handle {
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.0.roster
+    }
+
+    pub fn index(&self) -> ValidatorIndex {
+        self.0.me
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.0.log
+    }
+
+    /// The newest final state.
+    pub fn state(&self) -> Arc<State> {
+        self.0.newest.lock().state.clone()
+    }
+
+    /// Each final relay block, once its rulings can be asked for.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Finalized>> {
+        self.0.finalized.subscribe()
+    }
+
+    /// Whether there is a connection to `peer`.
+    pub fn connected(&self, peer: ValidatorIndex) -> bool {
+        peer != self.0.me && self.0.links.connected(peer)
+    }
+
+    pub fn status(&self) -> Status {
+        let Newest { state, mode } = self.0.newest.lock().clone();
+        let (checks_waiting, repair) = *self.0.measured.lock();
+        Status {
+            height: state.height(),
+            synced: mode == Mode::Voting,
+            lag_ms: self.0.local_ms().saturating_sub(state.time_ms()),
+            mode,
+            peers: self.roster().committee().indices().filter(|&peer| self.connected(peer)).count(),
+            repair,
+            checks_begun: self.0.meters.checks_begun.get(),
+            checks_waiting,
+            alarms: self.0.meters.alarms.get(),
+        }
+    }
+
+    pub(crate) fn publish(&self, measured: (usize, Progress)) {
+        *self.0.measured.lock() = measured;
+        let (status, meters) = (self.status(), &self.0.meters);
+        meters.height.set(status.height as i64);
+        meters.synced.set(status.synced.into());
+        meters.lag_ms.set(status.lag_ms as i64);
+        meters.peers.set(status.peers as i64);
+    }
+
+    fn synced_state(&self) -> Result<Arc<State>, Missing> {
+        let Newest { state, mode } = self.0.newest.lock().clone();
+        (mode == Mode::Voting).then_some(state).ok_or(Missing::NotSynced)
+    }
+
+    /// `None` if the stages' queue is full.
+    async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let sent = self.0.requests.try_send(request(reply));
+        sent.inspect_err(|_| self.0.meters.dropped("requests_full")).ok()?;
+        answer.await.ok()
+    }
+
+    /// The cheap part of [`Self::hand_in`], for use before a bundle is read.
+    pub fn may_hand_in(&self, header: &SignedHeader) -> Result<(), Declined> {
+        let state = self.synced_state().map_err(|_| Declined::NotSynced)?;
+        // While the log stands still, taking blocks would only build a backlog.
+        let params = self.roster().params();
+        let stall_ms = 5000 + 4 * u64::from(params.pace_ms + params.patience_ms);
+        if self.0.local_ms() > state.time_ms() + stall_ms {
+            return Err(Declined::NotSynced);
+        }
+        backing::admit(self.roster(), &state, self.0.me, header)
+    }
+
+    /// Resolves once the block is backed twice and saved. Handing a block in again is harmless.
+    pub async fn hand_in(&self, hand_in: HandIn) -> Result<Candidate, Declined> {
+        self.may_hand_in(&hand_in.header)?;
+        let answer = self.ask(|reply| Request::HandIn(Box::new(hand_in), reply)).await;
+        answer.unwrap_or(Err(Declined::Busy { retry_after_ms: 500 }))
+    }
+
+    pub fn submit_order(&self, order: SignedOrder) -> Result<(), Rejection> {
+        self.state().check_order(self.roster(), &order)?;
+        self.log().submit(Entry::Order(Box::new(order)));
+        Ok(())
+    }
+
+    /// The newest blocks on which this validator began a check for approval, since it started.
+    pub async fn checks_begun(&self) -> Vec<Serial> {
+        self.ask(Request::ChecksBegun).await.unwrap_or_default()
+    }
+
+    /// The proof that a dispute found `block` valid, if this validator saw it.
+    pub async fn upheld(&self, block: BlockId) -> Option<Proof> {
+        self.0.archive.upheld(&block).await
+    }
+
+    /// What this validator knows for sure, without asking peers.
+    pub async fn block(&self, block: BlockId) -> Result<Known, Missing> {
+        let (known, sure) = self.local(block).await?;
+        sure.then_some(known).ok_or(Missing::Unknown)
+    }
+
+    /// With whether no ruling on the block can have been missed.
+    async fn local(&self, block: BlockId) -> Result<(Known, bool), Missing> {
+        let state = self.synced_state()?;
+        let stored = self.0.chunks.read(&block).await;
+        let saved_ms = stored.as_ref().map(|stored| stored.stored_ms);
+        if let Some(record) = self.0.archive.get(&Query::Block(block)).await {
+            return Ok((record.known(saved_ms), true));
+        }
+        if let Some(pending) = state.pending_block(&block).cloned() {
+            let stage = match (pending.is_disputed(), pending.approved) {
+                (true, _) => Stage::Disputed,
+                (false, true) => Stage::Approved,
+                (false, false) => Stage::Included,
+            };
+            let (header, timeline) = (pending.header.clone(), Some(pending.timeline()));
+            let known =
+                Known { header, stage, timeline, saved_ms, proof: None, pending: Some(pending) };
+            return Ok((known, true));
+        }
+        let backed = self.ask(|reply| Request::BackerStage(block, reply)).await.flatten();
+        let held = stored.map(|stored| (stored.header, Stage::Received));
+        let (header, stage) = backed.or(held).ok_or(Missing::Unknown)?;
+        let chain = state.chain(&header.body.chain);
+        let ahead = chain.is_some_and(|chain| header.body.number > chain.finalized.number);
+        Ok((Known { header, stage, timeline: None, saved_ms, proof: None, pending: None }, ahead))
+    }
+
+    /// Like [`Self::block`], but asks peers for what this validator lacks.
+    pub async fn find(&self, block: BlockId) -> Result<Known, Missing> {
+        self.find_near(block, None).await
+    }
+
+    pub(crate) async fn find_near(
+        &self,
+        block: BlockId,
+        hint: Option<ValidatorIndex>,
+    ) -> Result<Known, Missing> {
+        let local = match self.local(block).await {
+            Ok((known, true)) => return Ok(known),
+            Err(Missing::NotSynced) => return Err(Missing::NotSynced),
+            other => other.map(|(known, _)| known),
+        };
+        match self.lookup(Query::Block(block), hint).await {
+            Ok(record) => Ok(record.known(local.ok().and_then(|known| known.saved_ms))),
+            Err(Missing::Unknown) => local,
+            Err(other) => Err(other),
+        }
+    }
+
+    async fn lookup(&self, query: Query, hint: Option<ValidatorIndex>) -> Result<Record, Missing> {
+        let answer = self.ask(|reply| Request::Lookup(query, hint, reply)).await;
+        let record = answer.unwrap_or(Err(Missing::Busy))?;
+        // Only a cache here. If the disk has failed, the follower stops the validator.
+        let _ = self.0.archive.put(record.clone()).await;
+        Ok(record)
+    }
+
+    pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Known, Missing> {
+        let state = self.synced_state()?;
+        if !state.chain(chain).is_some_and(|chain| (1..=chain.finalized.number).contains(&number)) {
+            return Err(Missing::Unknown);
+        }
+        let query = Query::Final(chain.clone(), number);
+        match self.0.archive.get(&query).await {
+            Some(record) => Ok(record.known(None)),
+            None => Ok(self.lookup(query, None).await?.known(None)),
+        }
+    }
+
+    /// The bundle of a saved block, rebuilt from its chunks and checked against its header.
+    pub async fn bundle(&self, block: BlockId) -> Result<Bytes, Missing> {
+        let known = match self.local(block).await {
+            Ok((known, _)) => known,
+            Err(_) => self.find(block).await?,
+        };
+        self.rebuild(&known, Purpose::Client).await
+    }
+
+    pub(crate) async fn rebuild(&self, known: &Known, purpose: Purpose) -> Result<Bytes, Missing> {
+        let now_ms = self.0.local_ms().min(self.state().time_ms());
+        let older_than =
+            |life_ms| known.proof.as_ref().is_some_and(|p| ruled_ms(p) + life_ms < now_ms);
+        let params = self.roster().params();
+        let past_promise = older_than(params.retention_ms);
+        if older_than(life_ms(params)) || past_promise && purpose == Purpose::Repair {
+            return Err(Missing::Expired);
+        }
+        let header = Box::new(known.header.body.clone());
+        match self.ask(|reply| Request::Rebuild(header, purpose, reply)).await {
+            Some(Err(Missing::Unavailable)) if past_promise => Err(Missing::Expired),
+            answer => answer.unwrap_or(Err(Missing::Busy)),
+        }
+    }
+}

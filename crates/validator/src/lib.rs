@@ -1,0 +1,32 @@
+//! A validator: everything that it does besides keeping the relay log.
+//!
+//! Decisions live in `stages/`, one file for each duty. They are synchronous: events and the time
+//! go in, effects come out. `driver` and `chores` are the thin I/O around them, and everything
+//! that the validator signs passes `gate`.
+
+mod archive;
+mod bucket;
+mod chores;
+mod chunks;
+mod desk;
+mod driver;
+mod duties;
+mod fetch;
+mod follower;
+mod gate;
+mod handle;
+mod judge;
+mod meters;
+mod peers;
+mod recent;
+mod scheduler;
+mod stages;
+mod start;
+mod types;
+pub mod wire;
+
+pub use archive::Record;
+pub use handle::Handle;
+pub use judge::{Case, Check, Finding, Judge, Referee, Source, Step};
+pub use start::{Config, found, start};
+pub use types::{Declined, Error, HandIn, Known, Missing, Progress, Stage, Status};

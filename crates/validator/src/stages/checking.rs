@@ -1,0 +1,263 @@
+//! Checking: fetch and judge the included blocks that this validator owes a verdict on.
+
+use crate::{
+    Case, Finding, Source, Step,
+    desk::{Chore, Desk},
+    fetch::Fetch,
+    peers::Repute,
+    scheduler::{Owner, Share},
+    wire::Purpose,
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_protocol::{BlockId, Digest, Serial, ValidatorIndex, Verdict};
+use lattice_relay::{Pending, Registered};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+/// Bundles being fetched or waiting for a worker, for approvals and for disputes each. Small ones
+/// count as larger. Blocks beyond this wait in the log's state, which is bounded itself.
+const MOST_BYTES: usize = 32 << 20;
+const LEAST_BYTES: usize = 1 << 20;
+/// So that one chain cannot fill the budget.
+const MOST_OF_ONE_CHAIN: usize = 3;
+const WHOLE_SOURCES: usize = 2;
+const FAULT_PAUSE_MS: u64 = 1000;
+const BEGUN_KEPT: usize = 1 << 14;
+
+/// A block that needs this validator's verdict. Lower ranks go first.
+pub struct Owed {
+    pub pending: Arc<Pending>,
+    pub share: Share,
+    pub rank: u64,
+}
+
+struct Job {
+    owed: Owed,
+    rules: Arc<Registered>,
+    attempt: u64,
+    phase: Phase,
+    /// The first check found it invalid. An accusation waits for a second, from a fresh fetch.
+    confirming: bool,
+}
+
+enum Phase {
+    Fetching(Box<Fetch>),
+    /// With the sender of a whole bundle.
+    Judging(Option<ValidatorIndex>),
+    /// After a fault of this machine, until this time.
+    Resting(u64),
+    Recording,
+}
+
+#[derive(Default)]
+pub struct Checker {
+    jobs: BTreeMap<BlockId, Job>,
+    attempts: u64,
+    waiting: usize,
+    begun: VecDeque<Serial>,
+}
+
+impl Checker {
+    pub fn count(&self) -> usize {
+        self.jobs.len() + self.waiting
+    }
+
+    /// The newest blocks on which a check for approval was begun.
+    pub fn begun(&self) -> Vec<Serial> {
+        self.begun.iter().copied().collect()
+    }
+
+    /// Drops the work that is no longer owed, and starts what the budgets allow.
+    pub fn reconcile(&mut self, desk: &mut Desk, mut owed: Vec<Owed>) {
+        self.jobs.retain(|block, job| {
+            // A suspicion is followed up whatever becomes of the block (R8).
+            let keep = job.confirming
+                || matches!(job.phase, Phase::Recording)
+                || owed.iter().any(|owed| owed.pending.id == *block);
+            if !keep {
+                desk.scheduler.remove(job.owner());
+            }
+            keep
+        });
+        owed.sort_by_key(|owed| owed.rank);
+        self.waiting = 0;
+        for owed in owed {
+            if let Some(job) = self.jobs.get_mut(&owed.pending.id) {
+                desk.scheduler.rerank(job.owner(), owed.share, owed.rank);
+                job.owed = owed;
+            } else if desk.synced() && self.has_room(desk, &owed) {
+                self.begin(desk, owed);
+            } else {
+                self.waiting += 1;
+            }
+        }
+    }
+
+    fn has_room(&self, desk: &Desk, owed: &Owed) -> bool {
+        let (mut bytes, mut same_chain) = (0, 0);
+        for job in self.jobs.values().filter(|job| job.owed.share == owed.share) {
+            let header = &job.owed.pending.header.body;
+            same_chain += usize::from(header.chain == owed.pending.header.body.chain);
+            // A long run takes room from its own chain only.
+            if !desk.scheduler.runs_long(job.owner()) {
+                bytes += (header.bundle_bytes as usize).max(LEAST_BYTES);
+            }
+        }
+        bytes < MOST_BYTES && same_chain < MOST_OF_ONE_CHAIN
+    }
+
+    fn begin(&mut self, desk: &mut Desk, owed: Owed) {
+        let header = &owed.pending.header.body;
+        let Some(chain) = desk.state.chain(&header.chain) else { return };
+        let rules = chain.rules_at(header.number).clone();
+        if owed.share == Share::Approval {
+            desk.meters.checks_begun.inc();
+            if self.begun.len() == BEGUN_KEPT {
+                self.begun.pop_front();
+            }
+            self.begun.push_back(owed.pending.serial);
+        }
+        let sources = whole_sources(desk, &owed.pending);
+        let mut job = Job { owed, rules, attempt: 0, phase: Phase::Recording, confirming: false };
+        job.fetch(desk, sources);
+        self.jobs.insert(job.owed.pending.id, job);
+    }
+
+    pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
+        match &mut self.jobs.get_mut(block)?.phase {
+            Phase::Fetching(fetch) => Some(fetch),
+            _ => None,
+        }
+    }
+
+    pub fn on_chunk(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        chunk: &Chunk,
+    ) {
+        if let Some(chunks) = self.fetch_of(&block).and_then(|f| f.on_chunk(desk, from, chunk)) {
+            self.judge(desk, block, Source::Chunks(chunks), None);
+        }
+    }
+
+    pub fn on_whole(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        bundle: Bytes,
+    ) {
+        if let Some(source) = self.fetch_of(&block).and_then(|fetch| fetch.on_whole(from, bundle)) {
+            self.judge(desk, block, source, Some(from));
+        }
+    }
+
+    fn judge(
+        &mut self,
+        desk: &mut Desk,
+        block: BlockId,
+        source: Source,
+        sender: Option<ValidatorIndex>,
+    ) {
+        let Some(job) = self.jobs.get_mut(&block) else { return };
+        self.attempts += 1;
+        (job.attempt, job.phase) = (self.attempts, Phase::Judging(sender));
+        let header = job.owed.pending.header.body.clone();
+        let check = desk.judge.begin(Case { header, rules: job.rules.clone(), source });
+        desk.scheduler.add(job.owner(), job.owed.share, job.owed.rank, check);
+    }
+
+    pub fn on_step(&mut self, desk: &mut Desk, owner: Owner, step: Step) {
+        let Step::Done(finding) = step else { return };
+        let Some((&block, job)) = self.jobs.iter_mut().find(|(_, job)| job.owner() == owner) else {
+            return;
+        };
+        match finding {
+            Finding::Valid(bundle) => {
+                if job.confirming {
+                    tracing::error!(%block, "two checks disagreed: test this machine's memory");
+                }
+                desk.keep_bundle(block, bundle);
+                job.record(desk, Verdict::Valid);
+            }
+            Finding::Invalid(why) if job.confirming => {
+                tracing::warn!(%block, why, "an included block is invalid");
+                job.record(desk, Verdict::Invalid);
+            }
+            // In an open dispute the accuser has already looked twice.
+            Finding::Invalid(_) if job.owed.pending.is_disputed() => {
+                job.record(desk, Verdict::Invalid)
+            }
+            Finding::Invalid(_) => {
+                job.confirming = true;
+                job.fetch(desk, Vec::new());
+            }
+            Finding::WrongBundle => {
+                desk.meters.dropped("wrong_bundle");
+                if let Phase::Judging(Some(sender)) = job.phase {
+                    desk.peers.distrust(sender, desk.now);
+                }
+                job.fetch(desk, Vec::new());
+            }
+            Finding::Fault(why) => {
+                tracing::warn!(%block, why, "this machine failed to check a block");
+                job.phase = Phase::Resting(desk.now + FAULT_PAUSE_MS);
+            }
+        }
+    }
+
+    pub fn on_recorded(&mut self, block: &BlockId) {
+        if self.jobs.get(block).is_some_and(|job| matches!(job.phase, Phase::Recording)) {
+            self.jobs.remove(block);
+        }
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        for job in self.jobs.values_mut() {
+            match &mut job.phase {
+                Phase::Fetching(fetch) => fetch.on_tick(desk),
+                Phase::Resting(until) if desk.now >= *until => job.fetch(desk, Vec::new()),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Job {
+    fn owner(&self) -> Owner {
+        Owner::Block(self.owed.pending.serial, self.attempt)
+    }
+
+    fn fetch(&mut self, desk: &mut Desk, sources: Vec<ValidatorIndex>) {
+        let disputed = self.owed.share == Share::Dispute;
+        let purpose = if disputed { Purpose::Dispute } else { Purpose::Approval };
+        let header = self.owed.pending.header.body.clone();
+        self.phase = Phase::Fetching(Box::new(Fetch::start(desk, header, purpose, sources)));
+    }
+
+    fn record(&mut self, desk: &mut Desk, verdict: Verdict) {
+        desk.meters.done("checked");
+        self.phase = Phase::Recording;
+        desk.chore(Chore::Record(self.owed.pending.id, verdict));
+    }
+}
+
+/// A few reliable validators who have checked a small block, and so should have it whole.
+fn whole_sources(desk: &Desk, pending: &Pending) -> Vec<ValidatorIndex> {
+    if !desk.fetched_whole(pending.header.body.bundle_bytes as usize) {
+        return Vec::new();
+    }
+    let checked = pending.backers.into_iter().chain(pending.approvers());
+    let reliable = |&peer: &ValidatorIndex| desk.peers.repute(peer, desk.now) <= Repute::Absent;
+    let mut sources: Vec<_> = checked.filter(reliable).collect();
+    // Each checker has its own order, to spread the load.
+    sources.sort_by_cached_key(|peer| Digest::of("source", &(pending.serial, desk.me, peer)));
+    sources.dedup();
+    sources.truncate(WHOLE_SOURCES);
+    sources
+}

@@ -1,0 +1,93 @@
+//! Rebuilds: a bundle put together from its chunks, for a client or for repair.
+
+use crate::{
+    Missing,
+    desk::{Chore, Desk},
+    fetch::Fetch,
+    wire::Purpose,
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_protocol::{BlockId, Header, ValidatorIndex};
+use std::collections::BTreeMap;
+use tokio::sync::oneshot;
+
+/// For clients and for repair each.
+const MOST_REBUILDS: usize = 8;
+const MOST_WAITERS: usize = 16;
+const LIFE_MS: u64 = 20_000;
+
+pub type Reply = oneshot::Sender<Result<Bytes, Missing>>;
+
+struct Rebuild {
+    header: Header,
+    purpose: Purpose,
+    /// `None` while a worker decodes.
+    fetch: Option<Fetch>,
+    began_at: u64,
+    waiters: Vec<Reply>,
+}
+
+#[derive(Default)]
+pub struct Rebuilds(BTreeMap<BlockId, Rebuild>);
+
+impl Rebuilds {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn start(&mut self, desk: &mut Desk, header: Header, purpose: Purpose, reply: Reply) {
+        let block = header.id();
+        let full =
+            self.0.values().filter(|other| other.purpose == purpose).count() >= MOST_REBUILDS;
+        match self.0.get_mut(&block) {
+            Some(rebuild) if rebuild.waiters.len() < MOST_WAITERS => rebuild.waiters.push(reply),
+            None if !full => {
+                let fetch = Some(Fetch::start(desk, header.clone(), purpose, Vec::new()));
+                let (began_at, waiters) = (desk.now, vec![reply]);
+                self.0.insert(block, Rebuild { header, purpose, fetch, began_at, waiters });
+            }
+            _ => {
+                desk.meters.dropped("rebuilds_full");
+                let _ = reply.send(Err(Missing::Busy));
+            }
+        }
+    }
+
+    pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
+        self.0.get_mut(block)?.fetch.as_mut()
+    }
+
+    pub fn on_chunk(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        chunk: &Chunk,
+    ) {
+        if let Some(rebuild) = self.0.get_mut(&block)
+            && let Some(chunks) = rebuild.fetch.as_mut().and_then(|f| f.on_chunk(desk, from, chunk))
+        {
+            rebuild.fetch = None;
+            desk.chore(Chore::Rebuild(Box::new(rebuild.header.clone()), chunks));
+        }
+    }
+
+    pub fn finish(&mut self, block: &BlockId, answer: Result<Bytes, Missing>) {
+        let waiters = self.0.remove(block).into_iter().flat_map(|rebuild| rebuild.waiters);
+        waiters.for_each(|waiter| drop(waiter.send(answer.clone())));
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        let mut failed = Vec::new();
+        for (&block, rebuild) in &mut self.0 {
+            let Some(fetch) = &mut rebuild.fetch else { continue };
+            if fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
+                failed.push(block);
+            } else {
+                fetch.on_tick(desk);
+            }
+        }
+        failed.iter().for_each(|block| self.finish(block, Err(Missing::Unavailable)));
+    }
+}

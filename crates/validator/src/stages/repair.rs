@@ -1,0 +1,220 @@
+//! Repair: find the chunks that this validator lacks, and restore them, newest first.
+//!
+//! The log names included blocks. Peers' inventories name the rest, and everything from before a
+//! lost disk.
+
+use crate::{
+    Missing, Progress,
+    bucket::Bucket,
+    desk::{Chore, Desk},
+    recent::Recent,
+    wire::Message,
+};
+use lattice_host::To;
+use lattice_protocol::{BlockId, Digest, ValidatorIndex};
+use std::collections::{BTreeMap, VecDeque};
+
+pub const INVENTORY_PAGE: usize = 512;
+/// A third of the validators are honest holders of any saved block, so this many inventories
+/// rarely miss one. One more is read every minute, for ever.
+const SWEPT_PEERS: usize = 24;
+const SPOT_CHECK_MS: u64 = 60_000;
+/// Enough for a day at several times the full load. It stops a liar's endless inventory.
+const MOST_PAGES: u32 = 8192;
+const PAGE_PATIENCE_MS: u64 = 2000;
+const MOST_MISSING: usize = 4096;
+const MOST_RESTORING: usize = 6;
+/// The repair budget: 20 MB of bundles, or 100 small ones, a second.
+const BYTES_PER_MS: u64 = 20_000;
+const LEAST_PRICE_MS: u64 = 10;
+const BURST_MS: u64 = 500;
+/// The chunk may simply be on its way.
+const GRACE_MS: u64 = 5000;
+const TRIES: u32 = 6;
+const GIVEN_UP_KEPT: usize = 4096;
+
+/// The reading of one peer's inventory.
+struct Sweep {
+    peer: ValidatorIndex,
+    before: Option<u64>,
+    pages: u32,
+    tries: u32,
+    /// If not, it stops at the first page on which nothing is missing.
+    thorough: bool,
+}
+
+struct Gap {
+    /// Lower is newer.
+    age: i64,
+    hint: Option<ValidatorIndex>,
+    due_at: u64,
+    tries: u32,
+    restoring: bool,
+}
+
+pub struct Repair {
+    sweeps: VecDeque<Sweep>,
+    asked: Option<(Sweep, u64)>,
+    swept: bool,
+    spot_check_at: u64,
+    gaps: BTreeMap<BlockId, Gap>,
+    gaps_seen: i64,
+    /// Blocks that can never be rebuilt.
+    given_up: Recent<BlockId, ()>,
+    budget: Bucket,
+}
+
+impl Default for Repair {
+    fn default() -> Self {
+        Self {
+            sweeps: VecDeque::new(),
+            asked: None,
+            swept: false,
+            spot_check_at: 0,
+            gaps: BTreeMap::new(),
+            gaps_seen: 0,
+            given_up: Recent::new(GIVEN_UP_KEPT),
+            budget: Bucket::default(),
+        }
+    }
+}
+
+impl Repair {
+    pub fn progress(&self, desk: &Desk) -> Progress {
+        let sweeps = self.sweeps.len() + usize::from(self.asked.is_some() || !self.swept);
+        let restored = desk.meters.chunks_restored.get();
+        Progress { missing: (self.gaps.len() + sweeps) as u64, restored }
+    }
+
+    /// Notes a block that has just come up, if its chunk is not here.
+    pub fn expect(&mut self, desk: &Desk, block: BlockId) {
+        self.note(desk, block, -self.gaps_seen, None);
+    }
+
+    /// Whether the chunk is missing.
+    fn note(
+        &mut self,
+        desk: &Desk,
+        block: BlockId,
+        age: i64,
+        hint: Option<ValidatorIndex>,
+    ) -> bool {
+        let missing = !desk.chunks.contains(&block) && !self.given_up.contains(&block);
+        if missing && self.gaps.len() >= MOST_MISSING {
+            desk.meters.dropped("repair_full");
+        } else if missing {
+            self.gaps_seen += 1;
+            let gap = Gap { age, hint, due_at: desk.now + GRACE_MS, tries: 0, restoring: false };
+            self.gaps.entry(block).or_insert(gap);
+        }
+        missing
+    }
+
+    /// The validator has caught up, after a start or after falling behind.
+    pub fn on_synced(&mut self, desk: &Desk) {
+        let (peers, thorough) =
+            if self.swept { (SWEPT_PEERS / 8, false) } else { (SWEPT_PEERS, true) };
+        self.swept = true;
+        self.sweep(desk, peers, thorough);
+    }
+
+    fn sweep(&mut self, desk: &Desk, peers: usize, thorough: bool) {
+        self.spot_check_at = desk.now + SPOT_CHECK_MS;
+        let drawn = desk.committee().draw(&Digest::of("sweep", &(desk.me, desk.now)), peers + 1);
+        let room = (2 * SWEPT_PEERS).saturating_sub(self.sweeps.len()).min(peers);
+        let sweep = |peer| Sweep { peer, before: None, pages: 0, tries: 0, thorough };
+        self.sweeps.extend(drawn.into_iter().filter(|&peer| peer != desk.me).take(room).map(sweep));
+    }
+
+    pub fn on_inventory(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        blocks: Vec<BlockId>,
+        next: Option<u64>,
+    ) {
+        let Some((sweep, _)) = self.asked.take_if(|(sweep, _)| sweep.peer == from) else { return };
+        let mut any_missing = false;
+        for block in blocks.into_iter().take(INVENTORY_PAGE) {
+            any_missing |= self.note(desk, block, self.gaps_seen, Some(from));
+        }
+        if next.is_some() && (sweep.thorough || any_missing) && sweep.pages < MOST_PAGES {
+            self.sweeps.push_back(Sweep {
+                before: next,
+                pages: sweep.pages + 1,
+                tries: 0,
+                ..sweep
+            });
+        }
+        self.read_on(desk);
+    }
+
+    fn read_on(&mut self, desk: &mut Desk) {
+        if self.asked.is_none()
+            && self.gaps.len() + 2 * INVENTORY_PAGE <= MOST_MISSING
+            && let Some(sweep) = self.sweeps.pop_front()
+        {
+            desk.send(To::One(sweep.peer), &Message::AskInventory { before: sweep.before });
+            let patience_ms = if desk.peers.connected(sweep.peer) { PAGE_PATIENCE_MS } else { 0 };
+            self.asked = Some((sweep, desk.now + patience_ms));
+        }
+    }
+
+    /// `result` is the size of the bundle that was rebuilt.
+    pub fn on_restored(&mut self, desk: &mut Desk, block: BlockId, result: Result<u64, Missing>) {
+        let Some(mut gap) = self.gaps.remove(&block) else { return };
+        self.budget.charge(desk.now, result.unwrap_or(0) / BYTES_PER_MS);
+        match (result, gap.hint) {
+            (Ok(_), _) => _ = desk.meters.chunks_restored.inc(),
+            (Err(Missing::BadEncoding | Missing::Expired), _) => self.given_up.insert(block, (), 1),
+            // The peer listed a block that nobody knows, so its list is not worth the budget.
+            (Err(Missing::Unknown), Some(liar)) if gap.tries > 0 => {
+                self.sweeps.retain(|sweep| sweep.peer != liar);
+                self.gaps.retain(|_, gap| gap.restoring || gap.hint != Some(liar));
+                self.sweep(desk, 1, true);
+            }
+            // A block that was never saved cannot be rebuilt. Spot checks bring back any other.
+            (Err(_), _) if gap.tries + 1 >= TRIES => {}
+            (Err(_), _) => {
+                (gap.due_at, gap.restoring) = (desk.now + (500 << gap.tries), false);
+                gap.tries += 1;
+                self.gaps.insert(block, gap);
+            }
+        }
+        self.restore(desk);
+    }
+
+    fn restore(&mut self, desk: &mut Desk) {
+        let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
+        while restoring < MOST_RESTORING && desk.synced() {
+            let due =
+                self.gaps.iter_mut().filter(|(_, gap)| !gap.restoring && gap.due_at <= desk.now);
+            let Some((&block, gap)) = due.min_by_key(|(_, gap)| gap.age) else { return };
+            if desk.chunks.contains(&block) {
+                self.gaps.remove(&block);
+            } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
+                gap.restoring = true;
+                restoring += 1;
+                desk.chore(Chore::Restore(block, gap.hint));
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        if !desk.synced() {
+            return;
+        }
+        if let Some((sweep, _)) = self.asked.take_if(|(_, until)| desk.now >= *until)
+            && sweep.tries < 2
+        {
+            self.sweeps.push_back(Sweep { tries: sweep.tries + 1, ..sweep });
+        }
+        if desk.now >= self.spot_check_at {
+            self.sweep(desk, 1, false);
+        }
+        self.read_on(desk);
+        self.restore(desk);
+    }
+}

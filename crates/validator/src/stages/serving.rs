@@ -1,0 +1,134 @@
+//! Serving: answer peers who want a chunk, a small bundle, a record or an inventory.
+//!
+//! Each peer has a budget for each purpose, so that one kind of request cannot use up another's.
+
+use crate::{
+    desk::{Chore, Desk, Effect},
+    peers::Budget,
+    recent::Recent,
+    wire::{Message, Purpose, Query},
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_host::{Lane, To};
+use lattice_protocol::{BlockId, Signers, ValidatorIndex, encode};
+use std::collections::BTreeMap;
+
+/// Answers kept ready: nearly every request is for a block of the last few seconds.
+const CACHE_BYTES: usize = 6 << 20;
+/// Disk reads under way for clients and repair. Approvals and disputes may use twice as many.
+const MOST_READS: usize = 32;
+/// A budget lets a peer rebuild 100 MB of bundles, or 1,000 small ones, a second.
+const BUNDLE_BYTES_PER_US: usize = 100;
+const LEAST_PRICE_US: u64 = 1000;
+/// A whole bundle comes from us alone, so its bytes cost more.
+const WHOLE_BYTES_PER_US: usize = 10;
+const INVENTORY_PRICE_US: u64 = 20_000;
+
+pub struct Server {
+    answers: Recent<BlockId, Bytes>,
+    /// Who waits for each chunk that is being read.
+    reading: BTreeMap<BlockId, Signers>,
+    other_reads: usize,
+}
+
+impl Default for Server {
+    fn default() -> Self {
+        Self { answers: Recent::new(CACHE_BYTES), reading: BTreeMap::new(), other_reads: 0 }
+    }
+}
+
+impl Server {
+    pub fn count(&self) -> usize {
+        self.reading.len() + self.other_reads
+    }
+
+    pub fn cache(&mut self, block: BlockId, chunk: Chunk) -> Bytes {
+        let answer = Bytes::from(encode(&Message::Chunk { block, chunk }));
+        self.answers.insert(block, answer.clone(), answer.len().max(4096));
+        answer
+    }
+
+    pub fn on_want(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        purpose: Purpose,
+        whole: bool,
+    ) {
+        let (budget, most_reads) = match purpose {
+            Purpose::Approval => (Budget::Approval, 2 * MOST_READS),
+            Purpose::Dispute => (Budget::Dispute, 2 * MOST_READS),
+            Purpose::Client => (Budget::Client, MOST_READS),
+            Purpose::Repair => (Budget::Repair, MOST_READS),
+        };
+        if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
+            return desk.meters.dropped("peer_over_budget");
+        }
+        let data_chunks = desk.committee().data_chunks();
+        let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
+        if whole {
+            let Some(bundle) = desk.bundles.get(&block).cloned() else {
+                return desk.send(To::One(from), &Message::Lack { block, whole });
+            };
+            desk.peers.charge(from, budget, (bundle.len() / WHOLE_BYTES_PER_US) as u64, desk.now);
+            desk.send(To::One(from), &Message::Whole { block, bundle });
+        } else if let Some(answer) = self.answers.get(&block) {
+            desk.peers.charge(from, budget, price(answer.len()), desk.now);
+            desk.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
+        } else if !desk.chunks.contains(&block) {
+            desk.send(To::One(from), &Message::Lack { block, whole });
+        } else if self.reading.len() >= most_reads && !self.reading.contains_key(&block) {
+            // Silence, because "lack" would tell a client that the block is gone.
+            desk.meters.dropped("reads_full");
+        } else {
+            // Its size is not known yet, and a read from disk should cost more anyway.
+            desk.peers.charge(from, budget, 10 * LEAST_PRICE_US, desk.now);
+            let read = || {
+                desk.chore(Chore::ReadChunk(block));
+                Signers::default()
+            };
+            self.reading.entry(block).or_insert_with(read).insert(from);
+        }
+    }
+
+    pub fn on_read(&mut self, desk: &mut Desk, block: BlockId, chunk: Option<Chunk>) {
+        let to = To::Some(self.reading.remove(&block).unwrap_or_default().iter().collect());
+        match chunk {
+            Some(chunk) => {
+                desk.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
+            }
+            None => desk.send(to, &Message::Lack { block, whole: false }),
+        }
+    }
+
+    pub fn on_lookup(&mut self, desk: &mut Desk, from: ValidatorIndex, query: Query) {
+        self.read(desk, from, (Budget::Client, LEAST_PRICE_US), Chore::ReadRecord(from, query));
+    }
+
+    pub fn on_ask_inventory(&mut self, desk: &mut Desk, from: ValidatorIndex, before: Option<u64>) {
+        let chore = Chore::ReadInventory(from, before);
+        self.read(desk, from, (Budget::Repair, INVENTORY_PRICE_US), chore);
+    }
+
+    fn read(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        (budget, price_us): (Budget, u64),
+        chore: Chore,
+    ) {
+        if self.other_reads < 4 * MOST_READS && desk.peers.spend(from, budget, price_us, desk.now) {
+            self.other_reads += 1;
+            desk.chore(chore);
+        } else {
+            desk.meters.dropped("peer_over_budget");
+        }
+    }
+
+    pub fn on_answer(&mut self, desk: &mut Desk, to: ValidatorIndex, answer: &Message) {
+        self.other_reads -= 1;
+        desk.send(To::One(to), answer);
+    }
+}

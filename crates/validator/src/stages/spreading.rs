@@ -1,0 +1,178 @@
+//! A backer gives out one block's chunks, and turns the receipts into a saved certificate.
+//!
+//! The backers split the validators between them, and every receipt goes to all of them. Each then
+//! covers for the others: it sends a chunk to whoever it has no receipt from.
+
+use crate::{
+    desk::{Chore, Desk},
+    wire::{Message, Spread},
+};
+use lattice_erasure::Encoding;
+use lattice_host::To;
+use lattice_protocol::{
+    BlockId, Receipt, Receipts, SavedCertificate, SignedHeader, Signers, ValidatorIndex,
+};
+use std::sync::Arc;
+
+/// The wait before covering, until the first receipts show how fast the network is.
+const FIRST_PATIENCE_MS: u64 = 2000;
+const LEAST_PATIENCE_MS: u64 = 250;
+/// Once the block is saved nobody waits, so stragglers get longer before they are covered.
+const STRAGGLER_MS: u64 = 1500;
+
+pub struct Spreading {
+    header: SignedHeader,
+    block: BlockId,
+    /// Dropped after the last cover.
+    encoding: Option<Arc<Encoding>>,
+    backers: Vec<ValidatorIndex>,
+    receipts: Receipts,
+    /// Those who signed for any period, and those whose signature was bad.
+    heard: Signers,
+    barred: Signers,
+    certifying: bool,
+    saved: Option<SavedCertificate>,
+    began_at: u64,
+    own_receipts: usize,
+    patience_ms: u64,
+    cover_at: u64,
+}
+
+impl Spreading {
+    /// `backers` is sorted, and includes this validator.
+    pub fn start(
+        desk: &mut Desk,
+        header: SignedHeader,
+        encoding: Arc<Encoding>,
+        backers: Vec<ValidatorIndex>,
+    ) -> Self {
+        let block = header.body.id();
+        let spreading = Self {
+            header,
+            block,
+            encoding: Some(encoding),
+            backers,
+            receipts: Receipts::new(block, desk.state.period()),
+            heard: Signers::default(),
+            barred: Signers::default(),
+            certifying: false,
+            saved: None,
+            began_at: desk.now,
+            own_receipts: 0,
+            patience_ms: FIRST_PATIENCE_MS,
+            cover_at: desk.now + FIRST_PATIENCE_MS,
+        };
+        let me = desk.me;
+        spreading.send(desk, |holder| spreading.spreader_of(holder) == me);
+        spreading
+    }
+
+    pub fn saved(&self) -> Option<&SavedCertificate> {
+        self.saved.as_ref()
+    }
+
+    pub fn period(&self) -> u64 {
+        self.receipts.period()
+    }
+
+    /// Whether it still holds the chunks.
+    pub fn is_active(&self) -> bool {
+        self.encoding.is_some()
+    }
+
+    fn spreader_of(&self, holder: ValidatorIndex) -> ValidatorIndex {
+        self.backers[usize::from(holder) % self.backers.len()]
+    }
+
+    fn send(&self, desk: &mut Desk, to: impl Fn(ValidatorIndex) -> bool) {
+        let Some(encoding) = &self.encoding else { return };
+        let committee = desk.committee();
+        for holder in committee.indices().filter(|&holder| to(holder)) {
+            if desk.peers.connected(holder) {
+                let spread = Spread {
+                    header: self.header.clone(),
+                    period: self.period(),
+                    backers: self.backers.clone(),
+                    chunk: encoding.chunk(committee.chunk_of(&self.block, holder)),
+                };
+                desk.send(To::One(holder), &Message::Spread(Box::new(spread)));
+            }
+        }
+    }
+
+    fn ask_again(&self, desk: &mut Desk, to: To) {
+        desk.send(to, &Message::AskReceipt { block: self.block, period: self.period() });
+    }
+
+    pub fn on_receipt(&mut self, desk: &mut Desk, from: ValidatorIndex, receipt: &Receipt) {
+        let first = self.heard.insert(from);
+        if self.saved.is_some() || self.barred.contains(from) {
+            return;
+        }
+        if first && self.spreader_of(from) == desk.me {
+            self.own_receipts += 1;
+            if self.own_receipts == desk.committee().size().div_ceil(2 * self.backers.len()) {
+                self.patience_ms = (2 * (desk.now - self.began_at)).max(LEAST_PATIENCE_MS);
+                self.cover_at = desk.now + self.patience_ms;
+            }
+        }
+        if receipt.period == self.period() {
+            self.receipts.add(from, receipt);
+            self.certify(desk);
+        } else if first {
+            // Another backer was on the other side of a period's end.
+            self.ask_again(desk, To::One(from));
+        }
+    }
+
+    fn certify(&mut self, desk: &mut Desk) {
+        if !self.certifying && self.receipts.count() >= desk.committee().two_thirds() {
+            self.certifying = true;
+            desk.chore(Chore::Certify(self.block, self.receipts.clone()));
+        }
+    }
+
+    pub fn on_certified(
+        &mut self,
+        desk: &mut Desk,
+        result: Result<SavedCertificate, Vec<ValidatorIndex>>,
+    ) {
+        self.certifying = false;
+        match result {
+            Ok(saved) => {
+                desk.meters.done("saved");
+                self.saved = Some(saved);
+                self.cover_at = self.cover_at.max(desk.now + STRAGGLER_MS);
+            }
+            Err(culprits) => {
+                for &culprit in &culprits {
+                    desk.meters.dropped("bad_receipt");
+                    self.barred.insert(culprit);
+                    self.receipts.remove(culprit);
+                }
+                if !culprits.is_empty() {
+                    self.certify(desk);
+                }
+            }
+        }
+    }
+
+    /// `included` means that the block is on the log, by whoever's certificate.
+    pub fn on_tick(&mut self, desk: &mut Desk, included: bool) {
+        if desk.now < self.cover_at || self.encoding.is_none() {
+            return;
+        }
+        if self.saved.is_some() || included {
+            // A chunk sent now is far cheaper than the rebuild that its holder would need later.
+            self.send(desk, |holder| !self.heard.contains(holder));
+            self.encoding = None;
+        } else if !self.certifying {
+            desk.meters.done("covered");
+            self.send(desk, |holder| !self.heard.contains(holder));
+            let unsigned = self.heard.iter().filter(|&holder| !self.receipts.contains(holder));
+            self.ask_again(desk, To::Some(unsigned.collect()));
+            self.patience_ms *= 2;
+            self.cover_at = desk.now + self.patience_ms;
+        }
+    }
+}

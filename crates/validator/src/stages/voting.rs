@@ -1,0 +1,136 @@
+//! Voting: what this validator owes the log for each pending block, and saying it.
+//!
+//! It works from the final state and the gate's record alone, so a restarted validator takes up
+//! its claims, approvals, accusations and dispute votes by itself.
+
+use super::{checking::Owed, draw::Draw};
+use crate::{desk::Desk, gate::Recorded, scheduler::Share};
+use lattice_protocol::{BlockId, Claim, Entry, Level, MAX_VOTES, Serial, Verdict};
+use lattice_relay::Pending;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The log sends an entry until it lands. This is for the one that its full queue dropped.
+const REPEAT_MS: u64 = 5000;
+/// Lowest ticket first, with ageing: a tranche is worth this much time.
+const TRANCHE_MS: u64 = 100;
+/// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
+const QUEUE_PLACE_MS: u64 = 1000;
+
+/// This validator's part in one pending block. The times say when each was last submitted.
+#[derive(Default)]
+struct Part {
+    ticket: Option<(Level, Claim)>,
+    recorded: Option<Recorded>,
+    claimed_at: Option<u64>,
+    approved_at: Option<u64>,
+    voted_at: Option<u64>,
+}
+
+/// Whether it is time to send something, noting that it was.
+fn due(sent_at: &mut Option<u64>, now: u64) -> bool {
+    let due = sent_at.is_none_or(|at| now >= at + REPEAT_MS);
+    if due {
+        *sent_at = Some(now);
+    }
+    due
+}
+
+#[derive(Default)]
+pub struct Voter {
+    parts: BTreeMap<BlockId, Part>,
+    next_votes_at: u64,
+}
+
+impl Voter {
+    pub fn on_recorded(&mut self, recorded: Recorded) {
+        if let Some(part) = self.parts.get_mut(&recorded.block()) {
+            part.recorded = Some(recorded);
+        }
+    }
+
+    /// Sends what is owed and known, and lists the blocks whose verdict is not known yet.
+    pub fn reconcile(&mut self, desk: &mut Desk, draw: &Draw) -> Vec<Owed> {
+        let state = desk.state.clone();
+        self.parts.retain(|block, _| state.pending_block(block).is_some());
+        if !desk.may_sign() {
+            return Vec::new();
+        }
+        let queue: BTreeMap<Serial, u64> = state.dispute_queue().into_iter().zip(0..).collect();
+        let votes_due = desk.now >= self.next_votes_at;
+        let (mut owed, mut votes) = (Vec::new(), Vec::new());
+        for pending in state.pending() {
+            let new = || Part { recorded: desk.gate.recall(pending.id), ..Part::default() };
+            let part = self.parts.entry(pending.id).or_insert_with(new);
+            let tranche = part.claim(desk, pending, draw);
+            let Some(recorded) = part.recorded else {
+                owed.extend(owe(pending, tranche, queue.get(&pending.serial)));
+                continue;
+            };
+            if tranche.is_some() {
+                part.approve(desk, pending, &recorded);
+            }
+            if pending.is_disputed() {
+                if votes_due && !pending.has_voted(desk.me) && due(&mut part.voted_at, desk.now) {
+                    votes.push((recorded, &**pending));
+                }
+            } else if recorded.verdict() == Verdict::Invalid
+                && pending.dispute.is_none()
+                && state.may_accuse(desk.me)
+                && due(&mut part.voted_at, desk.now)
+            {
+                desk.meters.done("accused");
+                desk.submit(Entry::Votes(desk.gate.votes(&[(recorded, pending)])));
+            }
+        }
+        for batch in votes.chunks(MAX_VOTES) {
+            desk.meters.done("voted");
+            desk.submit(Entry::Votes(desk.gate.votes(batch)));
+            // Every validator verifies every signature, so gather the next verdicts under one.
+            self.next_votes_at = desk.now + u64::from(desk.roster.params().pace_ms);
+        }
+        owed
+    }
+}
+
+fn owe(pending: &Arc<Pending>, tranche: Option<Level>, place: Option<&u64>) -> Option<Owed> {
+    let (share, rank) = match (tranche, place) {
+        // A drawn checker keeps to the approvals' share: the certificate is what sends a false
+        // dispute to the back of the queue.
+        (Some(tranche), _) => {
+            (Share::Approval, pending.timeline().included_ms + u64::from(tranche) * TRANCHE_MS)
+        }
+        (None, Some(place)) => (Share::Dispute, place * QUEUE_PLACE_MS),
+        (None, None) => return None,
+    };
+    Some(Owed { pending: pending.clone(), share, rank })
+}
+
+impl Part {
+    /// Claims the block if it still needs approvals and this validator's tranche is open.
+    fn claim(&mut self, desk: &mut Desk, pending: &Pending, draw: &Draw) -> Option<Level> {
+        if pending.approved || desk.state.is_disabled(desk.me) {
+            return None;
+        }
+        if self.ticket.is_none() && desk.state.has_ticket(desk.me, pending.serial) {
+            let beacon = pending.beacon.or_else(|| draw.beacon(pending.height))?;
+            let claim = desk.gate.claim(pending.serial);
+            self.ticket = Some((claim.tranche(&desk.roster, &pending.id, &beacon), claim));
+        }
+        let (tranche, claim) = self.ticket.as_ref().filter(|ticket| ticket.0 <= pending.level)?;
+        if desk.synced() && !pending.has_claimed(desk.me) && due(&mut self.claimed_at, desk.now) {
+            desk.meters.done("claimed");
+            desk.submit(Entry::Claim(Box::new(claim.clone())));
+        }
+        Some(*tranche)
+    }
+
+    fn approve(&mut self, desk: &mut Desk, pending: &Pending, recorded: &Recorded) {
+        if !pending.has_approved(desk.me)
+            && due(&mut self.approved_at, desk.now)
+            && let Some(approval) = desk.gate.approval(recorded, pending)
+        {
+            desk.meters.done("approved");
+            desk.submit(Entry::Approval(approval));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Opens a validator's stores, and starts its log and its stages.
+
+use crate::{
+    Error, Handle, Judge, Progress,
+    archive::Archive,
+    chores::Chores,
+    chunks::{Chunks, slack_ms},
+    desk::Desk,
+    driver::Driver,
+    duties::Duties,
+    follower::{Follower, Newest},
+    gate::Gate,
+    handle::Shared,
+    judge::code,
+    meters::Meters,
+    peers::Peers,
+    recent::Recent,
+    scheduler::Scheduler,
+};
+use futures::future::select;
+use lattice_host::{Network, Runtime, Workers};
+use lattice_log::{Mode, Update};
+use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_store::Shelf;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::{broadcast, mpsc, watch};
+
+const REQUESTS: usize = 512;
+/// A subscriber that falls further behind is told so, and reads the archive.
+const FINALIZED_KEPT: usize = 16;
+const SEGMENT_BYTES: u64 = 128 << 20;
+/// Timers start here, so that "never" can be zero.
+const TIMERS_START_MS: u64 = 1 << 20;
+
+pub struct Config {
+    pub roster: Arc<Roster>,
+    pub keys: ValidatorKeys,
+    pub network: Network,
+    pub workers: Arc<dyn Workers>,
+    pub judge: Arc<dyn Judge>,
+}
+
+/// Writes a validator's first record. Only for founding a network: without it a validator starts
+/// fenced, which is what one that lost its disk must do (R11).
+pub async fn found(context: impl Runtime) -> Result<(), Error> {
+    lattice_log::found(context.child("log")).await.map_err(log_error)
+}
+
+fn log_error(error: lattice_log::Error) -> Error {
+    Error::Log(error.to_string())
+}
+
+fn identify(roster: &Roster, keys: &ValidatorKeys) -> Result<ValidatorIndex, Error> {
+    let me = roster.index_of(&keys.seed.identity().public()).ok_or(Error::Stranger)?;
+    let listed = roster.member(me).map(|member| member.beacon);
+    (keys.beacon_key() == listed).then_some(me).ok_or(Error::WrongShare)
+}
+
+async fn open(context: &impl Runtime, name: &'static str, roster: &Roster) -> Result<Shelf, Error> {
+    let segment_ms = slack_ms(roster.params()).max(1);
+    let config =
+        lattice_store::Config { name: name.into(), segment_bytes: SEGMENT_BYTES, segment_ms };
+    Ok(Shelf::open(context.child(name), config).await?)
+}
+
+/// Starts a validator. The future resolves, with the reason, if it must stop.
+pub async fn start<E: Runtime>(
+    context: E,
+    config: Config,
+) -> Result<(Handle, impl Future<Output = Error> + Send + use<E>), Error> {
+    let Config { roster, keys, network, workers, judge } = config;
+    let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
+    let me = identify(&roster, &keys)?;
+    let params = roster.params();
+    let chunks = Chunks::new(open(&context, "chunks", &roster).await?, params.clone());
+    let archive = Archive::new(open(&context, "archive", &roster).await?, params.retention_ms);
+    let verdicts = open(&context, "verdicts", &roster).await?;
+    let gate = Arc::new(Gate::new(roster.clone(), keys.clone(), me, verdicts));
+
+    let log = lattice_log::Config {
+        roster: roster.clone(),
+        keys,
+        me,
+        links: links.clone(),
+        workers: workers.clone(),
+        engine_inbox,
+        log_inbox,
+    };
+    let (log, mut updates) =
+        lattice_log::start(context.child("log"), log).await.map_err(log_error)?;
+    let Some(Update::State(state)) = updates.recv().await else { return Err(Error::Stopped) };
+    let newest = Newest { state, mode: Mode::Starting };
+
+    let (requests, requested) = mpsc::channel(REQUESTS);
+    let clock = context.child("clock");
+    let handle = Handle(Arc::new(Shared {
+        roster,
+        me,
+        log,
+        links: links.clone(),
+        gate,
+        chunks,
+        archive,
+        meters: Meters::new(&context),
+        clock: Box::new(move || lattice_host::now_ms(&clock)),
+        newest: Mutex::new(newest.clone()),
+        measured: Mutex::new((0, Progress { missing: 1, restored: 0 })),
+        finalized: broadcast::channel(FINALIZED_KEPT).0,
+        requests,
+    }));
+    let (stages, newest) = watch::channel(newest);
+    let duties = Duties::new(desk(&handle, judge.clone(), workers.checkers()));
+    let chores = Arc::new(Chores { handle: handle.clone(), workers, judge });
+    let driver =
+        Driver { duties, chores, links, newest, requests: requested, duty_inbox, bulk_inbox };
+    let follower = Follower::new(handle.clone(), stages);
+    let following = context.child("follower").spawn(|_| follower.run(updates));
+    let driving = context.child("driver").spawn(|context| driver.run(context));
+    let stopped = async move {
+        let (first, _) = select(following, driving).await.factor_first();
+        first.ok().and_then(Result::err).unwrap_or(Error::Stopped)
+    };
+    Ok((handle, stopped))
+}
+
+fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
+    let shared = &handle.0;
+    Desk {
+        now: TIMERS_START_MS,
+        state: handle.state(),
+        mode: Mode::Starting,
+        roster: shared.roster.clone(),
+        me: shared.me,
+        code: code(&shared.roster),
+        gate: shared.gate.clone(),
+        judge,
+        chunks: shared.chunks.clone(),
+        peers: Peers::new(shared.roster.committee(), shared.me, shared.links.clone()),
+        scheduler: Scheduler::new(checkers),
+        bundles: Recent::new(Desk::BUNDLES_BYTES),
+        meters: shared.meters.clone(),
+        effects: Vec::new(),
+    }
+}

@@ -1,0 +1,140 @@
+//! What callers give a validator, and what they get back.
+
+use bytes::Bytes;
+use lattice_log::Mode;
+use lattice_protocol::{BlockId, Proof, SignedHeader, Timeline, ValidatorIndex};
+use lattice_relay::{Pending, Refusal};
+use std::sync::Arc;
+
+/// Why a validator cannot start, or must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("these keys belong to no validator of this genesis")]
+    Stranger,
+    #[error("the beacon share in these keys is not the one that the genesis lists")]
+    WrongShare,
+    #[error(transparent)]
+    Disk(#[from] lattice_store::Error),
+    #[error("the relay log failed: {0}")]
+    Log(String),
+    #[error(
+        "two checks of block {0} disagreed, so this machine computes wrongly; \
+         test its memory and processor before starting it again"
+    )]
+    Contradiction(BlockId),
+    #[error("the validator's runtime stopped")]
+    Stopped,
+}
+
+/// A block as its producer hands it to a backer.
+#[derive(Clone, Debug)]
+pub struct HandIn {
+    pub header: SignedHeader,
+    /// All whom the producer is asking. They share the spreading of the chunks.
+    pub backers: Vec<ValidatorIndex>,
+    pub bundle: Bytes,
+}
+
+/// Why a backer did not back a block. This is one validator's word.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Declined {
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("the producer's signature is not valid for this network")]
+    BadSignature,
+    #[error("this validator does not back that chain now")]
+    NotBacker,
+    #[error("the bundle does not have the header's length and chunk root")]
+    WrongBundle,
+    #[error("the block is invalid: {0}")]
+    Invalid(String),
+    #[error("the chain's rules ran far too long on this block")]
+    TooSlow,
+    #[error("too many blocks are being handed in")]
+    Busy { retry_after_ms: u64 },
+    #[error("this validator is catching up, or the network is not finalizing")]
+    NotSynced,
+    #[error("the block was not backed twice and saved in time")]
+    TimedOut,
+    #[error("the block is already included")]
+    AlreadyIncluded,
+}
+
+impl Declined {
+    /// When asking this backer again may help.
+    pub fn retry_after_ms(&self) -> Option<u64> {
+        match self {
+            Self::Refused(refusal) => refusal.retry_after_ms(),
+            Self::Busy { retry_after_ms } => Some(*retry_after_ms),
+            Self::NotSynced | Self::TimedOut | Self::TooSlow => Some(1000),
+            _ => None,
+        }
+    }
+}
+
+/// Why a question about a block has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Missing {
+    #[error("no such block is known")]
+    Unknown,
+    #[error("the block has expired: its chunks are no longer kept")]
+    Expired,
+    #[error("the block's producer encoded it badly, so it rebuilds only to \"invalid\"")]
+    BadEncoding,
+    #[error("too few validators answered")]
+    Unavailable,
+    #[error("this validator is catching up")]
+    NotSynced,
+    #[error("this validator is answering too many requests")]
+    Busy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Received,
+    Backed,
+    Saved,
+    Included,
+    Approved,
+    Disputed,
+    Final,
+    Invalid,
+    Orphaned,
+}
+
+/// What a validator knows of a block.
+#[derive(Clone, Debug)]
+pub struct Known {
+    pub header: SignedHeader,
+    pub stage: Stage,
+    pub timeline: Option<Timeline>,
+    /// When a holder had its chunk on disk, by that holder's clock.
+    pub saved_ms: Option<u64>,
+    /// Proves that it is final, invalid or orphaned.
+    pub proof: Option<Proof>,
+    pub pending: Option<Arc<Pending>>,
+}
+
+/// How far the restoring of missing chunks has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Chunks known to be missing, plus peers' inventories still to be read. Zero means done.
+    pub missing: u64,
+    pub restored: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub height: u64,
+    /// Caught up and voting.
+    pub synced: bool,
+    /// How far log time is behind the local clock.
+    pub lag_ms: u64,
+    pub mode: Mode,
+    pub peers: usize,
+    pub repair: Progress,
+    pub checks_begun: u64,
+    pub checks_waiting: usize,
+    /// Final blocks that this validator found invalid (R8).
+    pub alarms: u64,
+}

@@ -1,0 +1,93 @@
+//! The pipeline's messages between validators. The mesh authenticates the sender of each.
+
+use crate::Record;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_host::Lane;
+use lattice_protocol::{
+    Backing, Beacon, BeaconShare, BlockId, ChainName, Receipt, Signed, SignedHeader, ValidatorIndex,
+};
+
+/// Why a chunk is wanted. Each purpose has its own budget at both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    Approval,
+    Dispute,
+    Client,
+    Repair,
+}
+
+/// How a block is asked after.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Block(BlockId),
+    Final(ChainName, u64),
+}
+
+/// A backer gives a validator its chunk, and asks for a receipt.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Spread {
+    pub header: SignedHeader,
+    pub period: u64,
+    /// Who gets the receipt.
+    pub backers: Vec<ValidatorIndex>,
+    pub chunk: Chunk,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Spread(Box<Spread>),
+    /// Asks a holder to sign again, for another period.
+    AskReceipt {
+        block: BlockId,
+        period: u64,
+    },
+    Receipt(Receipt),
+    Backing(Signed<Backing>),
+    Share(BeaconShare),
+    Beacon(Beacon),
+    /// Asks for the receiver's chunk, or for a small bundle whole.
+    Want {
+        block: BlockId,
+        purpose: Purpose,
+        whole: bool,
+    },
+    Chunk {
+        block: BlockId,
+        chunk: Chunk,
+    },
+    Whole {
+        block: BlockId,
+        bundle: Bytes,
+    },
+    /// The answer to a `Want` that the receiver cannot, or will not, meet.
+    Lack {
+        block: BlockId,
+        whole: bool,
+    },
+    Lookup(Query),
+    Found {
+        query: Query,
+        record: Option<Box<Record>>,
+    },
+    /// Asks which blocks the receiver holds chunks of, newest first.
+    AskInventory {
+        before: Option<u64>,
+    },
+    Inventory {
+        blocks: Vec<BlockId>,
+        next: Option<u64>,
+    },
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Spread(_) | Self::Chunk { .. } | Self::Whole { .. } | Self::Inventory { .. } => {
+                Lane::Bulk
+            }
+            _ => Lane::Duty,
+        }
+    }
+}
