@@ -85,7 +85,7 @@ impl Chunks {
             Some(until_ms) if until_ms >= from_ms + self.params.retention_ms => Ok(true),
             Some(_) => {
                 match self.shelf.keep_until(block.0, from_ms + life_ms(&self.params)).await {
-                    Err(lattice_store::Error::Damaged { .. }) => Ok(false),
+                    Err(lattice_store::Error::Damaged) => Ok(false),
                     other => Ok(other?),
                 }
             }
