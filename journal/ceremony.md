@@ -51,3 +51,15 @@ and its one endorsement.
 Dealers publish the shares of those who did not answer. So an absentee can come later and still
 get its share, but the share is public. This is why R5 sets the threshold at a quorum. `attend`
 waits ten minutes for everybody before it settles for less, and names those who missed it.
+
+## Measured
+
+One process for each founder, all present, on a busy 32-core machine, with the test profile:
+
+| founders | CPU for each (median) | all told | folder |
+|---|---|---|---|
+| 16 | 0.18 s | 0.9 s | 0.16 MB |
+| 64 | 1.7 s | 10.7 s | 2.2 MB |
+
+Each founder parses every dealer's commitment, so the cost grows with the square. That makes about
+150 s of CPU each and 190 MB at 600 founders: an estimate, not run.

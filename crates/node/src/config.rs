@@ -95,9 +95,23 @@ impl Config {
         Ok(config)
     }
 
+    /// `checkers`, or all cores but one.
+    pub fn checker_count(&self) -> usize {
+        self.checkers.unwrap_or_else(|| (cores() - 1).clamp(1, 16))
+    }
+
+    /// `threads`, or a quarter of the cores.
+    pub fn thread_count(&self) -> usize {
+        self.threads.unwrap_or_else(|| (cores() / 4).clamp(2, 4))
+    }
+
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         let text = toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| files::replace(path, text.as_bytes(), files::PUBLIC))
             .map_err(|e| ConfigError::File(path.into(), e))
     }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

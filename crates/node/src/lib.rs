@@ -1,9 +1,16 @@
-//! A validator as a process: its configuration, its key files and its start.
+//! A validator as a process: its configuration, its key files, its founding and its start.
 
 pub mod ceremony;
 mod config;
+mod data;
 pub mod files;
+mod identity;
 pub mod keyfile;
 pub mod logs;
+mod process;
+mod seams;
 
 pub use config::{Config, ConfigError};
+pub use identity::{Identity, read_genesis};
+pub use process::{found, run};
+pub use seams::{Parts, Seams};

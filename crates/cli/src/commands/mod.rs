@@ -19,7 +19,9 @@ macro_rules! commands {
 }
 
 mod ceremony;
+mod init;
 mod keygen;
+mod validator;
 
 commands! {
     // Trying it out.
@@ -29,4 +31,6 @@ commands! {
 
     // For a validator's operator.
     Ceremony => ceremony,
+    Init => init,
+    Validator => validator,
 }

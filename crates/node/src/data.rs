@@ -1,0 +1,71 @@
+//! The data directory: one process at a time, and one validator of one network for ever.
+
+use anyhow::{Context, bail, ensure};
+use lattice_protocol::{Digest, PublicKey};
+use std::{
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// A process that was just killed keeps its lock until its last write has ended.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// An empty file says whose directory this is by its name, so it has no contents to damage.
+const OWNER_PREFIX: &str = "belongs-to.";
+
+/// A data directory that this process has locked.
+pub struct DataDir {
+    path: PathBuf,
+    lock: File,
+}
+
+impl DataDir {
+    /// Creates the directory if it is missing. That founds nothing (R11).
+    pub fn lock(path: &Path) -> anyhow::Result<Self> {
+        let unusable = || format!("cannot use the data directory {}", path.display());
+        fs::create_dir_all(path).with_context(unusable)?;
+        let lock = File::open(path).with_context(unusable)?;
+        let began = Instant::now();
+        loop {
+            match lock.try_lock() {
+                Ok(()) => break,
+                Err(TryLockError::Error(error)) => return Err(error).with_context(unusable),
+                Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_PATIENCE => bail!(
+                    "another process is using the data directory {}; a validator must never run \
+                     twice, so stop that one first",
+                    path.display()
+                ),
+                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        tempfile::tempfile_in(path).with_context(unusable)?;
+        Ok(Self { path: path.into(), lock })
+    }
+
+    pub fn is_empty(&self) -> anyhow::Result<bool> {
+        Ok(fs::read_dir(&self.path)?.next().is_none())
+    }
+
+    /// Marks the directory as this validator's, unless it is another's.
+    pub fn claim(&self, genesis: Digest, identity: PublicKey) -> anyhow::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            let owner = name.strip_prefix(OWNER_PREFIX).and_then(|owner| owner.split_once('.'));
+            let Some((its_genesis, its_identity)) = owner else { continue };
+            let (path, advice) = (self.path.display(), "set `data` to another directory");
+            ensure!(
+                its_genesis == genesis.to_string(),
+                "{path} belongs to another network (genesis {its_genesis}, not {genesis}); {advice}"
+            );
+            ensure!(
+                its_identity == identity.to_string(),
+                "{path} belongs to another validator ({its_identity}, not {identity}); {advice}"
+            );
+            return Ok(());
+        }
+        File::create(self.path.join(format!("{OWNER_PREFIX}{genesis}.{identity}")))?;
+        Ok(self.lock.sync_all()?)
+    }
+}

@@ -1,0 +1,149 @@
+//! A validator from the start of its process to the end.
+
+use crate::{Config, Identity, Parts, Seams, data::DataDir, logs};
+use anyhow::{Context as _, anyhow, ensure};
+use commonware_runtime::{
+    Metrics, Runner as _, Supervisor,
+    tokio::{self as runtime, Context, Runner},
+};
+use lattice_executor::Executor;
+use lattice_host::{Network, Threads, mesh};
+use lattice_validator::{Handle, Referee};
+use std::{panic, path::Path, process, sync::Arc, thread, time::Duration};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+/// Threads that wait for the disk. They are made as needed and end when idle.
+const DISK_THREADS: usize = 16;
+
+/// How long a stop may wait for the disk. Being cut short is as safe as a power cut.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// EX_SOFTWARE.
+const PANIC_EXIT_CODE: i32 = 70;
+
+fn runner(data: &Path, threads: usize) -> Runner {
+    let config = runtime::Config::new().with_storage_directory(data);
+    Runner::new(config.with_worker_threads(threads).with_max_blocking_threads(DISK_THREADS))
+}
+
+/// Writes the first record of a validator that has never signed anything (R11).
+///
+/// Only the founding of a network may call this. A validator that lost its disk starts with an
+/// empty directory instead, and is fenced until that is safe (R12).
+pub fn found(data: &Path) -> anyhow::Result<()> {
+    let directory = DataDir::lock(data)?;
+    ensure!(directory.is_empty()?, "{} is not empty, so it cannot be founded", data.display());
+    runner(data, 1)
+        .start(|context| lattice_validator::found(context.child("lattice")))
+        .with_context(|| format!("cannot write the first record in {}", data.display()))
+}
+
+/// Runs a validator until SIGTERM or SIGINT, or until it must stop. It takes over the process:
+/// from now on a panic on any thread ends it.
+pub fn run(config: Config, seams: impl Seams) -> anyhow::Result<()> {
+    logs::init();
+    exit_on_panic();
+    let identity = Identity::load(&config)?;
+    let directory = DataDir::lock(&config.data)?;
+    if directory.is_empty()? {
+        tracing::warn!("the data directory is empty; this validator starts fenced (R12)");
+    }
+    directory.claim(identity.roster.hash(), identity.keys.seed.identity().public())?;
+    runner(&config.data, config.thread_count()).start(|context| async move {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let result = tokio::select! {
+            result = serve(context, &config, identity, seams) => result,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        };
+        tracing::info!("stopping");
+        exit_if_stuck(result.as_ref().err().map(|error| format!("{error:#}")));
+        result
+    })
+}
+
+async fn serve(
+    context: Context,
+    config: &Config,
+    Identity { roster, keys, me }: Identity,
+    mut seams: impl Seams,
+) -> anyhow::Result<()> {
+    let door = mesh::listen(config.listen)?;
+    let api = TcpListener::bind(config.api).await.with_context(|| {
+        format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
+    })?;
+    let parts = Parts { context: context.child("seams"), roster, keys, me };
+    let network = join_mesh(&context.child("lattice"), door, config, &parts)?;
+    let network = seams.network(&parts, network);
+    let workers = Threads::start(config.checker_count()).context("cannot start the workers")?;
+    let workers = seams.workers(Arc::new(workers));
+    let Parts { roster, keys, .. } = parts;
+    let judge = seams.judge(Arc::new(Referee::new(roster.clone(), Executor::new()).timed()));
+    let genesis = roster.hash();
+    let settings = lattice_validator::Config { roster, keys, network, workers, judge };
+    let (validator, failure) = lattice_validator::start(context.child("lattice"), settings)
+        .await
+        .map_err(|error| explain(error, config))?;
+    seams.started(validator.clone());
+    tracing::info!(%genesis, listen = %config.listen, "validator {me} is at http://{}", config.api);
+    tokio::select! {
+        error = failure => Err(explain(error, config)),
+        ended = tokio::spawn(serve_api(context, api, validator)) => ended?.context("the API failed"),
+    }
+}
+
+fn join_mesh(
+    context: &Context,
+    door: TcpListener,
+    config: &Config,
+    parts: &Parts,
+) -> anyhow::Result<Network> {
+    let mut settings = mesh::Config::new(&parts.roster, parts.keys.seed.identity());
+    for (&peer, address) in &config.peers {
+        let member = settings.members.get_mut(usize::from(peer));
+        member.with_context(|| format!("`peers` names {peer}, which is no validator"))?.1 =
+            address.clone();
+    }
+    Ok(mesh::start(context, door, settings)?)
+}
+
+async fn serve_api(context: Context, api: TcpListener, validator: Handle) -> std::io::Result<()> {
+    let _held = (context.encode(), api, validator);
+    std::future::pending().await
+}
+
+fn explain(error: lattice_validator::Error, config: &Config) -> anyhow::Error {
+    anyhow!(
+        "the validator stopped: {:#}\n\
+         Check that the disk under {} is healthy and has room (`lattice doctor` measures it), then \
+         start it again. If it stops the same way, move that directory aside: from an empty one it \
+         rejoins safely and restores its chunks from its peers. See docs/operating.md.",
+        anyhow::Error::from(error),
+        config.data.display()
+    )
+}
+
+/// A broken invariant must stop the validator, not leave it half alive.
+fn exit_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        tracing::error!("this is a bug; please report it. It is safe to start the validator again");
+        process::exit(PANIC_EXIT_CODE);
+    }));
+}
+
+/// The runtime ends only when its disk operations have, and a dying disk may never answer.
+fn exit_if_stuck(error: Option<String>) {
+    thread::spawn(move || {
+        thread::sleep(STOP_PATIENCE);
+        if let Some(error) = &error {
+            tracing::error!("{error}");
+        }
+        process::exit(error.is_some().into());
+    });
+}

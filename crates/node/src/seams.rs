@@ -1,0 +1,35 @@
+//! Where a drill may wrap a validator's parts. The validator itself cannot tell.
+
+use commonware_runtime::tokio::Context;
+use lattice_host::{Network, Workers};
+use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_validator::{Handle, Judge};
+use std::sync::Arc;
+
+/// What a wrapper of the network may need.
+pub struct Parts {
+    /// Its children live as long as the validator.
+    pub context: Context,
+    pub roster: Arc<Roster>,
+    pub keys: ValidatorKeys,
+    pub me: ValidatorIndex,
+}
+
+/// Each method is called once, inside the runtime, in this order. `()` changes nothing.
+pub trait Seams {
+    fn network(&mut self, _parts: &Parts, network: Network) -> Network {
+        network
+    }
+
+    fn workers(&mut self, workers: Arc<dyn Workers>) -> Arc<dyn Workers> {
+        workers
+    }
+
+    fn judge(&mut self, judge: Arc<dyn Judge>) -> Arc<dyn Judge> {
+        judge
+    }
+
+    fn started(&mut self, _validator: Handle) {}
+}
+
+impl Seams for () {}
