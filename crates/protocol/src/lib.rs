@@ -30,7 +30,7 @@ pub use chain::{
 pub use committee::{Committee, MAX_VALIDATORS, Signers, ValidatorIndex};
 pub use digest::{BlockId, Digest, Head, decode, encode};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
-pub use founding::{Founded, deal};
+pub use founding::{Founded, deal, finalize_as};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};

@@ -100,8 +100,8 @@ impl Draft<'_> {
             return Err(BadSignature("claim").into());
         }
         let (claim, claimed_at) = (claim.clone(), self.state.now);
-        let checkers = &mut self.state.edit_pending(claim.serial).checkers;
-        checkers
+        self.hear(claim.serial)
+            .checkers
             .insert(place, Checker { claim, tranche, claimed_at, approval: None, quiet: false });
         Ok(())
     }
@@ -114,8 +114,15 @@ impl Draft<'_> {
         if !checker.quiet {
             self.state.credit_answer(approval.validator);
         }
-        self.state.edit_pending(approval.serial).checkers[place].approval = Some(approval.secret);
+        self.hear(approval.serial).checkers[place].approval = Some(approval.secret);
         Ok(())
+    }
+
+    fn hear(&mut self, serial: Serial) -> &mut Pending {
+        let height = self.state.height();
+        let block = self.state.edit_pending(serial);
+        block.heard_height = height;
+        block
     }
 
     /// Approves every block that has a certificate.

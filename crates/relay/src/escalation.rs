@@ -25,6 +25,9 @@ const QUIET_HEIGHTS: u64 = 3;
 pub struct Tuning {
     pub first_margin: usize,
     pub raise_margin: usize,
+    /// Both margins grow by this times the share of validators that is missing, because the answer
+    /// rate is then only an estimate.
+    pub doubt_margin: usize,
     /// Up to this many checks are spent on a first level that hardly ever needs a raise.
     pub cheap_checks: usize,
     /// After this long a step is judged although its claims are still coming in.
@@ -33,8 +36,6 @@ pub struct Tuning {
     pub quiet_ms: u64,
     /// Beyond the soft cap the level rises by one in this many times that long.
     pub creep_quiets: u64,
-    /// About how many blocks the answer rate remembers.
-    pub memory_blocks: usize,
     /// Added to the measured answer rate.
     pub optimism_percent: usize,
     /// The soft cap, and noting the quiet. Only experiments turn them off.
@@ -44,13 +45,13 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            first_margin: 6,
-            raise_margin: 23,
+            first_margin: 4,
+            raise_margin: 16,
+            doubt_margin: 24,
             cheap_checks: 60,
             settle_ms: 900,
             quiet_ms: 2000,
             creep_quiets: 3,
-            memory_blocks: 8,
             optimism_percent: 4,
             guarded: true,
         }
@@ -100,9 +101,15 @@ impl State {
     /// The level of a block that is included now, with this many tickets.
     pub(crate) fn first_level(&self, roster: &Roster, tickets: usize) -> Level {
         let answerers = self.expected_answerers(roster).min(tickets);
-        let lean = level_for(roster, 0, 0, answerers, self.tuning.first_margin);
+        let margin = self.tuning.first_margin + self.doubt(roster, answerers);
+        let lean = level_for(roster, 0, 0, answerers, margin);
         let cheap = (self.tuning.cheap_checks * 100 / answerers).min(TRANCHES.into()) as Level;
         lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap))
+    }
+
+    fn doubt(&self, roster: &Roster, answerers: usize) -> usize {
+        let size = roster.committee().size();
+        self.tuning.doubt_margin * size.saturating_sub(answerers) / size
     }
 
     fn quiet_ms(&self, block: &Pending) -> u64 {
@@ -126,8 +133,8 @@ impl State {
         }
     }
 
-    /// A step has landed once half of its claims are in, and their flow has ebbed or had its time.
-    /// So neither a censor's empty block nor a step that cannot show yet looks like a shortfall.
+    /// A step has landed once half of its claims are in, and their flow has had its time or has
+    /// ebbed at a height that brought other news of the block. So neither a censor's empty block nor a step that cannot show yet looks like a shortfall.
     fn claims(&self, roster: &Roster, block: &Pending) -> Claims {
         let (claims, expected) = self.step_turnout(block, self.answerers(roster, block));
         let fresh = block.checkers.iter().filter(|checker| checker.claimed_at == self.now).count();
@@ -136,8 +143,10 @@ impl State {
             let lost = past(QUIET_HEIGHTS + 1, self.tuning.quiet_ms);
             return if lost { Claims::Lost } else { Claims::Coming };
         }
-        let ebbed = past(1, 0) && 4 * fresh <= claims;
-        if ebbed || past(0, self.tuning.settle_ms) { Claims::Landed } else { Claims::Coming }
+        let ebbed = past(1, 0) && block.heard_height == self.height() && 4 * fresh <= claims;
+        // A first step's claims travel with the beacon. A raise must be finalized before they start.
+        let settle_ms = self.tuning.settle_ms * if block.step.above == 0 { 1 } else { 2 };
+        if ebbed || past(0, settle_ms) { Claims::Landed } else { Claims::Coming }
     }
 
     /// The level that a judged block should have.
@@ -154,8 +163,8 @@ impl State {
         let failed = trusted().filter(|c| c.quiet && c.approval.is_none()).count();
         let (usual, quorum) = (self.answerers(roster, block), roster.committee().quorum());
         let answerers = (usual - usual * failed / trusted().count().max(1)).max(quorum);
-        let wanted =
-            level_for(roster, block.level, live().count(), answerers, self.tuning.raise_margin);
+        let margin = self.tuning.raise_margin + self.doubt(roster, answerers);
+        let wanted = level_for(roster, block.level, live().count(), answerers, margin);
 
         // If even the quiet claims could not make a certificate, no amount of waiting will.
         let hopeless = roster.needs().certified(able().map(|checker| checker.tranche)).is_none();

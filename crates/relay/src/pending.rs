@@ -47,6 +47,8 @@ pub struct Pending {
     /// In order of validator.
     pub(crate) checkers: Vec<Checker>,
     pub(crate) step: Step,
+    /// The last height that brought a claim or an approval.
+    pub(crate) heard_height: u64,
     pub(crate) included_at: Moment,
     pub(crate) included_ms: u64,
     pub(crate) drawn_ms: Option<u64>,
@@ -74,6 +76,7 @@ impl Pending {
             tickets,
             checkers: Vec::new(),
             step: Step::new(0, state.now),
+            heard_height: 0,
             included_at: state.now,
             included_ms: state.time_ms,
             drawn_ms: None,

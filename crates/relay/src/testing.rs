@@ -3,9 +3,10 @@
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
     Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainName, Digest, Entry, Head,
-    Header, KeySigned, Level, Limits, Order, Params, Receipt, Receipts, Registration, Roster,
-    Rules, SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip,
-    ValidatorIndex, ValidatorKeys, Verdict, Votes, deal,
+    Header, KeySigned, Level, Limits, Order, Params, Proof, Receipt, Receipts, Registration,
+    RelayHeader, Roster, Rules, SavedCertificate, Seal, Seed, Serial, Signed, SignedHeader,
+    SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys, Verdict, Votes, deal, finalize_as,
+    merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -168,6 +169,29 @@ impl Net {
     pub fn votes(&self, validator: ValidatorIndex, verdicts: &[(Serial, Verdict)]) -> Entry {
         let votes = Votes { validator, verdicts: verdicts.to_vec() };
         Entry::Votes(Signed::new(&self.roster, &self.identity(validator), votes))
+    }
+
+    /// The proof of one of a relay block's rulings, finalized by a quorum.
+    pub fn proof(&self, applied: &Applied, index: usize) -> Proof {
+        let header = RelayHeader {
+            height: applied.state.height(),
+            view: applied.state.height(),
+            parent: Digest::ZERO,
+            time_ms: applied.state.time_ms(),
+            entries: Digest::ZERO,
+            state: applied.state.root(),
+            rulings: applied.rulings_root(),
+        };
+        let finalization = finalize_as(&self.roster, &self.keys, &header).expect("every key");
+        let leaves = applied.ruled.iter().map(|ruled| ruled.ruling.leaf());
+        Proof {
+            genesis: self.roster.hash(),
+            header: applied.ruled[index].header.body.clone(),
+            ruling: applied.ruled[index].ruling,
+            index: index as u32,
+            path: Tree::new(leaves.collect()).path(index),
+            seal: Seal { headers: vec![header], finalization },
+        }
     }
 
     #[track_caller]

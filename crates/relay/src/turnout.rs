@@ -6,7 +6,14 @@ use lattice_protocol::{Level, Roster, Serial, TRANCHES, ValidatorIndex};
 use std::collections::BTreeMap;
 
 /// Rates are fractions of this.
-const WHOLE: usize = 1 << 12;
+const WHOLE: usize = 1 << 16;
+
+const MEMORY_BLOCKS: usize = 60;
+
+const RECENT_BLOCKS: usize = 7;
+
+/// A gap between the two rates that is no accident: about four standard deviations.
+const SUDDEN: usize = WHOLE / 8;
 
 /// Answers in time that a quiet validator must give before its claims are relied on again.
 const ANSWERS_OWED: u8 = 3;
@@ -15,6 +22,10 @@ const ANSWERS_OWED: u8 = 3;
 pub(crate) struct Turnout {
     /// Of the trusted validators who were drawn lately, the share that claimed.
     rate: usize,
+    /// The same over the last few blocks. It is too noisy to size levels, but shows a sudden change.
+    recent_rate: usize,
+    /// How many blocks `rate` rests on. A sudden change makes it forget.
+    samples: usize,
     /// Those noted as quiet, and the answers that each still owes. This is not a punishment.
     quiet: BTreeMap<ValidatorIndex, u8>,
 }
@@ -23,7 +34,7 @@ commit_whole!(Turnout);
 
 impl Default for Turnout {
     fn default() -> Self {
-        Self { rate: WHOLE, quiet: BTreeMap::new() }
+        Self { rate: WHOLE, recent_rate: WHOLE, samples: MEMORY_BLOCKS, quiet: BTreeMap::new() }
     }
 }
 
@@ -65,9 +76,14 @@ impl State {
         };
         let (claims, seats) = self.step_turnout(block, self.trusted(roster).max(1));
         let sample = claims * usize::from(TRANCHES) * WHOLE / seats;
-        let memory = self.tuning.memory_blocks;
-        let rate = &mut self.turnout.edit().rate;
-        *rate = (*rate * memory + sample) / (memory + 1);
+        let Turnout { rate, recent_rate, samples, .. } = self.turnout.edit();
+        let blend = |old, memory| (old * memory + sample) / (memory + 1);
+        *rate = blend(*rate, *samples);
+        *samples = MEMORY_BLOCKS.min(*samples + 1);
+        *recent_rate = blend(*recent_rate, RECENT_BLOCKS);
+        if rate.abs_diff(*recent_rate) > SUDDEN {
+            (*rate, *samples) = (*recent_rate, 2);
+        }
         self.edit_pending(serial).step.measured = true;
     }
 

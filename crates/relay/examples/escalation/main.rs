@@ -50,17 +50,16 @@ fn tunings(compare: bool) -> Vec<(&'static str, Tuning)> {
     let chosen = Tuning::default;
     let mut tunings = vec![
         ("chosen", chosen()),
-        ("first margin 0", Tuning { first_margin: 0, ..chosen() }),
+        ("no doubt", Tuning { doubt_margin: 0, ..chosen() }),
+        ("first margin 0", Tuning { first_margin: 0, cheap_checks: 0, ..chosen() }),
         ("first margin 1.5", Tuning { first_margin: 15, ..chosen() }),
         ("first margin 3", Tuning { first_margin: 30, ..chosen() }),
         ("raise margin 1", Tuning { raise_margin: 10, ..chosen() }),
         ("raise margin 3.5", Tuning { raise_margin: 35, ..chosen() }),
         ("settle 0", Tuning { settle_ms: 0, ..chosen() }),
         ("settle 2 s", Tuning { settle_ms: 2000, ..chosen() }),
-        ("memory 2", Tuning { memory_blocks: 2, ..chosen() }),
-        ("memory 40", Tuning { memory_blocks: 40, ..chosen() }),
+        ("raise margin 2.3", Tuning { raise_margin: 23, ..chosen() }),
         ("no optimism", Tuning { optimism_percent: 0, ..chosen() }),
-        ("creep every quiet", Tuning { creep_quiets: 1, ..chosen() }),
         ("unguarded", Tuning { guarded: false, ..chosen() }),
     ];
     tunings.truncate(if compare { usize::MAX } else { 1 });

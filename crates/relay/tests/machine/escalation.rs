@@ -1,0 +1,109 @@
+//! Levels. `examples/escalation` measures them at 600 validators.
+
+use crate::entry;
+use lattice_protocol::*;
+use lattice_relay::testing::{Net, chain};
+
+/// 150 validators, and one drawn block.
+fn drawn_block() -> Net {
+    let mut net = Net::new(150, 12);
+    net.include(&chain(0));
+    net.draw(0);
+    net
+}
+
+fn claims(net: &Net, serial: Serial, validators: &[ValidatorIndex]) -> Vec<Entry> {
+    validators.iter().map(|&v| net.claim(v, serial)).collect()
+}
+
+#[test]
+fn small_networks_ask_everyone_at_once() {
+    for size in [4, 7, 12] {
+        let mut net = Net::new(size, 1);
+        net.include(&chain(0));
+        assert_eq!(net.block(0).level, TRANCHES);
+    }
+}
+
+#[test]
+fn a_shortfall_is_met_by_one_prompt_raise_which_is_given_time_to_show() {
+    let mut net = drawn_block();
+    let first = net.block(0).level;
+    let few = net.drawn(0)[..net.roster.needs().at(first) - 6].to_vec();
+    net.step(&claims(&net, 0, &few));
+    assert_eq!(net.block(0).level, first, "claims are still coming in");
+    net.step(&Vec::from_iter(few.iter().map(|&v| net.approval(v, 0))));
+    let raised = net.block(0).level;
+    assert!(raised > first && raised < 60);
+    net.idle(1500);
+    assert_eq!(net.block(0).level, raised);
+}
+
+#[test]
+fn empty_blocks_and_gaps_in_the_log_raise_nothing_and_note_nobody() {
+    let mut net = drawn_block();
+    let (level, drawn) = (net.block(0).level, net.drawn(0));
+    net.idle(1500);
+    net.step(&claims(&net, 0, &drawn));
+    net.state = net.state.apply(&net.roster, 3_600_000, &[]).unwrap().state;
+    net.idle(750);
+    assert_eq!((net.block(0).level, net.block(0).timeline().quiet), (level, 0));
+    // Censors go on for long enough to make every claim quiet.
+    net.idle(3000);
+    assert!(net.block(0).level > level);
+    let enough = &drawn[..drawn.len() - 3];
+    let applied = net.step(&Vec::from_iter(enough.iter().map(|&v| net.approval(v, 0))));
+    assert_eq!(applied.ruled.len(), 1, "late approvals are as good as any");
+    assert!(net.everyone().all(|v| !net.state.is_quiet(v)));
+}
+
+#[test]
+fn when_everyone_is_slow_the_level_stops_at_the_cap_and_then_only_creeps() {
+    let mut net = drawn_block();
+    let mut levels = Vec::new();
+    for _ in 0..30 {
+        net.step(&claims(&net, 0, &net.drawn(0)));
+        net.idle(750);
+        levels.push(net.block(0).level);
+    }
+    assert!(levels[9] > levels[0] && levels[9] < 85, "{levels:?}");
+    assert!((2..=4).contains(&(levels[29] - levels[9])), "{levels:?}");
+}
+
+#[test]
+fn no_shows_are_noted_but_not_punished_and_answers_clear_them() {
+    let mut net = drawn_block();
+    while net.state.pending_at(0).is_some() {
+        let (no_shows, honest): (Vec<_>, Vec<_>) = net.drawn(0).iter().partition(|&&v| v < 49);
+        net.step(
+            &[claims(&net, 0, &no_shows), net.checks(0, &honest[..honest.len() * 9 / 10])].concat(),
+        );
+    }
+    let noted = |net: &Net| Vec::from_iter(net.everyone().filter(|&v| net.state.is_quiet(v)));
+    assert!(noted(&net).len() > 10 && noted(&net).iter().all(|&v| v < 49));
+    assert_eq!(net.state.offences().count(), 0);
+    assert!(net.state.expected_answerers(&net.roster) <= 150 - noted(&net).len());
+    for turn in 0..24 {
+        let serial = net.include(&chain(turn % 12));
+        net.approve(serial);
+    }
+    assert!(noted(&net).is_empty());
+}
+
+#[test]
+fn the_first_level_follows_a_quarter_vanishing_within_one_round() {
+    let mut net = Net::new(150, 12);
+    let next = |index| entry(net.candidate(net.header(&chain(index), 0)));
+    net.step(&Vec::from_iter((0..12).map(next)));
+    let healthy = net.block(0).level;
+    net.draw(0);
+    while net.state.pending().next().is_some() {
+        let live = |serial| Vec::from_iter(net.drawn(serial).into_iter().filter(|&v| v >= 38));
+        let checks = net.state.pending().flat_map(|b| net.checks(b.serial, &live(b.serial)));
+        net.step(&Vec::from_iter(checks));
+    }
+    let expected = net.state.expected_answerers(&net.roster);
+    assert!((105..135).contains(&expected), "{expected}");
+    let serial = net.include(&chain(0));
+    assert!(net.block(serial).level > healthy);
+}

@@ -1,0 +1,185 @@
+//! R4.
+
+use crate::{convict, entry, rejection};
+use lattice_protocol::*;
+use lattice_relay::{
+    Refusal, Rejection, Standing,
+    testing::{Net, chain},
+};
+
+fn next(net: &Net, index: usize) -> Entry {
+    entry(net.candidate(net.header(&chain(index), 0)))
+}
+
+#[test]
+fn a_header_that_misses_one_condition_is_refused() {
+    let mut net = Net::new(7, 1);
+    net.include(&chain(0));
+    let too_large = Refusal::TooLarge { bytes: MAX_BUNDLE_BYTES + 1, limit: MAX_BUNDLE_BYTES };
+    type Fault = fn(&mut Header);
+    let faults: [(Fault, Rejection); 9] = [
+        (|h| h.chain = chain(1), Refusal::UnknownChain.into()),
+        (|h| h.number = 0, Refusal::Stale.into()),
+        (|h| h.number = 1, Refusal::WrongParent.into()),
+        (|h| h.number = 3, Rejection::Awaits("its parent")),
+        (|h| h.parent = BlockId::ZERO, Refusal::WrongParent.into()),
+        (|h| h.parent_head = Head::ZERO, Refusal::WrongParent.into()),
+        (|h| h.rules = Digest::ZERO, Refusal::WrongRules.into()),
+        (|h| h.bundle_bytes = 0, Refusal::Empty.into()),
+        (|h| h.bundle_bytes = MAX_BUNDLE_BYTES + 1, too_large.into()),
+    ];
+    for (fault, expected) in faults {
+        let mut header = net.header(&chain(0), 0);
+        fault(&mut header);
+        assert_eq!(rejection(&net, entry(net.candidate(header))), expected);
+    }
+    let largest = Header { bundle_bytes: MAX_BUNDLE_BYTES, ..net.header(&chain(0), 0) };
+    net.step(&[entry(net.candidate(largest))]);
+}
+
+#[test]
+fn a_candidate_that_misses_one_signature_is_refused() {
+    let net = Net::new(40, 1);
+    let good = net.candidate(net.header(&chain(0), 0));
+    let (id, other) = (good.header.body.id(), BlockId([1; 32]));
+    let outsider = net.everyone().find(|&v| !net.state.may_back(&net.roster, &chain(0), v));
+    let with = |fault: &dyn Fn(&mut Candidate)| {
+        let mut candidate = good.clone();
+        fault(&mut candidate);
+        rejection(&net, entry(candidate))
+    };
+    let stranger = KeySigned::new(&net.roster, &net.registrar, good.header.body.clone());
+    assert_eq!(with(&|c| c.header = stranger.clone()), Refusal::UnknownProducer.into());
+    assert_eq!(with(&|c| c.header.signature = stranger.signature), BadSignature("header").into());
+    for place in 0..2 {
+        let backer = good.backings[place].body.validator;
+        let wrong = [
+            good.backings[1 - place].clone(),
+            net.backing(outsider.unwrap(), id),
+            net.backing(backer, other),
+        ];
+        for backing in wrong {
+            assert_eq!(with(&|c| c.backings[place] = backing.clone()), Rejection::WrongBackers);
+        }
+        assert_eq!(with(&|c| c.backings[place].body.cost_ms += 1), BadSignature("backing").into());
+    }
+    let unsaved = Rejection::from(BadSignature("saved certificate"));
+    assert_eq!(with(&|c| c.saved = net.saved(other, 0)), unsaved);
+    assert_eq!(with(&|c| c.saved.signers = (1..28).collect()), unsaved);
+    assert_eq!(with(&|c| c.saved.signers = (0..26).collect()), unsaved);
+    assert!(matches!(with(&|c| c.saved = net.saved(id, 1)), Rejection::Awaits(_)));
+    assert!(net.try_step(&[entry(good)]).is_ok());
+}
+
+#[test]
+fn groups_and_certificates_last_for_two_periods() {
+    let mut net = Net::at_genesis(100, 1, Params { period_heights: 4, ..Params::default() });
+    net.step(&net.books_due());
+    let old = net.candidate(net.header(&chain(0), 0));
+    let group = net.state.backers(&net.roster, &chain(0));
+    net.idle(5 * 250);
+    assert_ne!(net.state.backers(&net.roster, &chain(0)), group);
+    assert!(net.state.spare_backers(&net.roster, &chain(0)).iter().all(|v| group.contains(v)));
+    assert!(net.try_step(&[entry(old.clone())]).is_ok(), "height 7 is in the next period");
+    net.idle(2 * 250);
+    let fresh = net.candidate(old.header.body.clone());
+    let stale = Candidate { saved: old.saved, ..fresh.clone() };
+    assert_eq!(rejection(&net, entry(stale)), Rejection::SavedTooLongAgo);
+    let stale = Candidate { backings: old.backings, ..fresh.clone() };
+    assert_eq!(rejection(&net, entry(stale)), Rejection::WrongBackers);
+    net.step(&[entry(fresh)]);
+}
+
+#[test]
+fn an_invalid_block_never_returns_and_its_backers_back_no_more() {
+    let mut net = Net::new(10, 1);
+    let bad = net.candidate(net.header(&chain(0), 0));
+    net.step(&[entry(bad.clone())]);
+    convict(&mut net, 0);
+    let again = net.candidate(bad.header.body.clone());
+    assert_eq!(rejection(&net, entry(again)), Refusal::KnownInvalid.into());
+    let child = net.sign(net.child(&chain(0), bad.header.body.tip(), 0));
+    assert_eq!(net.state.admit(&child), Err(Refusal::WrongParent));
+    let mut sibling = net.candidate(net.header(&chain(0), 1));
+    assert!(net.try_step(&[entry(sibling.clone())]).is_ok());
+    sibling.backings[0] = net.backing(bad.backings[0].body.validator, sibling.header.body.id());
+    assert_eq!(rejection(&net, entry(sibling)), Rejection::WrongBackers);
+}
+
+#[test]
+fn the_window_holds_sixteen_and_backers_may_work_ahead_within_it() {
+    let mut net = Net::new(4, 1);
+    let ahead = |number| net.sign(Header { number, ..net.header(&chain(0), 0) });
+    assert_eq!(net.state.admit(&ahead(WINDOW)), Ok(()));
+    assert_eq!(net.state.admit(&ahead(u64::MAX)), Err(Refusal::WindowFull));
+    for _ in 0..WINDOW {
+        net.include(&chain(0));
+    }
+    assert_eq!(net.state.admit(&net.block(15).header), Ok(()));
+    assert_eq!(rejection(&net, next(&net, 0)), Refusal::WindowFull.into());
+    assert_eq!(net.state.standing(&net.roster, &next(&net, 0)), Standing::Early);
+    net.approve(0);
+    net.step(&[next(&net, 0)]);
+}
+
+#[test]
+fn a_flood_gets_its_burst_and_then_twice_its_rate() {
+    let mut net = Net::new(4, 1);
+    while net.state.time_ms() < 60_000 {
+        match net.try_step(&[next(&net, 0)]) {
+            Ok(applied) => {
+                net.state = applied.state;
+                net.approve(net.state.next_serial() - 1);
+            }
+            Err(rejection) => {
+                assert_eq!(rejection, Rejection::TooFast);
+                net.step(&[]);
+            }
+        }
+    }
+    assert_eq!(net.state.next_serial(), 16 + 19);
+}
+
+#[test]
+fn an_overdue_block_holds_up_only_its_own_chain_and_an_outage_does_not_count() {
+    let mut net = Net::new(4, 2);
+    net.include(&chain(0));
+    net.state = net.state.apply(&net.roster, 3_600_000, &[]).unwrap().state;
+    assert!(net.try_step(&[next(&net, 0)]).is_ok());
+    net.idle(20_000);
+    assert_eq!(rejection(&net, next(&net, 0)), Refusal::Overdue.into());
+    assert!(net.try_step(&[next(&net, 1)]).is_ok());
+    assert!(net.try_step(&[net.votes(0, &[(0, Verdict::Invalid)]), next(&net, 0)]).is_ok());
+    net.approve(0);
+    net.step(&[next(&net, 0)]);
+}
+
+#[test]
+fn a_backlog_refuses_only_chains_that_have_their_share_of_it() {
+    let mut net = Net::new(4, 3);
+    for turn in 0..22 {
+        net.include(&chain(turn % 2));
+    }
+    let refusal = net.state.admit(&net.sign(net.header(&chain(0), 0))).unwrap_err();
+    assert!(matches!(refusal, Refusal::Backlog { .. }) && refusal.retry_after_ms().is_some());
+    assert_eq!(rejection(&net, next(&net, 0)), refusal.into());
+    assert!(net.try_step(&[next(&net, 2)]).is_ok());
+    net.approve(0);
+    net.step(&[next(&net, 0)]);
+}
+
+#[test]
+fn inclusion_waits_for_a_quorum_of_books_and_a_late_book_has_no_ticket() {
+    let mut net = Net::at_genesis(7, 1, Params::default());
+    let books = net.books_due();
+    net.step(&books[..4]);
+    assert_eq!(rejection(&net, next(&net, 0)), Rejection::Awaits("a quorum of books"));
+    net.step(&[books[4].clone(), next(&net, 0), books[5].clone()]);
+    net.include(&chain(0));
+    net.draw(0);
+    assert_eq!(rejection(&net, net.claim(5, 0)), Rejection::NoTicket(5));
+    assert!(net.state.has_ticket(4, 0) && net.state.has_ticket(5, 1));
+    let second = Book { pages: [Digest::ZERO; BOOK_PAGES], ..net.tickets[4].book(0) };
+    let second = Entry::Book(Box::new(Signed::new(&net.roster, &net.identity(4), second)));
+    assert_eq!(rejection(&net, second), Rejection::Duplicate);
+}

@@ -1,0 +1,41 @@
+//! The state machine and the pool, with real keys and signatures.
+
+mod approval;
+mod disputes;
+mod escalation;
+mod hostile;
+mod inclusion;
+mod orders;
+mod pool;
+
+use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
+use lattice_relay::{Applied, Rejection, testing::Net};
+
+fn entry(candidate: Candidate) -> Entry {
+    Entry::Candidate(Box::new(candidate))
+}
+
+fn rulings(applied: &Applied) -> Vec<(Serial, RulingKind)> {
+    applied.ruled.iter().map(|ruled| (ruled.ruling.serial, ruled.ruling.kind)).collect()
+}
+
+#[track_caller]
+fn rejection(net: &Net, entry: Entry) -> Rejection {
+    net.try_step(&[entry]).expect_err("the entry should be rejected")
+}
+
+fn votes(
+    net: &Net,
+    voters: impl IntoIterator<Item = ValidatorIndex>,
+    serial: Serial,
+    verdict: Verdict,
+) -> Vec<Entry> {
+    voters.into_iter().map(|v| net.votes(v, &[(serial, verdict)])).collect()
+}
+
+/// Everyone who has not voted finds the block invalid.
+fn convict(net: &mut Net, serial: Serial) -> Applied {
+    let mut voters: Vec<_> = net.everyone().filter(|&v| !net.block(serial).has_voted(v)).collect();
+    voters.sort_by_key(|&v| !net.state.may_accuse(v));
+    net.step(&votes(net, voters, serial, Verdict::Invalid))
+}

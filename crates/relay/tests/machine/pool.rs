@@ -1,0 +1,130 @@
+//! The leader's pool.
+
+use crate::{convict, entry, rulings};
+use lattice_protocol::*;
+use lattice_relay::{
+    MAX_BLOCK_BYTES, Pool, Rejection,
+    testing::{Net, chain, rules},
+};
+
+/// Builds a block on a clone, as a worker would, and applies it as a voter would.
+fn lead(net: &mut Net, pool: &mut Pool) -> (Vec<Entry>, lattice_relay::Applied) {
+    let (entries, built) = pool.clone().build(&net.state, net.state.time_ms() + 250);
+    assert_eq!(net.step(&entries).state.root(), built.state.root());
+    pool.prune(&net.state);
+    (entries, built)
+}
+
+#[test]
+fn entries_that_come_in_any_order_go_into_one_block() {
+    let mut net = Net::new(4, 1);
+    let mut pool = Pool::new(net.roster.clone());
+    let parent = net.header(&chain(0), 0);
+    let child = net.child(&chain(0), parent.tip(), 0);
+    pool.add(&net.state, 0, entry(net.candidate(child)));
+    assert!(!pool.has_work(&net.state));
+    (1..3).for_each(|from| pool.add(&net.state, from, entry(net.candidate(parent.clone()))));
+    assert!(pool.has_work(&net.state));
+    assert_eq!(lead(&mut net, &mut pool).0.len(), 2);
+    for (v, serial) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        pool.add(&net.state, v, net.approval(v, serial));
+        pool.add(&net.state, v, net.claim(v, serial));
+    }
+    pool.add(&net.state, 3, Entry::Beacon(net.beacon(2)));
+    let applied = lead(&mut net, &mut pool).1;
+    assert_eq!(rulings(&applied), [(0, RulingKind::Final), (1, RulingKind::Final)]);
+    assert!(pool.is_empty() && !pool.has_work(&net.state));
+}
+
+#[test]
+fn a_forged_copy_does_not_displace_a_genuine_one_and_its_sender_is_shunned() {
+    let mut net = Net::new(4, 1);
+    let mut pool = Pool::new(net.roster.clone());
+    let genuine = net.candidate(net.header(&chain(0), 0));
+    let forged = entry(Candidate { saved: net.saved(BlockId::ZERO, 0), ..genuine.clone() });
+    pool.add(&net.state, 0, forged.clone());
+    pool.add(&net.state, 1, entry(genuine.clone()));
+    pool.add(&net.state, 2, forged);
+    assert_eq!(lead(&mut net, &mut pool).0, [entry(genuine)]);
+    pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(0), 0))));
+    assert!(pool.is_empty() && pool.dropped() == 1);
+}
+
+#[test]
+fn a_flood_fills_only_its_senders_room_and_ages_out() {
+    let mut net = Net::new(4, 1);
+    net.include(&chain(0));
+    let mut pool = Pool::new(net.roster.clone());
+    let claim = net.tickets[0].claim(0);
+    for serial in 1..20_000 {
+        let secret = Preimage::ZERO;
+        let votes = Votes { validator: 1, verdicts: vec![(serial, Verdict::Invalid)] };
+        let signature = Signature(std::array::from_fn(|i| (serial >> (i % 8 * 8)) as u8));
+        let junk = [
+            Entry::Claim(Box::new(Claim { serial, ..claim.clone() })),
+            Entry::Approval(Approval { validator: 1, serial, secret }),
+            Entry::Beacon(Beacon { height: serial + 1000, signature: BlsSignature::ZERO }),
+            Entry::Votes(Signed { body: votes, signature }),
+        ];
+        for entry in junk {
+            pool.add(&net.state, 3, entry.clone());
+            pool.add(&net.state, serial as ValidatorIndex + 3, entry);
+        }
+    }
+    assert_eq!(pool.len(), 256 + 256 + 64 + 64);
+    assert!(!pool.has_work(&net.state));
+    pool.add(&net.state, 0, Entry::Beacon(net.beacon(2)));
+    net.checks(0, &[0, 1]).into_iter().for_each(|entry| pool.add(&net.state, 0, entry));
+    assert_eq!(lead(&mut net, &mut pool).1.ruled.len(), 1);
+    net.idle(64 * 250);
+    pool.prune(&net.state);
+    assert!(pool.is_empty());
+}
+
+#[test]
+fn a_block_never_exceeds_its_size_and_the_rest_follows() {
+    let mut net = Net::new(4, 0);
+    let mut pool = Pool::new(net.roster.clone());
+    // A custom section of 800,000 bytes.
+    let padding = [&[0, 0x80, 0xea, 0x30, 0][..], &[0; 799_999]].concat();
+    let large = Rules { module: [&rules(0).module[..], &padding].concat().into(), ..rules(0) };
+    let register = |index| Registration::new(chain(index), net.producer.public(), large.clone());
+    let orders = [0, 1, 2].map(|index| net.order(&net.registrar, Order::Register(register(index))));
+    assert_eq!(net.try_step(&orders).unwrap_err(), Rejection::BlockFull);
+    for from in 0..4 {
+        orders.iter().for_each(|order| pool.add(&net.state, from, order.clone()));
+    }
+    assert_eq!(pool.len(), 3);
+    assert!(encode(&lead(&mut net, &mut pool).0).len() <= MAX_BLOCK_BYTES);
+    lead(&mut net, &mut pool);
+    assert_eq!(net.state.chains().count(), 3);
+}
+
+#[test]
+fn a_suspect_is_served_after_the_other_producers() {
+    let mut net = Net::new(10, 1);
+    let producers = vec![net.producer.public(), net.registrar.public()];
+    let order = Order::SetProducers { chain: chain(0), sequence: 0, producers };
+    net.step(&[net.order(&net.producer, order)]);
+    net.include(&chain(0));
+    convict(&mut net, 0);
+    let mut pool = Pool::new(net.roster.clone());
+    let other = Net { producer: net.registrar.clone(), ..net.clone() };
+    let honest = entry(other.candidate(net.header(&chain(0), 7)));
+    pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(0), 8))));
+    pool.add(&net.state, 1, honest.clone());
+    assert_eq!(lead(&mut net, &mut pool).0, [honest]);
+}
+
+#[test]
+fn a_nonce_goes_on_the_log_once() {
+    let mut net = Net::new(4, 0);
+    let mut pool = Pool::new(net.roster.clone());
+    let nonce = Nonce { validator: 2, nonce: Digest([9; 32]) };
+    let signed = Entry::Nonce(Signed::new(&net.roster, &net.identity(2), nonce.clone()));
+    pool.add(&net.state, 0, Entry::Nonce(Signed::new(&net.roster, &net.identity(0), nonce)));
+    pool.add(&net.state, 2, signed.clone());
+    assert_eq!(lead(&mut net, &mut pool).0, std::slice::from_ref(&signed));
+    assert_eq!(net.state.nonce(2), Some(Digest([9; 32])));
+    assert_eq!(crate::rejection(&net, signed), Rejection::Duplicate);
+}
