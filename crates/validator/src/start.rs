@@ -30,6 +30,8 @@ const REQUESTS: usize = 512;
 /// A subscriber that falls further behind is told so, and reads the archive.
 const FINALIZED_KEPT: usize = 16;
 const SEGMENT_BYTES: u64 = 128 << 20;
+/// The gate asks only the index, and only small segments are checked whole when they are opened.
+const VERDICT_SEGMENT_BYTES: u64 = 256 << 10;
 /// Timers start here, so that "never" can be zero.
 const TIMERS_START_MS: u64 = 1 << 20;
 
@@ -57,10 +59,14 @@ fn identify(roster: &Roster, keys: &ValidatorKeys) -> Result<ValidatorIndex, Err
     (keys.beacon_key() == listed).then_some(me).ok_or(Error::WrongShare)
 }
 
-async fn open(context: &impl Runtime, name: &'static str, roster: &Roster) -> Result<Shelf, Error> {
+async fn open(
+    context: &impl Runtime,
+    name: &'static str,
+    segment_bytes: u64,
+    roster: &Roster,
+) -> Result<Shelf, Error> {
     let segment_ms = slack_ms(roster.params()).max(1);
-    let config =
-        lattice_store::Config { name: name.into(), segment_bytes: SEGMENT_BYTES, segment_ms };
+    let config = lattice_store::Config { name: name.into(), segment_bytes, segment_ms };
     Ok(Shelf::open(context.child(name), config).await?)
 }
 
@@ -73,9 +79,11 @@ pub async fn start<E: Runtime>(
     let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
     let me = identify(&roster, &keys)?;
     let params = roster.params();
-    let chunks = Chunks::new(open(&context, "chunks", &roster).await?, params.clone());
-    let archive = Archive::new(open(&context, "archive", &roster).await?, params.retention_ms);
-    let verdicts = open(&context, "verdicts", &roster).await?;
+    let chunks =
+        Chunks::new(open(&context, "chunks", SEGMENT_BYTES, &roster).await?, params.clone());
+    let archive =
+        Archive::new(open(&context, "archive", SEGMENT_BYTES, &roster).await?, params.retention_ms);
+    let verdicts = open(&context, "verdicts", VERDICT_SEGMENT_BYTES, &roster).await?;
     let gate = Arc::new(Gate::new(roster.clone(), keys.clone(), me, verdicts));
 
     let log = lattice_log::Config {
