@@ -6,7 +6,7 @@ We write only our own idea. The figures here are from research done before the p
 | need | chosen | against | why |
 |---|---|---|---|
 | BFT log | commonware Simplex | Malachite, GRANDPA, AlephBFT | Malachite verifies each vote singly, about 1,200 a block; GRANDPA needs separate block production; AlephBFT is all-to-all. See [engine](engine.md) |
-| erasure code | commonware's Reed-Solomon, striped | polkadot-erasure-coding, reed-solomon-simd | a whole check of 5 MB in 21 ms, against 951 and 37. See [the coder's file](.) |
+| erasure code | commonware's Reed-Solomon, striped | polkadot-erasure-coding, reed-solomon-simd | a whole check of 5 MB in 21 ms, against 951 and 37. See [the coder](erasure-coder.md) |
 | hash | BLAKE3 | SHA-256, Polkadot's trie | the root of 600 chunks in 6.1 ms, against 11.7 and 28 |
 | rules | wasmtime | wasmi | 8.8 million fuel a millisecond against 2.9 |
 | certificates | BLS, small signatures (blst) | small keys | signing takes 185 µs against 436, and every validator signs for every block |
