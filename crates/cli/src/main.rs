@@ -1,6 +1,8 @@
 //! The `lattice` command. Each subcommand is one file under `commands/`.
 
 mod commands;
+mod network;
+mod output;
 mod secrets;
 
 use clap::Parser;

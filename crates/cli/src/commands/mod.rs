@@ -19,15 +19,29 @@ macro_rules! commands {
 }
 
 mod ceremony;
+mod chain;
+mod fetch;
+mod gateway;
 mod init;
 mod keygen;
+mod status;
+mod submit;
 mod validator;
+mod verify;
+mod watch;
 
 commands! {
     // Trying it out.
 
     // For a chain's team.
     Keygen => keygen,
+    Chain => chain,
+    Gateway => gateway,
+    Submit => submit,
+    Status => status,
+    Watch => watch,
+    Fetch => fetch,
+    Verify => verify,
 
     // For a validator's operator.
     Ceremony => ceremony,

@@ -1,7 +1,7 @@
 //! Keeping up with the chain's tip and terms, and with whether the network is running.
 
 use super::Gateway;
-use crate::{Code, Error};
+use crate::{Code, Error, wire::NodeStatus};
 use std::{
     convert::Infallible,
     time::{Duration, Instant},
@@ -16,6 +16,31 @@ const SETTLING_HEIGHTS: u32 = 4;
 
 impl Gateway {
     pub(super) async fn follow(&self) -> Infallible {
+        tokio::join!(self.follow_chain(), self.take_pulse()).0
+    }
+
+    async fn take_pulse(&self) -> Infallible {
+        loop {
+            let _ = timeout(LOOK_TIME, self.pulse()).await;
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Notes the network's status, and whether its log is moving.
+    pub(super) async fn pulse(&self) {
+        let Ok(status) = self.client.network_status().await else { return };
+        let params = self.client.roster().params();
+        let longest_gap_ms = 2000 + 2 * (params.pace_ms + params.patience_ms);
+        self.change(|ledger| {
+            if status.synced && status.lag_s * 1000.0 <= longest_gap_ms.into() {
+                ledger.heard = Some(Instant::now());
+            }
+            let height = status.height.max(ledger.network.0.height);
+            ledger.network = (NodeStatus { height, ..status }, Instant::now());
+        });
+    }
+
+    async fn follow_chain(&self) -> Infallible {
         self.learn_tip().await;
         loop {
             if let Ok(Err(error)) = timeout(LOOK_TIME, self.look()).await {
@@ -31,12 +56,7 @@ impl Gateway {
         let mut settled = false;
         loop {
             match self.client.certain_chain(&self.chain).await {
-                Ok(terms) if settled => {
-                    return self.change(|ledger| {
-                        ledger.adopt(terms);
-                        ledger.heard = Some(Instant::now());
-                    });
-                }
+                Ok(terms) if settled => return self.change(|ledger| ledger.adopt(terms)),
                 Ok(_) => {
                     let backers = self.client.prepare(&self.chain);
                     let _ = tokio::join!(backers, sleep(pace * SETTLING_HEIGHTS));
@@ -56,7 +76,6 @@ impl Gateway {
     pub(super) async fn look(&self) -> Result<(), Error> {
         let (client, chain) = (&self.client, &self.chain);
         let mut info = client.agreed(client.witnesses(), |at| client.chain_at(at, chain)).await?;
-        self.change(|ledger| ledger.heard = Some(Instant::now()));
         if self.ledger.borrow().is_news(&info) {
             if client.witnesses() < client.certain() {
                 info = client.certain_chain(chain).await?;

@@ -16,7 +16,7 @@ use tokio::task::AbortHandle;
 pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
-/// The network counts as unable to finalize when no synced validators answer for this long.
+/// The network counts as unable to finalize when its log is not seen to move for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) struct Alive {
@@ -45,7 +45,7 @@ pub(super) struct Ledger {
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
-    /// When synced validators last answered.
+    /// When the log was last seen to be moving.
     pub heard: Option<Instant>,
     /// The network's status, and when it was given.
     pub network: (NodeStatus, Instant),

@@ -22,7 +22,6 @@ pub(super) const FETCHES: usize = 16;
 const DETAIL_TIME: Duration = Duration::from_millis(500);
 /// How long a delivery may lag behind a proof that came another way.
 const CATCH_UP_TIME: Duration = Duration::from_secs(3);
-const STATUS_TIME: Duration = Duration::from_secs(3);
 
 impl Gateway {
     fn noted(&self, proof: Proof) -> Proof {
@@ -163,21 +162,11 @@ impl Reads for Gateway {
     }
 
     async fn status(&self) -> NodeStatus {
-        let heard = timeout(STATUS_TIME, self.client.network_status()).await;
-        let heard = heard.ok().and_then(Result::ok);
-        self.change(|ledger| {
-            let (last, at) = &mut ledger.network;
-            match heard {
-                Some(status) => {
-                    *last = NodeStatus { height: status.height.max(last.height), ..status };
-                    *at = std::time::Instant::now();
-                }
-                None => last.synced = false,
-            }
-            let lag_s = last.lag_s + at.elapsed().as_secs_f64();
-            let status = NodeStatus { lag_s, ..last.clone() };
-            NodeStatus { synced: status.synced && ledger.readiness().is_ok(), ..status }
-        })
+        let _ = timeout(DETAIL_TIME, self.pulse()).await;
+        let ledger = self.ledger.borrow();
+        let (last, at) = &ledger.network;
+        let lag_s = last.lag_s + at.elapsed().as_secs_f64();
+        NodeStatus { lag_s, synced: ledger.readiness().is_ok(), ..last.clone() }
     }
 
     fn readiness(&self) -> Result<(), Problem> {

@@ -15,6 +15,7 @@ use axum::{
     response::Response,
     routing::post,
 };
+use futures::future::OptionFuture;
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
@@ -118,7 +119,7 @@ async fn post_block(
         return Err(Code::UnknownChain.because(why));
     }
     let waiting = gateway.limits.waits.take(1)?;
-    let look = tokio::time::timeout(LOOK_TIME, gateway.look());
+    let look = tokio::time::timeout(LOOK_TIME, gateway.catch_up());
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
     let (bundle, upload) = received?;
@@ -154,6 +155,12 @@ async fn post_block(
 }
 
 impl Gateway {
+    /// An order or a recovery that the poster has just seen must not be news to the gateway.
+    async fn catch_up(&self) {
+        let stalled = self.ledger.borrow().readiness().is_err();
+        let _ = tokio::join!(self.look(), OptionFuture::from(stalled.then(|| self.pulse())));
+    }
+
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
         if self.ledger.borrow().status(id).is_none() {
             // A repeat of a block that an earlier run got onto the log.

@@ -1,0 +1,49 @@
+use super::LimitArgs;
+use crate::{network, output::Output};
+use anyhow::ensure;
+use lattice_client::{Ran, Runner};
+use lattice_protocol::{Head, Limits};
+use serde_json::json;
+use std::path::PathBuf;
+
+/// Run rules on a bundle as a validator would, here. Print the new head and the fuel, or why not
+#[derive(clap::Args)]
+pub struct Args {
+    /// A .wasm or .wat file
+    rules: PathBuf,
+    /// The file that is the bundle. `-` is standard input
+    bundle: PathBuf,
+    /// The head that the block starts from [default: zeros]
+    #[arg(long, value_name = "HEX")]
+    parent_head: Option<Head>,
+    #[command(flatten)]
+    limits: LimitArgs,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let output = Output { json: args.json };
+    match check(&args) {
+        Ok((Ran { head, fuel }, limit)) => output.print(
+            &json!({"valid": true, "head": head, "fuel": fuel}),
+            format_args!("head  {head}\nfuel  {fuel} of {limit}"),
+        ),
+        Err(error) => {
+            if output.json {
+                output.print(&json!({"valid": false, "reason": format!("{error:#}")}), "")?;
+            }
+            Err(error)
+        }
+    }
+}
+
+fn check(args: &Args) -> anyhow::Result<(Ran, u64)> {
+    let rules = args.limits.rules(&args.rules, Limits::default())?;
+    let (bundle, limit) = (network::read(&args.bundle)?, rules.limits.bundle_bytes);
+    let fits = (1..=limit as usize).contains(&bundle.len());
+    ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
+    let parent = args.parent_head.unwrap_or(Head::ZERO);
+    Ok((Runner::default().run(&rules, parent, bundle.into())?, rules.limits.fuel))
+}

@@ -1,0 +1,97 @@
+mod check;
+mod orders;
+
+use crate::{
+    network::{self, Network},
+    output::Output,
+};
+use anyhow::Context;
+use lattice_client::wire::ChainInfo;
+use lattice_protocol::{ChainName, Limits, Rules};
+use std::{fmt::Write, path::Path};
+
+/// Try a chain's rules, register it, change its producers, upgrade it, or show it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Check(check::Args),
+    Register(orders::Register),
+    Producers(orders::Producers),
+    Upgrade(orders::Upgrade),
+    /// Show a chain's tips, keys, rules and backers
+    Show {
+        #[command(flatten)]
+        network: Network,
+        name: ChainName,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.action {
+        Action::Check(args) => check::run(args),
+        Action::Register(args) => args.run(),
+        Action::Producers(args) => args.run(),
+        Action::Upgrade(args) => args.run(),
+        Action::Show { network, name } => {
+            network.run(async |client, output| show(&client.certain_chain(&name).await?, output))
+        }
+    }
+}
+
+fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
+    let mut text = format!("{}\n", chain.name);
+    for (label, tip) in [("final", chain.finalized), ("included", chain.included)] {
+        writeln!(text, "  {label:<9} #{} {}", tip.number, tip.id)?;
+    }
+    writeln!(text, "  head      {}\n  owner     {}", chain.finalized.head, chain.owner)?;
+    for producer in &chain.producers {
+        writeln!(text, "  producer  {producer}")?;
+    }
+    for rules in &chain.schedule {
+        let Limits { fuel, memory_bytes, bundle_bytes } = rules.limits;
+        writeln!(text, "  rules     {} from #{}", rules.hash, rules.from_number)?;
+        let limits =
+            format!("{fuel} fuel, {memory_bytes} bytes of memory, {bundle_bytes} a bundle");
+        writeln!(text, "            {limits}")?;
+    }
+    writeln!(text, "  pace      a block in {} ms, {} in a burst", chain.interval_ms, chain.burst)?;
+    write!(text, "  backers   {:?}", chain.backers)?;
+    output.print(chain, text)
+}
+
+/// What one block may use.
+#[derive(clap::Args)]
+struct LimitArgs {
+    /// Fuel for one block [default: 1000000000, or as it is now]
+    #[arg(long, value_name = "N")]
+    fuel: Option<u64>,
+    /// Memory for one block [default: 64 MiB, or as it is now]
+    #[arg(long, value_name = "BYTES")]
+    memory: Option<u64>,
+    /// The largest bundle [default: 5 MiB, or as it is now]
+    #[arg(long, value_name = "BYTES")]
+    bundle_bytes: Option<u32>,
+}
+
+impl LimitArgs {
+    /// Reads a `.wasm` or `.wat` file, and refuses it for the reasons that the network would.
+    fn rules(&self, path: &Path, usual: Limits) -> anyhow::Result<Rules> {
+        let limits = Limits {
+            fuel: self.fuel.unwrap_or(usual.fuel),
+            memory_bytes: self.memory.unwrap_or(usual.memory_bytes),
+            bundle_bytes: self.bundle_bytes.unwrap_or(usual.bundle_bytes),
+        };
+        let Limits { fuel, memory_bytes, .. } = limits;
+        let admitted = lattice_executor::to_binary(&network::read(path)?).and_then(|module| {
+            lattice_executor::admit(&module, lattice_executor::Limits { fuel, memory_bytes })?;
+            Ok(module)
+        });
+        let module = admitted.with_context(|| format!("{} is refused", path.display()))?;
+        Ok(Rules { module: module.into(), limits })
+    }
+}

@@ -1,0 +1,56 @@
+use crate::{network, secrets};
+use anyhow::{Context, ensure};
+use lattice_client::gateway;
+use lattice_protocol::ChainName;
+use std::{net::SocketAddr, path::PathBuf};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+/// Serve a chain's team: take bundles over plain HTTP, sign them, and see them to finality
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE", env = "LATTICE_GENESIS")]
+    genesis: PathBuf,
+    /// The chain whose blocks it hands in
+    #[arg(long, value_name = "NAME")]
+    chain: ChainName,
+    /// The key file of one of the chain's producers
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Where it keeps the blocks that it has accepted
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Any address but loopback needs a token
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
+    listen: SocketAddr,
+    /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    lattice_node::logs::init();
+    let token = match &args.token_file {
+        Some(path) => Some(String::from_utf8(network::read(path)?).context("a token is text")?),
+        None => std::env::var("LATTICE_GATEWAY_TOKEN").ok(),
+    };
+    let token = token.map(|token| token.trim().to_owned());
+    ensure!(token.as_deref() != Some(""), "the token is empty");
+    let (roster, producer) = (network::roster(&args.genesis)?, secrets::read(&args.key)?);
+    let config = gateway::Config { roster, chain: args.chain, producer, data: args.data, token };
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let listener = TcpListener::bind(args.listen).await.with_context(|| {
+            format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
+        })?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        // All that it has accepted is on disk, so it may stop at any moment.
+        tokio::select! {
+            ended = gateway::serve(config, listener) => Ok(ended?),
+            _ = tokio::signal::ctrl_c() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    })
+}

@@ -1,0 +1,107 @@
+use crate::{
+    network::Network,
+    output::{Output, waiting},
+};
+use futures::{StreamExt, stream};
+use lattice_client::{
+    Client,
+    wire::{BlockStatus, ChainInfo},
+};
+use lattice_protocol::{BlockId, ValidatorIndex};
+use serde_json::json;
+use std::fmt::Write;
+
+const ASKED_AT_ONCE: usize = 128;
+/// Validators named in one list.
+const NAMED: usize = 20;
+
+/// Show how the network is doing, or how far one block has come
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    network: Network,
+    /// A block's id
+    id: Option<BlockId>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.network.run(async |client, output| match args.id {
+        Some(id) => {
+            let status = client.block(id).await?;
+            output.print(&status, describe(&status)?.trim_end())
+        }
+        None => overview(client, output).await,
+    })
+}
+
+fn describe(status: &BlockStatus) -> anyhow::Result<String> {
+    let BlockStatus { chain, number, stage, id, parent, head, header, .. } = status;
+    let mut text = format!("{chain} #{number} is {stage}\n");
+    writeln!(text, "  id        {id}\n  parent    {parent}\n  head      {head}")?;
+    writeln!(text, "  bundle    {} bytes", header.bundle_bytes)?;
+    for (label, words) in [("reason   ", &status.reason), ("waits for", &status.waiting_for)] {
+        if let Some(words) = words {
+            writeln!(text, "  {label} {}", words.escape_debug())?;
+        }
+    }
+    let Some(timeline) = &status.timeline else { return Ok(text) };
+    let [first, second] = timeline.backers;
+    writeln!(text, "  backers   {first} and {second}, with {} receipts", timeline.receipts)?;
+    writeln!(text, "  included  at relay height {}", timeline.height)?;
+    let steps = [
+        ("drawn", timeline.drawn_ms),
+        ("disputed", timeline.disputed_ms),
+        ("approved", timeline.approved_ms),
+        (stage.name(), timeline.ended_ms),
+    ];
+    for (label, at) in steps.into_iter().filter_map(|(label, at)| Some((label, at?))) {
+        writeln!(text, "  {label:<9} +{} ms", at.saturating_sub(timeline.included_ms))?;
+    }
+    let (approvals, claims, level) = (timeline.approvals, timeline.claims, timeline.level);
+    writeln!(text, "  checks    {approvals} approvals of {claims} claims, at level {level}")?;
+    Ok(text)
+}
+
+async fn overview(client: &Client, output: Output) -> anyhow::Result<()> {
+    let committee = client.roster().committee();
+    let ask = async |at| (at, client.status(at).await.ok());
+    let all = stream::iter(committee.indices()).map(ask).buffered(ASKED_AT_ONCE);
+    let all: Vec<_> = waiting(|| "asking every validator".into(), all.collect()).await;
+    let those = |wanted: Option<bool>| -> Vec<_> {
+        let fits = all.iter().filter(|(_, status)| status.as_ref().map(|s| s.synced) == wanted);
+        fits.map(|(at, _)| *at).collect()
+    };
+    let (synced, behind, silent) = (those(Some(true)), those(Some(false)), those(None));
+    let status = client.network_status().await?;
+    let chains: Vec<ChainInfo> = match synced.first() {
+        Some(&at) => client.get(at, "/v1/chains").await.unwrap_or_default(),
+        None => Vec::new(),
+    };
+    let mut text = format!("relay height {}, {:.1} s old\n", status.height, status.lag_s);
+    let (size, quorum) = (committee.size(), committee.quorum());
+    writeln!(text, "{} of {size} validators are synced; the log needs {quorum}", synced.len())?;
+    for (label, list) in
+        [("not synced", &behind), ("silent", &silent), ("disabled", &status.disabled)]
+    {
+        if !list.is_empty() {
+            writeln!(text, "  {label}: {}", named(list))?;
+        }
+    }
+    let width = chains.iter().map(|chain| chain.name.as_str().len()).fold(5, usize::max);
+    writeln!(text, "\n{:width$}  {:>8}  {:>8}", "chain", "final", "included")?;
+    for ChainInfo { name, finalized, included, .. } in &chains {
+        writeln!(text, "{name:width$}  {:>8}  {:>8}", finalized.number, included.number)?;
+    }
+    let validators = json!({"synced": synced, "behind": behind, "silent": silent});
+    let mut json = serde_json::to_value(&status)?;
+    (json["validators"], json["chains"]) = (validators, json!(chains));
+    output.print(&json, text.trim_end())
+}
+
+fn named(validators: &[ValidatorIndex]) -> String {
+    let names: Vec<_> = validators.iter().take(NAMED).map(ToString::to_string).collect();
+    match validators.len() - names.len() {
+        0 => names.join(" "),
+        more => format!("{} and {more} more", names.join(" ")),
+    }
+}

@@ -1,0 +1,72 @@
+use crate::{
+    network::{self, Network},
+    output::waiting,
+    secrets,
+};
+use anyhow::{Context, ensure};
+use lattice_client::{Client, Draft, Progress, Runner, wire::BlockStatus};
+use lattice_protocol::{ChainName, Head, SigningKey};
+use std::{cell::Cell, path::PathBuf};
+
+/// Hand in one block, without a gateway, and wait until it is final
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    network: Network,
+    /// The block extends this chain's newest included block
+    chain: ChainName,
+    /// The file that is the bundle. `-` is standard input
+    bundle: PathBuf,
+    /// The key file of one of the chain's producers
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The block's new head. By default the rules are run to find it
+    #[arg(long, value_name = "HEX")]
+    head: Option<Head>,
+    /// Write the finality proof here
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let key = SigningKey::new(&secrets::read(&args.key)?);
+    let bundle = network::read(&args.bundle)?;
+    args.network.run(async |client, output| {
+        let draft = draft(client, &args, &key, bundle).await?;
+        let state = Cell::new("with its backers");
+        let delivery = client.deliver(&draft, |progress| match progress {
+            Progress::Saved(_) => state.set("saved, and waits for the log"),
+            Progress::Included => state.set("included, and waits for approvals"),
+        });
+        let number = draft.header.body.number;
+        let proof = waiting(|| format!("block {number} is {}", state.get()), delivery).await;
+        let proof = proof.with_context(|| format!("block {} failed", draft.id()))?;
+        output.block(&BlockStatus::ruled(&proof))?;
+        if let Some(path) = &args.proof {
+            let written = std::fs::write(path, serde_json::to_vec(&proof)?);
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    })
+}
+
+async fn draft(
+    client: &Client,
+    args: &Args,
+    key: &SigningKey,
+    bundle: Vec<u8>,
+) -> anyhow::Result<Draft> {
+    let info = client.certain_chain(&args.chain).await?;
+    let (parent, limit, public) = (info.included, info.limits.bundle_bytes, key.public());
+    ensure!(info.producers.contains(&public), "{public} is not a producer of {}", args.chain);
+    let fits = (1..=limit as usize).contains(&bundle.len());
+    ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
+    let head = match args.head {
+        Some(head) => head,
+        None => {
+            let rules = client.rules(&args.chain, parent.number + 1, info.rules).await?;
+            Runner::default().run(&rules, parent.head, bundle.clone().into())?.head
+        }
+    };
+    Ok(Draft::new(client.roster(), key, info.name, parent, info.rules, head, bundle.into()))
+}

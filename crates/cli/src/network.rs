@@ -1,0 +1,58 @@
+//! What the commands that talk to a network share.
+
+use crate::output::Output;
+use anyhow::Context;
+use lattice_client::Client;
+use lattice_protocol::Roster;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(clap::Args)]
+pub struct Network {
+    /// The network's genesis file. Everything is verified against it
+    #[arg(long, value_name = "FILE", env = "LATTICE_GENESIS")]
+    genesis: PathBuf,
+    /// Print JSON, one value on each line
+    #[arg(long)]
+    json: bool,
+}
+
+impl Network {
+    pub fn roster(&self) -> anyhow::Result<Arc<Roster>> {
+        roster(&self.genesis)
+    }
+
+    pub fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+
+    /// Runs `command` to its end.
+    pub fn run(
+        &self,
+        command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let client = Client::new(self.roster()?);
+        tokio::runtime::Runtime::new()?.block_on(command(&client, self.output()))
+    }
+}
+
+/// Reads a genesis, and checks its proofs of possession.
+pub fn roster(path: &Path) -> anyhow::Result<Arc<Roster>> {
+    let roster = Roster::from_json(&read(path)?).and_then(|roster| {
+        roster.genesis().check_possession()?;
+        Ok(roster)
+    });
+    roster.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// A file's bytes. `-` is standard input.
+pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = match path.to_str() {
+        Some("-") => std::io::Read::read_to_end(&mut std::io::stdin(), &mut bytes).map(|_| bytes),
+        _ => std::fs::read(path),
+    };
+    read.with_context(|| format!("cannot read {}", path.display()))
+}
