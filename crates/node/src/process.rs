@@ -112,8 +112,8 @@ fn join_mesh(
 }
 
 async fn serve_api(context: Context, api: TcpListener, validator: Handle) -> std::io::Result<()> {
-    let _held = (context.encode(), api, validator);
-    std::future::pending().await
+    let router = lattice_api::router(validator, Arc::new(move || context.encode()));
+    lattice_api::serve(api, router).await
 }
 
 fn explain(error: lattice_validator::Error, config: &Config) -> anyhow::Error {

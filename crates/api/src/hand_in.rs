@@ -1,0 +1,180 @@
+//! What producers and owners send to a validator.
+
+use crate::{Api, problems};
+use axum::{
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::stream;
+use lattice_client::{
+    Code, Problem,
+    http::{Binary, Query, declared_length, receive},
+    is_saved,
+    wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
+};
+use lattice_protocol::{
+    Candidate, Entry, Order, PublicKey, Signature, SignedHeader, SignedOrder, ValidatorIndex,
+    decode,
+};
+use lattice_relay::{Refusal, Standing};
+use lattice_validator::{HandIn, Missing};
+use serde::{Deserialize, de::DeserializeOwned};
+use std::{convert::Infallible, sync::Arc};
+use tokio::{sync::Semaphore, task::JoinHandle, time::timeout};
+use utoipa::{IntoParams, ToSchema};
+
+const MAX_CANDIDATE_BYTES: usize = 16 << 10;
+/// Room for the largest module, in hex.
+const MAX_ORDER_BYTES: usize = 4 << 20;
+
+/// Anyone may send an order or a candidate, so checking them gets one core at most.
+static CHECKING: Semaphore = Semaphore::const_new(1);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Team {
+    /// Everyone who is being asked, separated by commas. They share the spreading of the chunks.
+    backers: String,
+}
+
+fn signed_header(headers: &HeaderMap) -> Result<SignedHeader, Problem> {
+    let bytes = headers.get(SIGNED_HEADER).and_then(|value| hex::decode(value).ok());
+    let malformed = || format!("{SIGNED_HEADER} must hold a signed header, as hex of borsh");
+    bytes.and_then(|bytes| decode(&bytes).ok()).ok_or_else(|| Code::BadRequest.because(malformed()))
+}
+
+fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
+    let committee = api.validator.roster().committee();
+    let parse = |index: &str| index.parse().ok().filter(|&index| committee.contains(index));
+    let team: Option<Vec<_>> = list.split(',').map(parse).collect();
+    let sound = |team: &Vec<_>| team.len() <= MAX_TEAM && team.contains(&api.validator.index());
+    let malformed =
+        || format!("backers must name up to {MAX_TEAM} validators, this one among them");
+    team.filter(sound).ok_or_else(|| Code::BadRequest.because(malformed()))
+}
+
+/// Hands a block to a backer. The answer begins at once, and has one JSON value on each line.
+#[utoipa::path(post, path = "/v1/hand-in",
+    params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header")),
+    request_body(description = "The bundle", content = Binary,
+        content_type = "application/octet-stream"),
+    responses((status = 200, description = "Heartbeats, then the outcome", body = HandInStep,
+        content_type = "application/x-ndjson")))]
+pub async fn hand_in(
+    State(api): State<Arc<Api>>,
+    Query(Team { backers }): Query<Team>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (header, backers) = (signed_header(&headers)?, team(&api, &backers)?);
+    api.validator.may_hand_in(&header).map_err(problems::declined)?;
+    let length = header.body.bundle_bytes;
+    if declared_length(&body).is_some_and(|declared| declared != u64::from(length)) {
+        return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
+    }
+    let waiting = api.limits.waits.take(1)?;
+    // A task of its own, so that the backer's work goes on if the producer hangs up.
+    let work = tokio::spawn(async move {
+        let (bundle, _) = receive(&api.limits, body, length as usize).await?;
+        let backed = api.validator.hand_in(HandIn { header, backers, bundle });
+        waiting.hold(backed).await?.map_err(problems::declined)
+    });
+    let lines = stream::unfold(Some(work), next_line);
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+type Work = JoinHandle<Result<Candidate, Problem>>;
+
+async fn next_line(work: Option<Work>) -> Option<(Result<Bytes, Infallible>, Option<Work>)> {
+    let mut work = work?;
+    let (step, work) = match timeout(HEARTBEAT, &mut work).await {
+        Err(_) => (HandInStep::Working, Some(work)),
+        Ok(Ok(Ok(candidate))) => (HandInStep::Saved(Box::new(candidate)), None),
+        Ok(Ok(Err(problem))) => (HandInStep::Declined(problem), None),
+        Ok(Err(error)) => (HandInStep::Declined(Code::Internal.because(error)), None),
+    };
+    let mut line = serde_json::to_vec(&step).ok()?;
+    line.push(b'\n');
+    Some((Ok(line.into()), work))
+}
+
+/// Whether the log has room for a block. Any validator answers, not only the chain's backers.
+#[utoipa::path(get, path = "/v1/admission",
+    params(("lattice-header" = String, Header, description = "Hex of the signed header")),
+    responses((status = 204, description = "It has")))]
+pub async fn admission(
+    State(api): State<Arc<Api>>,
+    headers: HeaderMap,
+) -> Result<StatusCode, Problem> {
+    let header = signed_header(&headers)?;
+    header.check(api.validator.roster()).map_err(|bad| Code::BadSignature.because(bad))?;
+    let Err(refusal) = api.state()?.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
+    if refusal == Refusal::Stale {
+        let rival = api.validator.final_block(&header.body.chain, header.body.number).await;
+        if let Err(expired @ Missing::Expired) = rival {
+            return Err(problems::missing(expired));
+        }
+    }
+    Err(problems::refusal(&refusal))
+}
+
+/// Reads a JSON body, and gives it to `check` off the async threads.
+async fn checked<T: DeserializeOwned + 'static>(
+    api: Arc<Api>,
+    body: Body,
+    limit: usize,
+    check: fn(&Api, T) -> Result<(), Problem>,
+) -> Result<StatusCode, Problem> {
+    api.state()?;
+    let waiting = api.limits.waits.take(1)?;
+    let (json, upload) = receive(&api.limits, body, limit).await?;
+    let turn = waiting.hold(upload.hold(CHECKING.acquire())).await??;
+    let work = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        check(&api, serde_json::from_slice(&json).map_err(|why| Code::BadRequest.because(why))?)
+    });
+    work.await.map_err(|error| Code::Internal.because(error))?.map(|()| StatusCode::ACCEPTED)
+}
+
+/// Asks this validator to see a saved block onto the log, in case its backers do not.
+#[utoipa::path(post, path = "/v1/candidates",
+    request_body(description = "What a hand-in ended with", content = Object),
+    responses((status = 202, description = "It will")))]
+pub async fn candidate(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
+    checked(api, body, MAX_CANDIDATE_BYTES, |api, candidate: Candidate| {
+        let roster = api.validator.roster();
+        let entry = Entry::Candidate(Box::new(candidate.clone()));
+        if let Standing::Spent(why) = api.state()?.standing(roster, &entry) {
+            return Err(Code::Stale.because(why));
+        }
+        if !is_saved(roster, candidate.header.body.id(), &candidate) {
+            return Err(Code::BadSignature.because("it is not backed twice and saved"));
+        }
+        api.validator.log().submit(entry);
+        Ok(())
+    })
+    .await
+}
+
+/// An order with its signature.
+#[derive(ToSchema)]
+#[schema(as = SignedOrder)]
+#[expect(dead_code, reason = "it only gives the generic `SignedOrder` a schema")]
+struct OrderSchema {
+    body: Order,
+    key: PublicKey,
+    signature: Signature,
+}
+
+/// Registers a chain, changes its producers or upgrades its rules.
+#[utoipa::path(post, path = "/v1/orders", request_body = OrderSchema,
+    responses((status = 202, description = "It is on its way to the log")))]
+pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
+    checked(api, body, MAX_ORDER_BYTES, |api, order: SignedOrder| {
+        api.validator.submit_order(order).map_err(|why| Code::OrderRejected.because(why))
+    })
+    .await
+}

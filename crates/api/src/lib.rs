@@ -1,0 +1,74 @@
+//! A validator's HTTP server. `docs/api.md` lists the routes.
+//!
+//! The reads that a gateway answers too are in [`lattice_client::http`], and `reads` supplies
+//! their answers. `hand_in` and `records` hold the routes that only validators have.
+
+mod hand_in;
+mod problems;
+mod reads;
+mod records;
+
+use axum::{
+    Router,
+    routing::{get, post},
+};
+use lattice_client::http::{Limits, Site};
+use lattice_validator::Handle;
+use std::sync::{Arc, OnceLock};
+use utoipa::OpenApi;
+
+/// Gives the process's metrics in Prometheus's text format.
+pub type Metrics = Arc<dyn Fn() -> String + Send + Sync>;
+
+struct Api {
+    validator: Handle,
+    metrics: Metrics,
+    limits: Arc<Limits>,
+    genesis: OnceLock<bytes::Bytes>,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Lattice Relay validator", description = "Reads the log, and backs blocks."),
+    paths(
+        hand_in::hand_in,
+        hand_in::admission,
+        hand_in::candidate,
+        hand_in::order,
+        records::chains,
+        records::validators,
+        records::disputes,
+        records::offences,
+        records::events,
+        records::relay_headers,
+        records::relay_block,
+        records::genesis
+    )
+)]
+struct Document;
+
+/// Every route. Call it on a tokio runtime, and give the result to [`serve`].
+pub fn router(validator: Handle, metrics: Metrics) -> Router {
+    let api =
+        Arc::new(Api { validator, metrics, limits: Arc::default(), genesis: OnceLock::new() });
+    let own = Router::new()
+        .route("/v1/hand-in", post(hand_in::hand_in))
+        .route("/v1/admission", get(hand_in::admission))
+        .route("/v1/candidates", post(hand_in::candidate))
+        .route("/v1/orders", post(hand_in::order))
+        .route("/v1/chains", get(records::chains))
+        .route("/v1/validators", get(records::validators))
+        .route("/v1/disputes", get(records::disputes))
+        .route("/v1/offences", get(records::offences))
+        .route("/v1/events", get(records::events))
+        .route("/v1/relay/headers", get(records::relay_headers))
+        .route("/v1/relay/{height}", get(records::relay_block))
+        .route("/v1/genesis", get(records::genesis))
+        .with_state(api.clone());
+    Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi())
+}
+
+/// Serves `router`, with bounds on connections, until the future is dropped.
+pub async fn serve(listener: tokio::net::TcpListener, router: Router) -> std::io::Result<()> {
+    match lattice_client::http::serve(listener, router).await {}
+}

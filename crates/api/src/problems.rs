@@ -1,0 +1,60 @@
+//! The validator's refusals as problem documents.
+
+use lattice_client::{Code, Problem};
+use lattice_relay::Refusal;
+use lattice_validator::{Declined, Missing};
+
+fn timed(code: Code, detail: impl std::fmt::Display, retry_after_ms: Option<u64>) -> Problem {
+    match retry_after_ms {
+        Some(ms) => code.because(detail).retry_in(ms),
+        None => code.because(detail),
+    }
+}
+
+pub fn refusal(refusal: &Refusal) -> Problem {
+    let code = match refusal {
+        Refusal::UnknownChain => Code::UnknownChain,
+        Refusal::UnknownProducer => Code::UnknownProducer,
+        Refusal::WrongRules => Code::WrongRules,
+        Refusal::Empty => Code::EmptyBundle,
+        Refusal::TooLarge { .. } => Code::TooLarge,
+        Refusal::Stale => Code::Stale,
+        Refusal::WrongParent => Code::WrongParent,
+        Refusal::KnownInvalid => Code::InvalidBlock,
+        Refusal::WindowFull | Refusal::Backlog { .. } | Refusal::Overdue => Code::Busy,
+    };
+    timed(code, refusal, refusal.retry_after_ms())
+}
+
+pub fn declined(declined: Declined) -> Problem {
+    let code = match &declined {
+        Declined::Refused(why) => return refusal(why),
+        Declined::BadSignature => Code::BadSignature,
+        Declined::NotBacker => Code::NotBacker,
+        Declined::WrongBundle => Code::WrongBundle,
+        Declined::Invalid(_) => Code::InvalidBlock,
+        Declined::TooSlow => Code::TooSlow,
+        Declined::Busy { .. } => Code::Busy,
+        Declined::NotSynced => Code::NotSynced,
+        Declined::TimedOut => Code::TimedOut,
+        Declined::AlreadyIncluded => Code::AlreadyIncluded,
+    };
+    timed(code, &declined, declined.retry_after_ms())
+}
+
+pub fn missing(missing: Missing) -> Problem {
+    match missing {
+        Missing::Unknown => Code::UnknownBlock.because("no such block is known"),
+        Missing::Expired => Code::Expired.because("the block is older than the network keeps"),
+        Missing::BadEncoding => {
+            Code::InvalidBlock.because("its producer encoded it badly, so it has no bundle")
+        }
+        Missing::Unavailable => Code::Unavailable.because("too few of its holders answer"),
+        Missing::NotSynced => not_synced(),
+        Missing::Busy => Code::Busy.because("too many bundles are being fetched"),
+    }
+}
+
+pub fn not_synced() -> Problem {
+    Code::NotSynced.because("this validator is catching up, or the network cannot finalize now")
+}

@@ -1,0 +1,280 @@
+//! A validator's answers to the shared reads.
+
+use crate::{Api, problems};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream, stream::BoxStream};
+use lattice_client::{
+    Code, Problem,
+    http::Reads,
+    wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, ValidatorStatus},
+};
+use lattice_log::{Finalized, Mode};
+use lattice_protocol::{BlockId, ChainName, Proof, Roster, Rules, RulingKind};
+use lattice_relay::{Chain, Event, State};
+use lattice_validator::{Known, Missing, Status};
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::{sync::broadcast::error::RecvError, time::timeout};
+
+impl Api {
+    /// The newest state, if it is current.
+    pub fn state(&self) -> Result<Arc<State>, Problem> {
+        self.readiness().map(|()| self.validator.state())
+    }
+
+    /// An end, a proof or a bundle never goes stale. So a validator that has caught up gives them
+    /// even while the network has no quorum.
+    fn caught_up(&self) -> Result<(), Problem> {
+        (self.validator.status().mode == Mode::Voting)
+            .then_some(())
+            .ok_or_else(problems::not_synced)
+    }
+
+    /// A validator that is cut off cannot tell that it is behind, except by its clock.
+    fn is_current(&self, status: &Status) -> bool {
+        let params = self.validator.roster().params();
+        status.synced && status.lag_ms <= 5000 + 4 * u64::from(params.pace_ms + params.patience_ms)
+    }
+
+    /// Each final relay block from now on. `None` stands for some that were missed.
+    pub fn heights(&self) -> impl Stream<Item = Option<Arc<Finalized>>> + use<> {
+        stream::unfold(self.validator.subscribe(), async |mut heights| match heights.recv().await {
+            Ok(finalized) => Some((Some(finalized), heights)),
+            Err(RecvError::Lagged(_)) => Some((None, heights)),
+            Err(RecvError::Closed) => None,
+        })
+    }
+
+    /// The block, once it has reached `until` or after `wait`.
+    async fn known(&self, id: BlockId, until: Stage, wait: Duration) -> Result<Known, Problem> {
+        self.caught_up()?;
+        let concerns = |height: &Finalized| {
+            until < Stage::Included || height.events.iter().filter_map(news).any(|(of, _)| of == id)
+        };
+        let reached = async {
+            let mut heights = pin!(self.heights());
+            loop {
+                match self.validator.block(id).await {
+                    Ok(known) if stage(&known) >= until => return Some(known),
+                    _ => while heights.next().await?.is_some_and(|height| !concerns(&height)) {},
+                }
+            }
+        };
+        let waited =
+            if wait.is_zero() { None } else { timeout(wait, reached).await.ok().flatten() };
+        let known = match waited {
+            Some(known) => Ok(known),
+            None => self.validator.find(id).await.map_err(problems::missing),
+        };
+        if !known.as_ref().is_ok_and(|known| stage(known).is_end()) {
+            self.readiness()?;
+        }
+        known
+    }
+}
+
+fn stage(known: &Known) -> Stage {
+    use lattice_validator::Stage as Inner;
+    match known.stage {
+        Inner::Received => Stage::Received,
+        Inner::Backed => Stage::Backed,
+        Inner::Saved => Stage::Saved,
+        Inner::Included => Stage::Included,
+        Inner::Approved => Stage::Approved,
+        Inner::Disputed => Stage::Disputed,
+        Inner::Final => Stage::Final,
+        Inner::Invalid => Stage::Invalid,
+        Inner::Orphaned => Stage::Orphaned,
+    }
+}
+
+/// The block that `event` moves to another stage, and that stage.
+fn news(event: &Event) -> Option<(BlockId, Stage)> {
+    match event {
+        Event::Included { id, .. } => Some((*id, Stage::Included)),
+        Event::Approved { id, .. } | Event::Upheld { id, .. } => Some((*id, Stage::Approved)),
+        Event::Disputed { id, .. } => Some((*id, Stage::Disputed)),
+        Event::Final { id, .. } => Some((*id, Stage::Final)),
+        Event::Invalid { id, .. } => Some((*id, Stage::Invalid)),
+        Event::Orphaned { id, .. } => Some((*id, Stage::Orphaned)),
+        _ => None,
+    }
+}
+
+fn status_of(roster: &Roster, known: Known) -> BlockStatus {
+    let mut status = BlockStatus::new(&known.header.body, stage(&known));
+    match (status.stage, &known.timeline) {
+        (Stage::Included, Some(timeline)) if timeline.drawn_ms.is_none() => {
+            status.waiting_for = Some(format!("the beacon of height {}", timeline.height));
+        }
+        (Stage::Included, Some(timeline)) => {
+            let (have, level) = (timeline.approvals, timeline.level);
+            let need = roster.needs().at(level);
+            status.waiting_for = Some(format!("approvals: {have} of {need} at level {level}"));
+        }
+        (Stage::Disputed, Some(timeline)) => {
+            let (valid, invalid) = (timeline.votes_valid, timeline.votes_invalid);
+            let need = roster.committee().two_thirds();
+            status.waiting_for =
+                Some(format!("{need} like votes: {valid} valid, {invalid} invalid"));
+        }
+        _ => {}
+    }
+    BlockStatus { saved_ms: known.saved_ms, timeline: known.timeline, ..status }
+}
+
+fn ending(known: Known) -> Result<Proof, Problem> {
+    let stage = stage(&known);
+    match known.proof.filter(|proof| proof.ruling.kind != RulingKind::Upheld) {
+        Some(proof) => Ok(proof),
+        None if stage.is_end() => Err(Code::Unavailable.because("its proof is not here yet")),
+        None => Err(Code::NotFinal.because(format!("the block is {stage}, not final yet"))),
+    }
+}
+
+fn registered<'a>(state: &'a State, name: &ChainName) -> Result<&'a Chain, Problem> {
+    let unknown = || Code::UnknownChain.because(format!("no chain named {name} is registered"));
+    state.chain(name).ok_or_else(unknown)
+}
+
+pub fn chain_info(roster: &Roster, state: &State, chain: &Chain) -> ChainInfo {
+    let next = chain.rules_at(chain.included.number + 1);
+    let schedule = chain.schedule().map(|(from_number, registered)| RulesInfo {
+        from_number,
+        hash: registered.hash,
+        limits: registered.rules.limits,
+    });
+    ChainInfo {
+        name: chain.name.clone(),
+        finalized: chain.finalized,
+        included: chain.included,
+        backers: state.backers(roster, &chain.name),
+        spare_backers: state.spare_backers(roster, &chain.name),
+        rules: next.hash,
+        limits: next.rules.limits,
+        schedule: schedule.collect(),
+        owner: chain.owner,
+        producers: chain.producers.clone(),
+        interval_ms: chain.interval_ms,
+        burst: chain.burst,
+        sequence: chain.sequence,
+    }
+}
+
+#[async_trait]
+impl Reads for Api {
+    async fn block(
+        &self,
+        id: BlockId,
+        until: Stage,
+        wait: Duration,
+    ) -> Result<BlockStatus, Problem> {
+        Ok(status_of(self.validator.roster(), self.known(id, until, wait).await?))
+    }
+
+    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem> {
+        self.caught_up()?;
+        self.validator.bundle(id).await.or_else(|missing| {
+            self.readiness()?;
+            Err(problems::missing(missing))
+        })
+    }
+
+    async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
+        ending(self.known(id, Stage::Final, wait).await?)
+    }
+
+    async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
+        let state = self.state()?;
+        Ok(chain_info(self.validator.roster(), &state, registered(&state, name)?))
+    }
+
+    async fn rules(&self, name: &ChainName, number: Option<u64>) -> Result<Rules, Problem> {
+        let state = self.state()?;
+        let chain = registered(&state, name)?;
+        match number.unwrap_or(chain.included.number + 1) {
+            old if old <= chain.finalized.number => {
+                Err(Code::Stale.because("the rules of final blocks are not kept"))
+            }
+            number => Ok(chain.rules_at(number).rules.clone()),
+        }
+    }
+
+    async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        self.caught_up()?;
+        let mut heights = pin!(self.heights());
+        let is_final = || {
+            self.validator.state().chain(name).is_some_and(|chain| chain.finalized.number >= number)
+        };
+        if !is_final() {
+            registered(&*self.state()?, name)?;
+            let _ = timeout(wait, async { while !is_final() && heights.next().await.is_some() {} })
+                .await;
+        }
+        if !is_final() {
+            self.readiness()?;
+            return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
+        }
+        match self.validator.final_block(name, number).await {
+            Ok(known) => ending(known),
+            // It exists, so this is no denial.
+            Err(Missing::Unknown) => Err(Code::Unavailable.because("its proof is not here yet")),
+            Err(missing) => Err(problems::missing(missing)),
+        }
+    }
+
+    fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {
+        let name = name.clone();
+        let statuses = move |height: Option<Arc<Finalized>>| {
+            let status = |height: &Finalized, (id, stage): (BlockId, Stage)| {
+                let pending = height.state.pending_block(&id).map(|block| &block.header);
+                let ruled = || height.ruled.iter().find(|ruled| ruled.ruling.block == id);
+                let header = &pending.or_else(|| Some(&ruled()?.header))?.body;
+                (header.chain == name && stage != Stage::Final)
+                    .then(|| BlockStatus::new(header, stage))
+            };
+            let all = height.iter().flat_map(|height| {
+                height.events.iter().filter_map(news).filter_map(|news| status(height, news))
+            });
+            stream::iter(all.collect::<Vec<_>>())
+        };
+        self.heights().flat_map(statuses).boxed()
+    }
+
+    async fn status(&self) -> NodeStatus {
+        let (status, state) = (self.validator.status(), self.validator.state());
+        let roster = self.validator.roster();
+        let validator = ValidatorStatus {
+            index: self.validator.index(),
+            mode: format!("{:?}", status.mode).to_lowercase(),
+            peers: status.peers,
+            pending: state.pending().count(),
+            chunks_missing: status.repair.missing,
+            chunks_restored: status.repair.restored,
+            checks_begun: status.checks_begun,
+            checks_waiting: status.checks_waiting,
+            alarms: status.alarms,
+        };
+        NodeStatus {
+            height: status.height,
+            synced: self.is_current(&status),
+            lag_s: status.lag_ms as f64 / 1000.0,
+            disabled: roster.committee().indices().filter(|&v| state.is_disabled(v)).collect(),
+            genesis: Some(roster.hash()),
+            validator: Some(validator),
+        }
+    }
+
+    fn readiness(&self) -> Result<(), Problem> {
+        self.is_current(&self.validator.status()).then_some(()).ok_or_else(problems::not_synced)
+    }
+
+    fn metrics(&self) -> String {
+        (self.metrics)()
+    }
+}

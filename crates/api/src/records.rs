@@ -1,0 +1,215 @@
+//! Reads that only validators answer: for people, the explorer and audits.
+
+use crate::{Api, reads::chain_info};
+use axum::{
+    Json,
+    extract::State,
+    http::header,
+    response::{IntoResponse, Response, sse},
+};
+use futures::{StreamExt, stream};
+use lattice_client::{
+    Code, Problem,
+    http::{Binary, Path, Query, event_stream, send},
+    wire::{ChainInfo, RelayEntry, ValidatorInfo},
+};
+use lattice_protocol::{BlockId, ChainName, Proof, ValidatorIndex, Verdict, encode};
+use lattice_relay::{Dispute, Offence};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use utoipa::{IntoParams, ToSchema};
+
+const MAX_HEADERS: u64 = 1000;
+
+/// A JSON answer that may be large.
+fn large(api: &Api, json: bytes::Bytes) -> Result<Response, Problem> {
+    Ok(([(header::CONTENT_TYPE, "application/json")], send(&api.limits, json)?).into_response())
+}
+
+fn json(value: &impl Serialize) -> bytes::Bytes {
+    serde_json::to_vec(value).expect("it is plain data").into()
+}
+
+/// Every chain.
+#[utoipa::path(get, path = "/v1/chains",
+    responses((status = 200, description = "By name", body = Vec<ChainInfo>)))]
+pub async fn chains(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    let (roster, state) = (api.validator.roster(), api.state()?);
+    let all: Vec<_> = state.chains().map(|chain| chain_info(roster, &state, chain)).collect();
+    large(&api, json(&all))
+}
+
+/// Every validator, as this one sees it.
+#[utoipa::path(get, path = "/v1/validators",
+    responses((status = 200, description = "By index", body = Vec<ValidatorInfo>)))]
+pub async fn validators(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    let (validator, state) = (&api.validator, api.state()?);
+    let members = (0..).zip(&validator.roster().genesis().validators);
+    let all = members.map(|(index, member)| ValidatorInfo {
+        index,
+        identity: member.identity,
+        api: member.api.clone(),
+        live: index == validator.index() || validator.log().seems_live(index),
+        quiet: state.is_quiet(index),
+        disabled: state.is_disabled(index),
+    });
+    large(&api, json(&all.collect::<Vec<_>>()))
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Open,
+    Valid,
+    Invalid,
+    /// An ancestor was found invalid first.
+    Moot,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct DisputeInfo {
+    id: BlockId,
+    chain: ChainName,
+    number: u64,
+    accuser: ValidatorIndex,
+    opened_ms: u64,
+    ended_ms: Option<u64>,
+    votes_valid: usize,
+    votes_invalid: usize,
+    outcome: Outcome,
+}
+
+impl DisputeInfo {
+    fn new(block: (BlockId, &ChainName, u64), dispute: &Dispute, ended_ms: Option<u64>) -> Self {
+        Self {
+            id: block.0,
+            chain: block.1.clone(),
+            number: block.2,
+            accuser: dispute.accuser,
+            opened_ms: dispute.opened_ms,
+            ended_ms,
+            votes_valid: dispute.valid.len(),
+            votes_invalid: dispute.invalid.len(),
+            outcome: match (dispute.outcome, ended_ms) {
+                (Some(Verdict::Valid), _) => Outcome::Valid,
+                (Some(Verdict::Invalid), _) => Outcome::Invalid,
+                (None, Some(_)) => Outcome::Moot,
+                (None, None) => Outcome::Open,
+            },
+        }
+    }
+}
+
+/// The disputes that ended last, then the open ones.
+#[utoipa::path(get, path = "/v1/disputes",
+    responses((status = 200, description = "Oldest first", body = Vec<DisputeInfo>)))]
+pub async fn disputes(State(api): State<Arc<Api>>) -> Result<Json<Vec<DisputeInfo>>, Problem> {
+    let state = api.state()?;
+    let ended = state.recent_disputes().map(|ended| {
+        let block = (ended.id, &ended.chain, ended.number);
+        DisputeInfo::new(block, &ended.dispute, Some(ended.ended_ms))
+    });
+    let open = state.pending().filter(|block| block.is_disputed()).filter_map(|block| {
+        let header = &block.header.body;
+        Some(DisputeInfo::new(
+            (block.id, &header.chain, header.number),
+            block.dispute.as_ref()?,
+            None,
+        ))
+    });
+    Ok(Json(ended.chain(open).collect()))
+}
+
+/// Why a validator is disabled (R9). `lattice verify` checks it.
+#[derive(Serialize, ToSchema)]
+pub struct ProvenOffence {
+    #[schema(value_type = Object)]
+    offence: Offence,
+    /// Of the dispute's outcome, for as long as it is kept.
+    proof: Option<Proof>,
+}
+
+/// The evidence against each disabled validator.
+#[utoipa::path(get, path = "/v1/offences",
+    responses((status = 200, description = "Oldest first", body = Vec<ProvenOffence>)))]
+pub async fn offences(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    let (state, seat) = (api.state()?, api.limits.streams.take(1)?);
+    let mut all: Vec<ProvenOffence> = Vec::new();
+    for offence in state.offences().cloned().collect::<Vec<_>>() {
+        let proof = match all.last().filter(|last| last.offence.block == offence.block) {
+            Some(same) => same.proof.clone(),
+            None => seat.hold(outcome(&api, offence.block)).await?,
+        };
+        all.push(ProvenOffence { offence, proof });
+    }
+    large(&api, json(&all))
+}
+
+async fn outcome(api: &Api, block: BlockId) -> Option<Proof> {
+    match api.validator.upheld(block).await {
+        Some(proof) => Some(proof),
+        None => api.validator.find(block).await.ok()?.proof,
+    }
+}
+
+/// What each relay block causes, on all chains, from now on. Nothing is replayed.
+#[utoipa::path(get, path = "/v1/events",
+    responses((status = 200, description = "Server-sent events", body = String,
+        content_type = "text/event-stream")))]
+pub async fn events(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    api.state()?;
+    let events = api.heights().flat_map(stream::iter).filter_map(async |height| {
+        let (header, events) = (&height.header, &height.events);
+        let data =
+            serde_json::json!({"height": header.height, "time_ms": header.time_ms, "events": events});
+        (!events.is_empty()).then(|| sse::Event::default().data(data.to_string()))
+    });
+    Ok(event_stream(api.limits.streams.take(1)?, events))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Heights {
+    from: u64,
+    /// The last height wanted. By default the newest.
+    to: Option<u64>,
+}
+
+/// The final relay headers that this validator has, among up to 1,000 heights.
+#[utoipa::path(get, path = "/v1/relay/headers", params(Heights),
+    responses((status = 200, description = "In order", body = Vec<RelayEntry>)))]
+pub async fn relay_headers(
+    State(api): State<Arc<Api>>,
+    Query(Heights { from, to }): Query<Heights>,
+) -> Result<Response, Problem> {
+    let newest = api.validator.state().height();
+    let last = to.unwrap_or(newest).min(newest).min(from.saturating_add(MAX_HEADERS - 1));
+    let seat = api.limits.streams.take(1)?;
+    let mut all = Vec::new();
+    for height in from..=last {
+        let header = seat.hold(api.validator.log().header(height)).await?;
+        all.extend(header.map(|header| RelayEntry { digest: header.digest(), header }));
+    }
+    large(&api, json(&all))
+}
+
+/// A final relay block of the last hour, and its seal, in borsh.
+#[utoipa::path(get, path = "/v1/relay/{height}", params(("height" = u64, Path)),
+    responses((status = 200, description = "The block and its seal", body = Binary,
+        content_type = "application/octet-stream")))]
+pub async fn relay_block(
+    State(api): State<Arc<Api>>,
+    Path(height): Path<u64>,
+) -> Result<Response, Problem> {
+    let block = api.limits.streams.take(1)?.hold(api.validator.log().block(height)).await?;
+    let block = block.ok_or_else(|| Code::UnknownBlock.because("that relay block is not here"))?;
+    send(&api.limits, encode(&block).into())
+}
+
+/// The genesis file. Compare its hash with one that you trust.
+#[utoipa::path(get, path = "/v1/genesis",
+    responses((status = 200, description = "The genesis", body = Object)))]
+pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    let file = api.genesis.get_or_init(|| api.validator.roster().genesis().to_json().into());
+    large(&api, file.clone())
+}
