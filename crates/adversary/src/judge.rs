@@ -1,0 +1,61 @@
+//! A judge who finds the allies' invalid blocks valid.
+
+use crate::{Behaviour, liar::Mind, producer::spoiled};
+use bytes::Bytes;
+use lattice_protocol::Header;
+use lattice_relay::Registered;
+use lattice_validator::{Case, Check, Finding, Judge, Source, Step};
+use std::sync::Arc;
+
+pub struct Crooked {
+    pub mind: Arc<Mind>,
+    pub honest: Arc<dyn Judge>,
+}
+
+impl Judge for Crooked {
+    fn begin(&self, case: Case) -> Box<dyn Check> {
+        let handed_in = match &case.source {
+            Source::HandedIn(bundle) => Some(bundle.clone()),
+            _ => None,
+        };
+        let (mind, header) = (self.mind.clone(), case.header.clone());
+        Box::new(Rigged { mind, header, handed_in, spread: false, honest: self.honest.begin(case) })
+    }
+
+    fn prepare(&self, rules: &Registered) {
+        self.honest.prepare(rules);
+    }
+}
+
+struct Rigged {
+    mind: Arc<Mind>,
+    header: Header,
+    /// The bundle, if the liar is asked to back it.
+    handed_in: Option<Bytes>,
+    /// It has given out spoiled chunks, and only has to say "valid".
+    spread: bool,
+    honest: Box<dyn Check>,
+}
+
+impl Check for Rigged {
+    fn step(&mut self) -> Step {
+        let valid = Step::Done(Finding::Valid(self.handed_in.clone().unwrap_or_default()));
+        if self.spread {
+            return valid;
+        }
+        let does = |behaviour| self.mind.does(behaviour);
+        match (self.honest.step(), &self.handed_in) {
+            (Step::Done(Finding::Invalid(_)), Some(_)) if does(Behaviour::BackInvalid) => valid,
+            (Step::Done(Finding::Invalid(_)), None) if does(Behaviour::ApproveBlindly) => valid,
+            (Step::Done(Finding::WrongBundle), Some(bundle)) if does(Behaviour::BadEncoding) => {
+                let chunks = spoiled(&self.mind.roster, bundle);
+                if chunks.root() != self.header.chunk_root.0 {
+                    return Step::Done(Finding::WrongBundle);
+                }
+                self.spread = true;
+                Step::Encoded(Arc::new(chunks))
+            }
+            (step, _) => step,
+        }
+    }
+}

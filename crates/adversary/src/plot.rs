@@ -1,0 +1,63 @@
+//! What a liar does, with whom, and from when.
+
+use lattice_protocol::ValidatorIndex;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behaviour {
+    /// Backs blocks with a wrong head.
+    BackInvalid,
+    /// Backs and spreads chunks that are no codeword.
+    BadEncoding,
+    /// Signs receipts, and then serves nothing.
+    WithholdChunks,
+    /// Signs receipts, and then serves wrong bytes.
+    CorruptChunks,
+    /// Serves its chunks just before they would be given up.
+    SlowChunks,
+    /// Approves and defends its allies' invalid blocks, with every ticket that it has.
+    ApproveBlindly,
+    /// Claims, and never answers.
+    NoShow,
+    /// Claims, and answers just before it would go quiet.
+    LateApproval,
+    /// Accuses a valid block that none of its allies accuses.
+    FalseDispute,
+    /// Signs conflicting relay proposals, votes and verdicts.
+    DoubleVote,
+    /// As backer, leader or collector, accepts what honest parties send and drops it.
+    Censor,
+    /// Sends nothing.
+    Silent,
+    /// Sends malformed, forged, replayed and oversized messages.
+    Garbage,
+}
+
+impl Behaviour {
+    pub const ALL: [Self; 13] = [
+        Self::BackInvalid,
+        Self::BadEncoding,
+        Self::WithholdChunks,
+        Self::CorruptChunks,
+        Self::SlowChunks,
+        Self::ApproveBlindly,
+        Self::NoShow,
+        Self::LateApproval,
+        Self::FalseDispute,
+        Self::DoubleVote,
+        Self::Censor,
+        Self::Silent,
+        Self::Garbage,
+    ];
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plot {
+    pub behaviours: Vec<Behaviour>,
+    /// All malicious validators, in the same order for each of them.
+    pub allies: Vec<ValidatorIndex>,
+    /// It is honest before this time on its own clock, in milliseconds since 1970.
+    pub from_ms: u64,
+}

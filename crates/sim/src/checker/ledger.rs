@@ -1,0 +1,238 @@
+//! A second reading of the relay log, by the rules as written. It shares no code with
+//! `lattice-relay`, whose rulings it judges.
+
+use super::Violation;
+use lattice_protocol::{
+    Approval, Beacon, BlockId, Book, Candidate, ChainName, Claim, Digest, Entry, Header, Level,
+    Roster, Ruling, RulingKind, SOUNDNESS_BITS, Serial, Tip, ValidatorIndex, Verdict,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// What the log says about one included block.
+pub struct Included {
+    pub header: Header,
+    height: u64,
+    claims: BTreeMap<ValidatorIndex, Claim>,
+    approvers: BTreeSet<ValidatorIndex>,
+    /// A double voter is here twice, so these counts are upper bounds.
+    votes: BTreeSet<(ValidatorIndex, Verdict)>,
+    pub accuser: Option<ValidatorIndex>,
+    pub upheld: bool,
+    pub ending: Option<RulingKind>,
+}
+
+impl Included {
+    pub fn is_disputed(&self) -> bool {
+        self.accuser.is_some() && !self.upheld && self.ending.is_none()
+    }
+
+    fn count(&self, verdict: Verdict) -> usize {
+        self.votes.iter().filter(|vote| vote.1 == verdict).count()
+    }
+}
+
+pub struct Ledger {
+    roster: Arc<Roster>,
+    /// By serial.
+    pub blocks: Vec<Included>,
+    /// Each book, and the first serial for which it came in time.
+    books: BTreeMap<(ValidatorIndex, u64), (Book, Serial)>,
+    beacons: BTreeMap<u64, Beacon>,
+    finalized: BTreeMap<ChainName, Tip>,
+    pub disabled: BTreeSet<ValidatorIndex>,
+    /// Accusations at this height that must open a dispute.
+    accusations: Vec<Serial>,
+}
+
+impl Ledger {
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let chains = roster.genesis().chains.iter();
+        Self {
+            finalized: chains.map(|chain| (chain.name.clone(), chain.origin())).collect(),
+            roster,
+            blocks: Vec::new(),
+            books: BTreeMap::new(),
+            beacons: BTreeMap::new(),
+            disabled: BTreeSet::new(),
+            accusations: Vec::new(),
+        }
+    }
+
+    /// Notes an entry. One that is not genuine counts for nothing.
+    pub fn read(&mut self, height: u64, entry: &Entry) -> Result<(), Violation> {
+        let roster = self.roster.clone();
+        match entry {
+            Entry::Candidate(candidate) => return self.include(height, candidate),
+            Entry::Book(book) if book.check(&roster).is_ok() => {
+                let dated = (book.body.clone(), self.blocks.len() as Serial);
+                self.books.entry((book.body.validator, book.body.number)).or_insert(dated);
+            }
+            Entry::Beacon(beacon) if beacon.check(&roster).is_ok() => {
+                self.beacons.insert(beacon.height, *beacon);
+            }
+            Entry::Claim(claim) => self.claim(claim),
+            Entry::Approval(approval) => self.approve(approval),
+            Entry::Votes(votes) if votes.check(&roster).is_ok() => {
+                for &(serial, verdict) in &votes.body.verdicts {
+                    self.vote(votes.body.validator, serial, verdict);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The log says that a dispute on `block` has opened.
+    pub fn accused(&mut self, block: BlockId, accuser: ValidatorIndex) {
+        let pending = |one: &&mut Included| one.ending.is_none() && one.header.id() == block;
+        self.blocks.iter_mut().find(pending).into_iter().for_each(|b| b.accuser = Some(accuser));
+    }
+
+    /// Judges a ruling that follows the entries read so far.
+    pub fn rule(&mut self, ruling: &Ruling) -> Result<(), Violation> {
+        let wrong = |why| Err(Violation::BadRuling(ruling.block, why));
+        let is_it = |block: &&Included| block.header.id() == ruling.block && block.ending.is_none();
+        let Some(block) = self.blocks.get(ruling.serial as usize).filter(is_it) else {
+            return wrong("it is not pending");
+        };
+        let enough = |verdict| block.count(verdict) >= self.two_thirds();
+        match ruling.kind {
+            RulingKind::Final => {
+                self.may_be_final(block).map_err(|why| Violation::EarlyFinal(ruling.block, why))?;
+                self.finalized.insert(block.header.chain.clone(), block.header.tip());
+            }
+            RulingKind::Invalid if !enough(Verdict::Invalid) => return wrong("too few votes"),
+            RulingKind::Upheld if !enough(Verdict::Valid) => return wrong("too few votes"),
+            RulingKind::Orphaned if !self.descends_from_invalid(&block.header) => {
+                return wrong("no ancestor is invalid");
+            }
+            _ => {}
+        }
+        let block = &mut self.blocks[ruling.serial as usize];
+        match ruling.kind {
+            RulingKind::Upheld => block.upheld = true,
+            ending => block.ending = Some(ending),
+        }
+        Ok(())
+    }
+
+    /// Checks that this height's accusations were heard.
+    pub fn end_height(&mut self) -> Result<(), Violation> {
+        let accused = self.accusations.drain(..).map(|serial| &self.blocks[serial as usize]);
+        let ignored = accused.into_iter().find(|b| b.accuser.is_none());
+        let wrong = |b: &Included| Violation::BadRuling(b.header.id(), "its accuser was ignored");
+        ignored.map(wrong).map_or(Ok(()), Err)
+    }
+
+    fn two_thirds(&self) -> usize {
+        (2 * self.roster.genesis().validators.len()).div_ceil(3)
+    }
+
+    fn include(&mut self, height: u64, candidate: &Candidate) -> Result<(), Violation> {
+        let Candidate { header, backings, saved } = candidate;
+        let (roster, id) = (&self.roster, header.body.id());
+        let backed = backings.iter().all(|one| one.body.block == id && one.check(roster).is_ok());
+        let backers = backings.each_ref().map(|backing| backing.body.validator);
+        let thrown_out =
+            |b: &Included| b.ending == Some(RulingKind::Invalid) && b.header == header.body;
+        let flaws = [
+            (header.check(roster).is_err(), "its producer did not sign it"),
+            (!backed || backers[0] == backers[1], "two validators did not back it"),
+            (backers.iter().any(|one| self.disabled.contains(one)), "a backer is disabled"),
+            (saved.signers.len() < self.two_thirds(), "it has too few receipts"),
+            (saved.check(roster, &id).is_err(), "its saved certificate is false"),
+            (self.blocks.iter().any(thrown_out), "it had been found invalid"),
+        ];
+        self.blocks.push(Included {
+            header: header.body.clone(),
+            height,
+            claims: BTreeMap::new(),
+            approvers: BTreeSet::new(),
+            votes: BTreeSet::new(),
+            accuser: None,
+            upheld: false,
+            ending: None,
+        });
+        let flaw = flaws.into_iter().find(|flaw| flaw.0);
+        flaw.map_or(Ok(()), |flaw| Err(Violation::BadInclusion(id, flaw.1)))
+    }
+
+    fn claim(&mut self, claim: &Claim) {
+        let book = self.books.get(&(claim.validator, Book::covering(claim.serial)));
+        let genuine = book
+            .is_some_and(|(book, from)| *from <= claim.serial && claim.opens(&self.roster, book));
+        if let Some(block) = self.blocks.get_mut(claim.serial as usize).filter(|_| genuine) {
+            block.claims.insert(claim.validator, claim.clone());
+        }
+    }
+
+    fn approve(&mut self, approval: &Approval) {
+        let Some(block) = self.blocks.get_mut(approval.serial as usize) else { return };
+        let lock = block.claims.get(&approval.validator).map(|claim| claim.lock);
+        let opened: Digest = approval.lock(&self.roster);
+        if lock == Some(opened) && !self.disabled.contains(&approval.validator) {
+            block.approvers.insert(approval.validator);
+        }
+    }
+
+    fn vote(&mut self, voter: ValidatorIndex, serial: Serial, verdict: Verdict) {
+        // The log may be more willing than this to hear an accuser, but never less.
+        let busy = self.blocks.iter().any(|block| {
+            block.ending.is_none() && !block.upheld && block.votes.contains(&(voter, verdict))
+        });
+        let Some(block) = self.blocks.get_mut(serial as usize) else { return };
+        block.votes.insert((voter, verdict));
+        let able = !busy && !self.disabled.contains(&voter);
+        if verdict == Verdict::Invalid && able && block.ending.is_none() {
+            self.accusations.push(serial);
+        }
+    }
+
+    fn may_be_final(&self, block: &Included) -> Result<(), &'static str> {
+        let (header, parent) = (&block.header, self.finalized.get(&block.header.chain));
+        let claimed =
+            Tip { number: header.number - 1, id: header.parent, head: header.parent_head };
+        if parent != Some(&claimed) {
+            return Err("it does not follow from its chain's last final block");
+        }
+        if block.is_disputed() {
+            return Err("a dispute on it is open");
+        }
+        let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
+        let tranche = |one| block.claims[one].tranche(&self.roster, &header.id(), beacon);
+        let tranches: Vec<_> = block.approvers.iter().map(tranche).collect();
+        let faulty = self.roster.genesis().validators.len() / 3;
+        let reached =
+            |level| tranches.iter().filter(|&&t| t <= level).count() >= need(faulty, level);
+        (1..=100).any(reached).then_some(()).ok_or("it has no approval certificate")
+    }
+
+    fn descends_from_invalid(&self, header: &Header) -> bool {
+        let dropped = |id: BlockId| {
+            let last = self.blocks.iter().rfind(|block| block.header.id() == id);
+            matches!(last.and_then(|b| b.ending), Some(RulingKind::Invalid | RulingKind::Orphaned))
+        };
+        dropped(header.parent)
+    }
+}
+
+/// R6 in floating point: the least t with P[Binomial(faulty, level / 100) >= t] <= 2^-30 / 100.
+fn need(faulty: usize, level: Level) -> usize {
+    let chance = f64::from(level) / 100.0;
+    let exactly = |k: usize| {
+        let ways: f64 = (0..k).map(|i| (faulty - i) as f64 / (i + 1) as f64).product();
+        ways * chance.powi(k as i32) * (1.0 - chance).powi((faulty - k) as i32)
+    };
+    let allowed = 0.5f64.powi(SOUNDNESS_BITS as i32) / 100.0;
+    let rare = |&t: &usize| (t..=faulty).map(exactly).sum::<f64>() <= allowed;
+    (1..=faulty).find(rare).unwrap_or(faulty + 1)
+}
+
+#[cfg(test)]
+#[test]
+fn need_agrees_with_the_design() {
+    assert_eq!([8, 16, 22, 100].map(|level| need(200, level)), [48, 72, 88, 201]);
+}

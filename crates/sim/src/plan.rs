@@ -1,0 +1,193 @@
+//! What a seed stands for: a network, its liars, its producers, and a storm of faults.
+
+use crate::{Conduct, Setup, Weather};
+use lattice_adversary::Behaviour;
+use lattice_protocol::{Committee, ValidatorIndex};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+/// Something that happens to one validator's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    /// The process dies, and its unsynced writes stay in the machine's cache.
+    Kill,
+    /// The power fails: unsynced writes are kept, lost or torn.
+    Crash,
+    /// The power fails just before the nth disk operation from now.
+    CrashAt(u64),
+    Pause,
+    Wipe,
+    /// The disk is replaced with a copy from this much earlier.
+    Rollback {
+        age_ms: u64,
+    },
+    /// Bits flip under the running validator, or just before a restart.
+    Rot {
+        bits: u32,
+        restart: bool,
+    },
+    FailSync(u64),
+    FailWrite(u64),
+    FullDisk,
+    Skew {
+        ms: i64,
+    },
+    /// Each slice of a check takes up to this long.
+    Slow {
+        ms: u64,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Machines(Vec<ValidatorIndex>, Mishap),
+    Partition {
+        side: Vec<ValidatorIndex>,
+        one_way: bool,
+    },
+    Weather(Weather),
+    /// One lane's messages to these validators are held back, and all arrive at the end.
+    HoldBack {
+        lane: usize,
+        to: Vec<ValidatorIndex>,
+    },
+}
+
+/// A fault, and when it begins and is undone.
+#[derive(Clone, Debug)]
+pub struct Episode {
+    pub at_ms: u64,
+    pub for_ms: u64,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    /// When the liars begin to lie.
+    pub lies_from_ms: u64,
+    /// Whether the liars are so many that progress needs their help, and so stop with the storm.
+    pub liars_repent: bool,
+    pub episodes: Vec<Episode>,
+    /// All faults are undone by then.
+    pub storm_ms: u64,
+}
+
+impl Plan {
+    pub fn new(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10].choose(rng).expect("sizes");
+        let committee = Committee::new(size);
+        let mut everyone: Vec<_> = committee.indices().collect();
+        everyone.shuffle(rng);
+
+        // Liars and validators that lose data share one budget, since each counts as faulty.
+        let spare = size - committee.quorum();
+        let liars = match rng.random_range(0..4) {
+            0 => 0,
+            1 => rng.random_range(0..=spare),
+            _ => committee.faulty(),
+        };
+        let frail = everyone[liars..spare.max(liars)].to_vec();
+        let shared = behaviours(rng, 0.3);
+        let own = |&liar| (liar, [shared.clone(), behaviours(rng, 0.08)].concat());
+        let liars: Vec<_> = everyone[..liars].iter().map(own).collect();
+
+        let mut chains = vec![Conduct::Honest; rng.random_range(1..=2)];
+        if rng.random_bool(if liars.len() > 1 { 0.9 } else { 0.4 }) {
+            chains.push(Conduct::Invalid);
+        }
+        let others = [Conduct::Equivocate, Conduct::Oversize, Conduct::ForgeParent, Conduct::Flood];
+        chains.extend(others.choose(rng).filter(|_| rng.random_bool(0.5)));
+
+        let storm_ms = rng.random_range(6_000..16_000);
+        let mut storm = Storm { rng, everyone, frail, storm_ms };
+        let episodes = (0..storm.rng.random_range(0..8)).map(|_| storm.episode()).collect();
+        let (lies_from_ms, liars_repent) = (rng.random_range(0..3000), liars.len() > spare);
+        let setup = Setup {
+            liars,
+            chains,
+            pace_ms: *[400, 700, 1000].choose(rng).expect("paces"),
+            period_heights: *[5, 12, 60].choose(rng).expect("periods"),
+            sync_ms: *[0, 3, 30].choose(rng).expect("latencies"),
+            ..Setup::new(seed, size as ValidatorIndex)
+        };
+        Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
+    }
+}
+
+/// Each behaviour with this chance. Those that bring invalid blocks onto the log come more often,
+/// and silence less, because it hides all others.
+fn behaviours(rng: &mut ChaCha8Rng, chance: f64) -> Vec<Behaviour> {
+    let weight = |behaviour| match behaviour {
+        Behaviour::BackInvalid | Behaviour::BadEncoding | Behaviour::ApproveBlindly => 2.2,
+        Behaviour::Silent => 0.3,
+        _ => 1.0,
+    };
+    Behaviour::ALL.into_iter().filter(|&one| rng.random_bool(chance * weight(one))).collect()
+}
+
+struct Storm<'a> {
+    rng: &'a mut ChaCha8Rng,
+    everyone: Vec<ValidatorIndex>,
+    /// The validators that may lose synced data.
+    frail: Vec<ValidatorIndex>,
+    storm_ms: u64,
+}
+
+impl Storm<'_> {
+    fn episode(&mut self) -> Episode {
+        let at_ms = self.rng.random_range(0..self.storm_ms);
+        let longest_ms = *[300, 3000, 10_000].choose(self.rng).expect("lengths");
+        let for_ms = self.rng.random_range(0..longest_ms).min(self.storm_ms - at_ms);
+        Episode { at_ms, for_ms, fault: self.fault() }
+    }
+
+    fn fault(&mut self) -> Fault {
+        if let Some(&victim) = self.frail.choose(self.rng).filter(|_| self.rng.random_bool(0.4)) {
+            return Fault::Machines(vec![victim], self.loss_of_data());
+        }
+        match self.rng.random_range(0..12) {
+            0 => Fault::Machines(self.everyone.clone(), Mishap::Crash),
+            1 => Fault::Partition { side: self.some(), one_way: self.rng.random_bool(0.3) },
+            2 => Fault::HoldBack { lane: self.rng.random_range(0..4), to: self.some() },
+            3 | 4 => Fault::Weather(Weather {
+                delay_ms: *[50, 300, 1500].choose(self.rng).expect("delays"),
+                loss: self.rng.random_range(0.0..0.4),
+                repeats: self.rng.random_range(0.0..0.2),
+                stragglers: self.rng.random_range(0.0..0.1),
+            }),
+            _ => Fault::Machines(self.some(), self.mishap()),
+        }
+    }
+
+    fn mishap(&mut self) -> Mishap {
+        match self.rng.random_range(0..11) {
+            0 => Mishap::Kill,
+            1 | 2 => Mishap::Crash,
+            3 | 4 => Mishap::CrashAt(self.rng.random_range(1..40)),
+            5 => Mishap::Pause,
+            6 => Mishap::FailSync(self.rng.random_range(1..10)),
+            7 => Mishap::FailWrite(self.rng.random_range(1..10)),
+            8 => Mishap::FullDisk,
+            9 => Mishap::Skew { ms: self.rng.random_range(-3000..3000) },
+            _ => Mishap::Slow { ms: self.rng.random_range(100..3000) },
+        }
+    }
+
+    fn loss_of_data(&mut self) -> Mishap {
+        match self.rng.random_range(0..7) {
+            0 | 1 => Mishap::Wipe,
+            2 | 3 => Mishap::Rollback { age_ms: self.rng.random_range(100..8000) },
+            4 | 5 => Mishap::Rot { bits: self.rng.random_range(1..30), restart: self.rng.random() },
+            _ => Mishap::Skew { ms: 3 * 24 * 3600 * 1000 },
+        }
+    }
+
+    /// Mostly one or two validators, but any number up to all.
+    fn some(&mut self) -> Vec<ValidatorIndex> {
+        let most = if self.rng.random_bool(0.6) { 2 } else { self.everyone.len() };
+        let count = self.rng.random_range(1..=most);
+        self.everyone.sample(self.rng, count).copied().collect()
+    }
+}

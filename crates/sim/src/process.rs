@@ -1,0 +1,99 @@
+//! One run of a validator, as an operating system sees it: it can be frozen, and it can die.
+
+use lattice_protocol::ValidatorIndex;
+use lattice_store::disk::Overseer;
+use lattice_validator::Handle;
+use parking_lot::Mutex;
+use std::{
+    cell::RefCell,
+    panic::{self, AssertUnwindSafe},
+    sync::Once,
+    task::Waker,
+};
+
+/// Why a validator stopped by itself.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Death {
+    #[error("{0}")]
+    Error(String),
+    #[error("it {0}")]
+    Panic(String),
+}
+
+#[derive(Default)]
+struct Life {
+    handle: Option<Handle>,
+    /// The tasks that wait to be thawed, while it is frozen.
+    frozen: Option<Vec<Waker>>,
+    death: Option<Death>,
+}
+
+pub struct Process {
+    span: tracing::Span,
+    life: Mutex<Life>,
+}
+
+thread_local! {
+    /// Present while a validator's task runs on this thread: what it said if it panicked.
+    static LAST_WORDS: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+impl Process {
+    pub fn new(index: ValidatorIndex) -> Self {
+        // The engine panics when its disk fails, which is expected here and not worth printing.
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let usual = panic::take_hook();
+            panic::set_hook(Box::new(move |info| {
+                LAST_WORDS.with_borrow_mut(|words| match words {
+                    Some(words) => *words = info.to_string(),
+                    None => usual(info),
+                });
+            }));
+        });
+        Self { span: tracing::error_span!(parent: None, "v", index), life: Mutex::default() }
+    }
+
+    /// `None` while it starts, is frozen or is dead.
+    pub fn handle(&self) -> Option<Handle> {
+        let life = self.life.lock();
+        life.handle.clone().filter(|_| life.frozen.is_none() && life.death.is_none())
+    }
+
+    pub fn set_handle(&self, handle: Option<Handle>) {
+        self.life.lock().handle = handle;
+    }
+
+    pub fn freeze(&self) {
+        self.life.lock().frozen.get_or_insert_default();
+    }
+
+    pub fn thaw(&self) {
+        self.life.lock().frozen.take().into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn die(&self, death: Death) {
+        self.life.lock().death.get_or_insert(death);
+    }
+
+    pub fn death(&self) -> Option<Death> {
+        self.life.lock().death.clone()
+    }
+}
+
+impl Overseer for Process {
+    fn oversee(&self, waker: &Waker, step: &mut dyn FnMut()) {
+        match &mut *self.life.lock() {
+            Life { death: Some(_), .. } => return,
+            Life { frozen: Some(waiting), .. } => return waiting.push(waker.clone()),
+            _ => {}
+        }
+        let _entered = self.span.enter();
+        LAST_WORDS.set(Some(String::new()));
+        let ended = panic::catch_unwind(AssertUnwindSafe(step));
+        let words = LAST_WORDS.take().unwrap_or_default();
+        if ended.is_err() {
+            self.die(Death::Panic(words));
+        }
+    }
+}

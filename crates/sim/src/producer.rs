@@ -1,0 +1,225 @@
+//! Producers of tiny toy blocks, honest and not. They call validators directly, without HTTP.
+
+use crate::{Setup, Truth, machine::Site};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use futures::future::{join_all, select};
+use lattice_adversary::{Behaviour, producer};
+use lattice_erasure::Code;
+use lattice_executor::toy;
+use lattice_protocol::{
+    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SigningKey, Tip, ValidatorIndex,
+};
+use lattice_relay::State;
+use lattice_validator::HandIn;
+use parking_lot::Mutex;
+use rand::{
+    Rng, RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+const INTERVAL_MS: u32 = 2000;
+const LIMITS: Limits = Limits { fuel: 100_000, memory_bytes: 1 << 20, bundle_bytes: 2000 };
+const PATIENCE: Duration = Duration::from_secs(4);
+
+static RULES: LazyLock<Rules> =
+    LazyLock::new(|| Rules { module: toy::module(0).into(), limits: LIMITS });
+
+pub(crate) fn registration(index: usize, key: &SigningKey) -> Registration {
+    let name = format!("chain-{index}").parse().expect("a good name");
+    Registration {
+        interval_ms: INTERVAL_MS,
+        ..Registration::new(name, key.public(), RULES.clone())
+    }
+}
+
+/// How a producer behaves when it works by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    /// Takes wrong heads and bad encodings to colluding backers, and builds on them.
+    Invalid,
+    /// Hands two blocks on one parent to different backers.
+    Equivocate,
+    Oversize,
+    /// Starts from a parent head of its own choosing.
+    ForgeParent,
+    Flood,
+}
+
+/// What is wrong with a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    WrongHead,
+    BadEncoding,
+    OutOfFuel,
+    TooLarge,
+    /// The rules accept it (R1), so only the log can refuse it (R4).
+    ForgedParent,
+}
+
+#[derive(Clone)]
+pub struct Producer {
+    pub conduct: Conduct,
+    pub chain: Registration,
+    site: Arc<Site>,
+    key: SigningKey,
+    liars: Vec<(ValidatorIndex, Vec<Behaviour>)>,
+    rng: Arc<Mutex<ChaCha8Rng>>,
+    retired: Arc<Mutex<bool>>,
+}
+
+impl Producer {
+    pub(crate) fn new(
+        site: Arc<Site>,
+        setup: &Setup,
+        index: usize,
+        key: SigningKey,
+        seed: u64,
+    ) -> Self {
+        Self {
+            conduct: setup.chains[index],
+            chain: registration(index, &key),
+            site,
+            key,
+            liars: setup.liars.clone(),
+            rng: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))),
+            retired: Arc::default(),
+        }
+    }
+
+    /// Makes it stop making blocks. An honest one still delivers those that it has made.
+    pub fn retire(&self) {
+        *self.retired.lock() = true;
+    }
+
+    /// The chain's newest included block, as far as any honest validator that is up knows.
+    pub fn tip(&self) -> Tip {
+        let included = |state: Arc<State>| Some(state.chain(&self.chain.name)?.included);
+        self.state().and_then(included).unwrap_or(self.chain.origin())
+    }
+
+    /// Makes a block, and tells the checker the truth about it.
+    pub fn make(&self, parent: Tip, flaw: Option<Flaw>) -> Arc<Truth> {
+        let (roster, rng) = (&self.site.roster, &mut *self.rng.lock());
+        let most = LIMITS.bundle_bytes as usize;
+        let len = if flaw == Some(Flaw::TooLarge) { most + 1 } else { rng.random_range(4..=most) };
+        let mut bundle = vec![0; len];
+        rng.fill_bytes(&mut bundle);
+        toy::set_cost(&mut bundle, if flaw == Some(Flaw::OutOfFuel) { 50_000 } else { 10 });
+        let forged = flaw == Some(Flaw::ForgedParent);
+        let parent_head = if forged { Head(rng.random()) } else { parent.head };
+        let code = Code::new(roster.committee().size(), roster.committee().data_chunks());
+        let mut chunks = code.encode(&bundle);
+        let header = Header {
+            chain: self.chain.name.clone(),
+            number: parent.number + 1,
+            parent: parent.id,
+            parent_head,
+            head: Head(toy::head(0, parent_head.0, &bundle)),
+            rules: self.chain.rules.hash(),
+            bundle_bytes: len as u32,
+            chunk_root: Digest(chunks.root()),
+        };
+        let header = match flaw {
+            Some(Flaw::WrongHead) => producer::wrong_head(roster, &self.key, header),
+            Some(Flaw::BadEncoding) => {
+                chunks = producer::spoiled(roster, &bundle);
+                producer::bad_encoding(roster, &self.key, header, &bundle)
+            }
+            _ => KeySigned::new(roster, &self.key, header),
+        };
+        let truth = Arc::new(Truth { header, bundle: Bytes::from(bundle), chunks, flaw });
+        self.site.checker.made(truth.clone());
+        truth
+    }
+
+    /// Hands a block in to up to three backers: colluding ones if it needs them and they exist.
+    pub fn hand_in(&self, truth: &Arc<Truth>) {
+        let Some(state) = self.state() else { return };
+        let mut group = state.backers(&self.site.roster, &self.chain.name);
+        group.shuffle(&mut *self.rng.lock());
+        if let Some(flaw) = truth.flaw {
+            let spoiled = flaw == Flaw::BadEncoding;
+            let needed = if spoiled { Behaviour::BadEncoding } else { Behaviour::BackInvalid };
+            let colludes = |v: &u16| self.liars.iter().any(|l| l.0 == *v && l.1.contains(&needed));
+            let colluders = group.iter().filter(|v| colludes(v)).count();
+            group.sort_by_key(|backer| !colludes(backer));
+            group.truncate(colluders.max(2));
+        }
+        group.truncate(3);
+        self.hand_in_to(truth, group);
+    }
+
+    /// Hands a block in to these backers, without waiting for their answers.
+    pub fn hand_in_to(&self, truth: &Arc<Truth>, backers: Vec<ValidatorIndex>) {
+        let (site, truth) = (self.site.clone(), truth.clone());
+        self.site.context.child("hand_in").spawn(|context| async move {
+            let ask = async |&backer: &ValidatorIndex| {
+                let Some(handle) = site.handle(backer) else { return };
+                let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+                match handle.hand_in(HandIn { header, backers: backers.clone(), bundle }).await {
+                    Ok(candidate) => site.checker.confirmed(&candidate),
+                    Err(why) => tracing::debug!(backer, id = ?truth.id(), %why, "SIM declined"),
+                }
+            };
+            let asks: Vec<_> = backers.iter().map(ask).collect();
+            select(pin!(join_all(asks)), pin!(context.sleep(PATIENCE))).await;
+        });
+    }
+
+    pub(crate) async fn work(self) {
+        // Honest blocks that are not known to be included yet, oldest first.
+        let mut undelivered = VecDeque::new();
+        let mut newest = self.chain.origin();
+        loop {
+            let pause_ms = self.rng.lock().random_range(INTERVAL_MS / 2..INTERVAL_MS * 3 / 2);
+            self.site.context.sleep(Duration::from_millis(pause_ms.into())).await;
+            let (retired, tip) = (*self.retired.lock(), self.tip());
+            if self.conduct != Conduct::Honest {
+                if retired {
+                    return;
+                }
+                self.misbehave(tip);
+                continue;
+            }
+            undelivered.retain(|truth: &Arc<Truth>| truth.header.body.number > tip.number);
+            if !retired && undelivered.len() < 3 {
+                let truth = self.make(newest, None);
+                newest = truth.header.body.tip();
+                self.site.checker.owed(truth.id());
+                undelivered.push_back(truth);
+            }
+            undelivered.iter().for_each(|truth| self.hand_in(truth));
+        }
+    }
+
+    fn misbehave(&self, mut tip: Tip) {
+        let (flaws, count): (&[_], _) = match self.conduct {
+            Conduct::Invalid => (&[Some(Flaw::WrongHead), Some(Flaw::BadEncoding), None], 2),
+            Conduct::Oversize => (&[Some(Flaw::OutOfFuel), Some(Flaw::TooLarge), None], 1),
+            Conduct::ForgeParent => (&[Some(Flaw::ForgedParent), None], 1),
+            Conduct::Equivocate => (&[None], 2),
+            Conduct::Flood | Conduct::Honest => (&[None], 4),
+        };
+        for _ in 0..count {
+            let flaw = *flaws.choose(&mut *self.rng.lock()).expect("flaws");
+            let truth = self.make(tip, flaw);
+            self.hand_in(&truth);
+            if self.conduct != Conduct::Equivocate {
+                tip = truth.header.body.tip();
+            }
+        }
+    }
+
+    fn state(&self) -> Option<Arc<State>> {
+        self.site.honest_handles().map(|handle| handle.state()).max_by_key(|state| state.height())
+    }
+}
