@@ -57,6 +57,7 @@ impl Follower {
         shared.archive.file(&shared.roster, &finalized).await?;
         shared.newest.lock().state = state.clone();
         let _ = shared.finalized.send(finalized.clone());
+        shared.meters.follow(shared.me, &finalized);
         for ruled in &finalized.ruled {
             shared.chunks.extend(&ruled.ruling.block, state.time_ms()).await?;
             if ruled.ruling.kind == RulingKind::Final {

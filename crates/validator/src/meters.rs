@@ -2,10 +2,14 @@
 
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{Counter, CounterFamily, Gauge, GaugeFamily, MetricsExt},
+    telemetry::metrics::{Counter, CounterFamily, Gauge, GaugeFamily, Histogram, MetricsExt},
 };
+use lattice_log::Finalized;
+use lattice_protocol::{RulingKind, ValidatorIndex};
 
 type Label = [(&'static str, &'static str); 1];
+
+const WAIT_BUCKETS_S: [f64; 12] = [0.25, 0.5, 1., 1.5, 2., 3., 4., 6., 12., 20., 30., 60.];
 
 #[derive(Clone)]
 pub struct Meters {
@@ -16,6 +20,12 @@ pub struct Meters {
     pub checks_begun: Counter,
     pub alarms: Counter,
     pub chunks_restored: Counter,
+    pending: Gauge,
+    disputes: Gauge,
+    disabled: Gauge,
+    quiet: Gauge,
+    invalid: Counter,
+    wait: Histogram,
     done: CounterFamily<Label>,
     dropped: CounterFamily<Label>,
     queued: GaugeFamily<Label>,
@@ -31,9 +41,30 @@ impl Meters {
             checks_begun: context.counter("checks_begun", "Checks begun for approval"),
             alarms: context.counter("alarms", "Final blocks that this validator found invalid"),
             chunks_restored: context.counter("chunks_restored", "Chunks rebuilt by repair"),
+            pending: context.gauge("pending", "Included blocks that have not ended"),
+            disputes: context.gauge("disputes", "Open disputes"),
+            disabled: context.gauge("disabled", "1 if this validator is disabled"),
+            quiet: context.gauge("quiet", "1 while this validator's claims are not relied on"),
+            invalid: context.counter("invalid", "Blocks that a dispute found invalid"),
+            wait: context.histogram("wait_seconds", "From inclusion to finality", WAIT_BUCKETS_S),
             done: context.family("done", "Duties done, by stage"),
             dropped: context.family("dropped", "Messages and requests turned away, by reason"),
             queued: context.family("queued", "Items in each bounded queue"),
+        }
+    }
+
+    pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {
+        self.pending.set(state.pending().count() as i64);
+        self.disputes.set(state.pending().filter(|block| block.is_disputed()).count() as i64);
+        self.disabled.set(state.is_disabled(me).into());
+        self.quiet.set(state.is_quiet(me).into());
+        for ruled in ruled {
+            let wait_ms = state.time_ms().saturating_sub(ruled.timeline.included_ms);
+            match ruled.ruling.kind {
+                RulingKind::Final => self.wait.observe(wait_ms as f64 / 1000.0),
+                RulingKind::Invalid => _ = self.invalid.inc(),
+                RulingKind::Upheld | RulingKind::Orphaned => {}
+            }
         }
     }
 

@@ -1,0 +1,96 @@
+# Prometheus alert rules for validators that are scraped as the job `lattice`.
+# docs/operating.md says what to do about each.
+groups:
+  - name: lattice
+    rules:
+      - alert: LatticeAlarm
+        expr: lattice_alarms_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It found a final block invalid. Check that block on another machine, and tell everybody."
+
+      - alert: LatticeDown
+        expr: up{job="lattice"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It does not answer."
+
+      - alert: LatticeNotVoting
+        expr: lattice_synced == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It is starting, fenced or behind. Run `lattice doctor`."
+
+      - alert: LatticeLogStalled
+        expr: lattice_lag_ms > 30000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It has seen no relay block for 30 s. It is cut off, or the network has no quorum."
+
+      - alert: LatticeDisabled
+        expr: lattice_disabled == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It signed on the losing side of a dispute. See /v1/offences."
+
+      - alert: LatticeDisputesLinger
+        expr: min_over_time(lattice_disputes[5m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Disputes have been open for five minutes without a break."
+
+      - alert: LatticeInvalidBlock
+        expr: increase(lattice_invalid_total[10m]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }}: A dispute stopped an invalid block."
+
+      - alert: LatticeSlowFinality
+        expr: histogram_quantile(0.99, rate(lattice_wait_seconds_bucket[5m])) > 12
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: One block in a hundred waits over 12 s after its inclusion."
+
+      - alert: LatticeLosingPeers
+        expr: lattice_peers < 0.8 * max_over_time(lattice_peers[1d])
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: A fifth of its peers are gone. The log stops when a third are."
+
+      - alert: LatticeQuiet
+        expr: avg_over_time(lattice_quiet[15m]) > 0.3
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Its checks are often too late. Run `lattice doctor`."
+
+      - alert: LatticeChecksPileUp
+        expr: lattice_queued{queue="workers"} > 64
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Checks wait for a worker. It needs more cores."
+
+      - alert: LatticeRepairStuck
+        expr: lattice_queued{queue="repair"} > 0 unless ignoring (queue) increase(lattice_chunks_restored_total[15m]) > 0
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: It lacks chunks, and is restoring none."
+
+      - alert: LatticeDamagedRecords
+        expr: lattice_chunks_damaged_total + lattice_archive_damaged_total + lattice_verdicts_damaged_total + lattice_log_archive_store_damaged_total > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Records failed their checksums since it started. Check the disk."
+
+      - alert: LatticeLogOverloaded
+        expr: rate(lattice_log_dropped_total[5m]) > 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: The log drops messages because its queues are full."
