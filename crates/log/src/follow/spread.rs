@@ -174,7 +174,7 @@ mod tests {
         for size in [9, 10, 99, 599, 1023] {
             let peers: Vec<_> = (0..size).collect();
             let plan = relay_plan(&peers, 1 << 20);
-            let mut reached = Vec::new();
+            let mut reached = Vec::<ValidatorIndex>::new();
             for (to, forward) in &plan {
                 let To::One(relayer) = to else { panic!("{size} peers were sent it directly") };
                 assert!(forward.len() <= MAX_FORWARD && plan.len() <= MAX_FORWARD);

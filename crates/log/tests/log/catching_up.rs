@@ -50,7 +50,7 @@ fn far_behind_it_jumps_to_a_snapshot_and_restarts_from_its_own() {
         net.start(2);
         net.advance(2, 4000).await;
         let starts = net.world().runs[2].starts.clone();
-        assert!(matches!(starts[..], [0, 270..]), "{starts:?}");
+        assert!(matches!(starts[..], [0, jump] if jump >= 270), "{starts:?}");
 
         let top = net.top();
         (0..4).for_each(|validator| net.crash(validator));

@@ -350,3 +350,11 @@ impl Net {
         self.until("all advance", limit_ms, |net| running.iter().all(|&&v| there(net, v))).await;
     }
 }
+
+impl Drop for Net {
+    /// Each log's links point back at the world.
+    fn drop(&mut self) {
+        let mut world = self.world();
+        world.runs.iter_mut().for_each(|run| run.log = None);
+    }
+}

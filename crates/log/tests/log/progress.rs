@@ -55,7 +55,7 @@ fn the_same_seed_gives_the_same_log() {
 fn dead_and_frozen_leaders_are_passed_over_without_a_time_out() {
     run(16, 3, async |net| {
         net.advance(1, 3000).await;
-        [3, 9].map(|dead| net.crash(dead));
+        [3, 9].into_iter().for_each(|dead| net.crash(dead));
         net.world().frozen.extend([5, 12]);
         // Those that had announced themselves cost one time-out each.
         worst_entry_ms(net, 0, 8, 4 * LEADER_MS).await;
@@ -149,7 +149,8 @@ fn a_stalled_network_stays_quiet_and_moves_on_when_it_heals() {
         net.advance(1, 3000).await;
         net.world().frozen.extend(0..14);
         net.sleep(5000).await;
-        let (messages, top) = (net.world().messages, net.top());
+        let top = net.top();
+        let messages = net.world().messages;
         net.sleep(2200).await;
         // Two retries by 26 validators, each a vote and its certificates to 32 peers at most.
         assert!(net.world().messages - messages <= 2 * 26 * 4 * 32);
