@@ -5,7 +5,7 @@
 
 use super::{
     News, Standing,
-    ports::Channel,
+    ports::{Channel, sign_of_life},
     record::{Record, RecordFile},
     restart::{Handshake, Sightings},
     router::{Router, Sends},
@@ -302,13 +302,17 @@ impl<E: Runtime> Desk<E> {
                 self.shared.send_engine(To::One(from), &EngineMessage::Shown(shown));
             }
             EngineMessage::Shown(shown) => self.shown(from, shown),
-            EngineMessage::Ready { view } => self.shared.schedule.lock().note_ready(from, view),
+            EngineMessage::Ready { view } => {
+                self.shared.schedule.lock().note_ready(from, view);
+                self.pass_in(Channel::Votes, from, sign_of_life());
+            }
             _ if blocked => drop(self.shared.counters.refused.inc()),
             EngineMessage::Vote { vote, again } => {
                 let Some(about) = About::read(&vote) else { return };
                 self.sightings.note_vote(from, about, &vote);
-                let view = self.shared.schedule.lock().view();
-                let sends = self.router.heard(view, from, about, again);
+                let schedule = self.shared.schedule.lock();
+                let sends = self.router.heard(&schedule, from, (about, again), now_ms);
+                drop(schedule);
                 self.send(sends);
                 if !self.router.knows(about) {
                     self.pass_in(Channel::Votes, from, vote);

@@ -202,9 +202,9 @@ fn config(
         certification_timeout: ms(timing.certification_ms()),
         timeout_retry: ms(timing.patience_ms.div_ceil(2)),
         view_retention: ViewDelta::new(4),
-        // Early time-outs must be on for the schedule to pass over leaders.
+        // Early time-outs must be on for the schedule to pass over leaders. See `sign_of_life`.
         skip: SkipPolicy::Enabled {
-            timeout: ms(timing.certification_ms() + 1),
+            timeout: Duration::from_secs(365 * 24 * 3600),
             budget: SkipBudget::Fixed(NZU64!(64)),
         },
         fetch_timeout: NonZeroDuration::new_panic(ms(timing.patience_ms.div_ceil(2))),

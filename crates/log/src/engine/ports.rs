@@ -1,7 +1,7 @@
 //! The traits through which the engine talks to the world. Each only passes the word on.
 
 use super::{News, Question, desk::Note, scheme::Voice};
-use crate::handle::Shared;
+use crate::{handle::Shared, wire::Kind};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::Encode;
@@ -12,7 +12,7 @@ use commonware_consensus::{
         elector::{self, Dynamic, Elector, Input, Terms},
         types::{Activity, Certificate, Context},
     },
-    types::{Participant, Round},
+    types::{Epoch, Participant, Round, View},
 };
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_p2p::{
@@ -166,6 +166,15 @@ impl Blocker for Port {
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         ring::channel(NonZeroUsize::MIN).1
     }
+}
+
+/// A vote for a view that never comes. The engine drops it, but counts its sender as active.
+///
+/// The engine passes over leaders that it has not heard from, and with collectors it hears from
+/// few. Given this for each announcement, it leaves that decision to the schedule.
+pub fn sign_of_life() -> Bytes {
+    let never = Round::new(Epoch::zero(), View::new(u64::MAX / 2));
+    (Kind::Nullify as u8, never, Participant::new(0), [0u8; 48]).encode()
 }
 
 /// The engine's three channels.

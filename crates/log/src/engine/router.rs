@@ -81,7 +81,7 @@ impl Router {
     }
 
     fn wait_ms(&self, attempt: u32) -> u64 {
-        let first_ms = self.usual.overdue_ms(RETRY_LEAST_MS, self.timing.patience_ms);
+        let first_ms = self.usual.overdue_ms(RETRY_LEAST_MS, self.timing.patience_ms * 2 / 3);
         (first_ms << attempt.min(8)).min(self.timing.patience_ms.max(first_ms))
     }
 
@@ -121,7 +121,10 @@ impl Router {
             self.newest.insert(about.kind, (about.view, certificate.clone()));
         }
         if let Some(waited) = self.waiting.remove(&slot).filter(|_| about.kind != Kind::Nullify) {
-            self.usual.observe(now_ms.saturating_sub(waited.sent_ms));
+            // A wait that includes a retry measures our own timer. Counting it in full would let a
+            // few silent collectors lengthen every later wait.
+            let most_ms = if waited.attempt == 0 { u64::MAX } else { self.wait_ms(0) };
+            self.usual.observe(now_ms.saturating_sub(waited.sent_ms).min(most_ms));
         }
         let votes = self.collected.remove(&slot).map_or(0, |voters| voters.len());
         self.forget_before(schedule.view().saturating_sub(NEAR_VIEWS));
@@ -146,10 +149,20 @@ impl Router {
     }
 
     /// A peer's vote. If the peer is stuck where we are not, it gets what it lacks.
-    pub fn heard(&mut self, view: u64, from: ValidatorIndex, about: About, again: bool) -> Sends {
-        let slot = (about.view, about.kind);
-        if about.view.abs_diff(view) <= NEAR_VIEWS && !self.knows(about) {
-            self.collected.entry(slot).or_default().insert(from);
+    pub fn heard(
+        &mut self,
+        schedule: &Schedule,
+        from: ValidatorIndex,
+        (about, again): (About, bool),
+        now_ms: u64,
+    ) -> Sends {
+        if about.view.abs_diff(schedule.view()) <= NEAR_VIEWS && !self.knows(about) {
+            self.collected.entry((about.view, about.kind)).or_default().insert(from);
+        }
+        // The next leader has proposed, so the certificate that we wait for exists.
+        if about.view == schedule.view() + 1 && schedule.leader(about.view) == from {
+            let first_tries = self.waiting.values_mut().filter(|waiting| waiting.attempt == 0);
+            first_tries.for_each(|it| it.due_ms = it.due_ms.min(now_ms + RETRY_LEAST_MS));
         }
         let ahead = self.newest.values().filter(|(view, _)| again && *view >= about.view);
         ahead.map(|(_, bytes)| (To::One(from), EngineMessage::Certificate(bytes.clone()))).collect()

@@ -117,7 +117,10 @@ fn a_rolled_back_validator_is_fenced() {
             net.disks[2].restore(&old);
             // Its peers restart too, and answer from their disks.
             if size == 4 {
-                for peer in [0, 1, 3] { net.crash(peer); net.start(peer); }
+                for peer in [0, 1, 3] {
+                    net.crash(peer);
+                    net.start(peer);
+                }
             }
             net.start(2);
             net.advance(2, 10_000).await;
