@@ -40,6 +40,7 @@ struct Api {
         records::disputes,
         records::offences,
         records::events,
+        records::checks,
         records::relay_headers,
         records::relay_block,
         records::genesis
@@ -61,6 +62,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))
         .route("/v1/events", get(records::events))
+        .route("/v1/checks", get(records::checks))
         .route("/v1/relay/headers", get(records::relay_headers))
         .route("/v1/relay/{height}", get(records::relay_block))
         .route("/v1/genesis", get(records::genesis))

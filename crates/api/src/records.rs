@@ -169,6 +169,27 @@ pub async fn events(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub struct Serials {
+    /// The lowest serial wanted.
+    #[serde(default)]
+    from: u64,
+}
+
+/// The serials of the blocks that this validator lately began to check for approval.
+#[utoipa::path(get, path = "/v1/checks", params(Serials),
+    responses((status = 200, description = "Since it last started", body = Vec<u64>)))]
+pub async fn checks(
+    State(api): State<Arc<Api>>,
+    Query(Serials { from }): Query<Serials>,
+) -> Result<Response, Problem> {
+    let seat = api.limits.streams.take(1)?;
+    let mut serials = seat.hold(api.validator.checks_begun()).await?;
+    serials.retain(|&serial| serial >= from);
+    large(&api, json(&serials))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct Heights {
     from: u64,
     /// The last height wanted. By default the newest.

@@ -1,6 +1,6 @@
 //! A validator's own settings: a TOML file, overridden by `LATTICE_*` environment variables.
 
-use crate::files;
+use crate::{files, tape::Tape};
 use lattice_protocol::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -50,6 +50,8 @@ pub struct Config {
     /// `host:port` by validator index, for peers that are not where the genesis says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<ValidatorIndex, String>,
+    /// Where to keep the votes and entries that other validators send, for an audit.
+    pub tape: Option<Tape>,
 }
 
 impl Config {

@@ -9,6 +9,7 @@ pub mod keyfile;
 pub mod logs;
 mod process;
 mod seams;
+pub mod tape;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};

@@ -77,7 +77,10 @@ async fn serve(
         format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
     })?;
     let parts = Parts { context: context.child("seams"), roster, keys, me };
-    let network = join_mesh(&context.child("lattice"), door, config, &parts)?;
+    let mut network = join_mesh(&context.child("lattice"), door, config, &parts)?;
+    if let Some(tape) = &config.tape {
+        network = tape.attach(network).context("cannot open the tape")?;
+    }
     let network = seams.network(&parts, network);
     let workers = Threads::start(config.checker_count()).context("cannot start the workers")?;
     let workers = seams.workers(Arc::new(workers));

@@ -50,6 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         checkers: None,
         threads: None,
         peers: Default::default(),
+        tape: None,
     };
     if !args.rejoin {
         lattice_node::found(&args.home.join(&config.data))

@@ -18,8 +18,11 @@ macro_rules! commands {
     };
 }
 
+mod audit;
 mod ceremony;
 mod chain;
+mod devnet;
+mod drill;
 mod fetch;
 mod gateway;
 mod init;
@@ -32,6 +35,9 @@ mod watch;
 
 commands! {
     // Trying it out.
+    Devnet => devnet,
+    Drill => drill,
+    Audit => audit,
 
     // For a chain's team.
     Keygen => keygen,

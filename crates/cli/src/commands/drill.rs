@@ -1,0 +1,114 @@
+use super::audit::{Outputs, write};
+use anyhow::{Context, bail, ensure};
+use lattice_drill::{Hosts, Record, Run, Scenario, Tuning};
+use std::path::{Path, PathBuf};
+
+/// Play a scenario with one process for each validator, and audit what happened
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(value_name = "SCENARIO.toml")]
+    scenario: PathBuf,
+    #[command(flatten)]
+    outputs: Outputs,
+    /// Write what this host saw, for `lattice audit`
+    #[arg(long, value_name = "FILE.json")]
+    record: Option<PathBuf>,
+    /// Where to make the folder for the validators' disks [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Keep that folder, with the validators' logs
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    fit: Fit,
+    #[command(flatten)]
+    machines: Machines,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "In place of what fits this machine")]
+pub struct Fit {
+    /// The least time between two relay blocks
+    #[arg(long, env = "LATTICE_PACE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    pace_ms: Option<u32>,
+    /// How long, beyond the pace, a leader is waited for
+    #[arg(long, env = "LATTICE_PATIENCE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    patience_ms: Option<u32>,
+    /// Each validator's threads for checks
+    #[arg(long, env = "LATTICE_CHECKERS")]
+    checkers: Option<usize>,
+    /// Each validator's threads for the network, the log and the API
+    #[arg(long, env = "LATTICE_THREADS")]
+    threads: Option<usize>,
+}
+
+impl From<Fit> for Tuning {
+    fn from(Fit { pace_ms, patience_ms, checkers, threads }: Fit) -> Self {
+        Self { pace_ms, patience_ms, checkers, threads }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On many machines: give each the same, but for --place")]
+struct Machines {
+    /// Their names, as they know each other
+    #[arg(long, value_delimiter = ',', requires_all = ["place", "start_at", "record"])]
+    hosts: Vec<String>,
+    /// This machine's place in that list, from 0
+    #[arg(long, requires = "hosts")]
+    place: Option<usize>,
+    /// Seconds since 1970. The scenario starts then, or as soon after as the network is ready
+    #[arg(long, requires = "hosts", value_name = "UNIX")]
+    start_at: Option<u32>,
+    /// Every key derives from this and the start, so whoever knows both can forge anything
+    #[arg(long, env = "LATTICE_DRILL_SECRET", default_value = "", hide_env_values = true)]
+    secret: String,
+    /// The first of the ports to use: two for each validator, and one for each machine
+    #[arg(long, default_value_t = 7000)]
+    first_port: u16,
+}
+
+impl Machines {
+    fn hosts(self) -> Option<Hosts> {
+        let (place, start_at_ms) = (self.place?, u64::from(self.start_at?) * 1000);
+        let Self { hosts: names, secret, first_port, .. } = self;
+        Some(Hosts { names, place, start_at_ms, secret, first_port })
+    }
+}
+
+pub fn load(path: &Path) -> anyhow::Result<Scenario> {
+    Scenario::load(path).with_context(|| path.display().to_string())
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    lattice_node::logs::init();
+    let (scenario, hosts) = (load(&args.scenario)?, args.machines.hosts());
+    let alone = hosts.as_ref().is_none_or(|hosts| hosts.names.len() == 1);
+    ensure!(alone || args.outputs.is_empty(), "of several hosts, only `lattice audit` can report");
+    let parent = args.dir.unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&parent)?;
+    let mut dir = tempfile::Builder::new();
+    let dir = dir.prefix("lattice-drill-").disable_cleanup(args.keep).tempdir_in(parent)?;
+    let play = async {
+        let mut run = Run::start(scenario, dir.path(), hosts, args.fit.into()).await?;
+        let record = run.play().await?;
+        write(args.record.as_deref(), serde_json::to_string(&record)?)?;
+        run.leave().await;
+        anyhow::Ok(record)
+    };
+    let record: Record = tokio::runtime::Runtime::new()?.block_on(async {
+        let stop = lattice_drill::stop_signal()?;
+        tokio::select! {
+            record = play => record,
+            () = stop => bail!("the drill was interrupted"),
+        }
+    })?;
+    if args.keep {
+        eprintln!("The validators' disks and logs are in {}", dir.path().display());
+    }
+    if alone {
+        return args.outputs.judge(&[record]);
+    }
+    println!("This host has played its part. `lattice audit` takes the records of all.");
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! `lattice devnet` starts, stops and resumes, and leaves no process behind.
+
+use serde_json::Value;
+use std::{
+    fs,
+    io::{BufRead, BufReader, Lines},
+    net::TcpStream,
+    path::Path,
+    process::{Child, ChildStdout, Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+struct Devnet {
+    process: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+fn command(dir: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
+    command.args(["devnet", "--validators", "4", "--toy-chains", "1", "--dir"]).arg(dir);
+    command
+}
+
+impl Devnet {
+    fn start(dir: &Path) -> Self {
+        let mut process = command(dir).stdout(Stdio::piped()).spawn().unwrap();
+        Self { lines: BufReader::new(process.stdout.take().unwrap()).lines(), process }
+    }
+
+    /// The number of the next block that it shows becoming final.
+    fn next_final(&mut self) -> u64 {
+        let line = self.lines.by_ref().map(Result::unwrap).find(|line| line.starts_with("final"));
+        let line = line.expect("the devnet ended");
+        line.split(['#']).nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn notice(dir: &Path) -> Value {
+    serde_json::from_slice(&fs::read(dir.join("devnet.json")).unwrap()).unwrap()
+}
+
+fn answering(notice: &Value) -> usize {
+    let apis = notice["validators"].as_array().unwrap().iter().map(|v| v["api"].as_str().unwrap());
+    apis.filter(|api| TcpStream::connect(api.trim_start_matches("http://")).is_ok()).count()
+}
+
+#[test]
+fn a_devnet_stops_and_resumes() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let mut devnet = Devnet::start(dir);
+    assert_eq!(devnet.next_final(), 1);
+    let first = notice(dir);
+    assert_eq!(answering(&first), 4);
+    let rival = command(dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&rival.stderr).contains("a devnet is running"));
+    assert_eq!(notice(dir), first);
+
+    Command::new("sh").args(["-c", &format!("kill {}", devnet.process.id())]).status().unwrap();
+    assert!(devnet.process.wait().unwrap().success());
+    assert_eq!(answering(&first), 0);
+
+    let mut devnet = Devnet::start(dir);
+    assert!(devnet.next_final() > 1);
+    let second = notice(dir);
+    drop(devnet);
+    // Only Linux ends a killed process's children.
+    while cfg!(target_os = "linux") && answering(&second) > 0 {
+        thread::sleep(Duration::from_millis(50));
+    }
+}

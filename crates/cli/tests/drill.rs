@@ -1,0 +1,112 @@
+//! `lattice drill` and `lattice audit`, on real processes. No test here has a time limit.
+
+use serde_json::Value;
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output},
+};
+
+const NETWORK: &str = r#"
+name = "short"
+seed = 1
+duration_s = 6
+validators = 7
+
+[[chains]]
+count = 2
+interval_ms = 2000
+phase = "spread"
+bundle_bytes = [1, 300000]
+cost_ms = [1, 3]
+"#;
+
+fn lattice(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
+    command.current_dir(dir).args(args.split(' '));
+    command
+}
+
+#[track_caller]
+fn expect(output: Output, success: bool) -> String {
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.success(), success, "{text}");
+    text
+}
+
+fn json(path: impl AsRef<Path>) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+/// Returns the report.
+fn drill(scenario: &str, passes: bool) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::write(dir.join("s.toml"), scenario).unwrap();
+    let drill = "drill s.toml --dir disks --report report.json --record record.json";
+    expect(lattice(dir, drill).output().unwrap(), passes);
+    assert_eq!(fs::read_dir(dir.join("disks")).unwrap().count(), 0);
+    let audit = "audit record.json --report again.json --page page.html";
+    expect(lattice(dir, audit).output().unwrap(), passes);
+    let report = json(dir.join("report.json"));
+    assert_eq!(report["blocks"], json(dir.join("again.json"))["blocks"]);
+    assert!(fs::read_to_string(dir.join("page.html")).unwrap().contains("<svg"));
+    report
+}
+
+#[test]
+fn a_drill_keeps_every_promise_and_fails_on_an_expectation_alone() {
+    let report = drill(&format!("{NETWORK}[expect]\np99_s = 0"), false);
+    let violations = report["violations"].as_array().unwrap();
+    assert!(violations.len() == 1 && violations[0].to_string().contains("p99_s"), "{report:#}");
+    for field in ["due", "final", "rebuilt", "executed_again"] {
+        assert_eq!(report["blocks"][field], 6, "{report:#}");
+    }
+    // Of seven validators, three must approve.
+    assert!(report["checks_per_block"]["mean"].as_f64() >= Some(3.0), "{report:#}");
+}
+
+#[test]
+fn a_drill_with_liars_and_faults_passes() {
+    let trouble = r#"
+        [[chains]]
+        count = 1
+        interval_ms = 3000
+        phase = "aligned"
+        bundle_bytes = [5000, 5000]
+        cost_ms = [1, 1]
+        producer = "invalid"
+
+        [[adversaries]]
+        count = 2
+        behaviours = ["back-invalid", "approve-blindly"]
+
+        [[faults]]
+        at_s = 3
+        action = "kill"
+        count = 1
+        for_s = 1
+
+        [[faults]]
+        at_s = 4.5
+        action = "isolate"
+        count = 1
+        for_s = 1
+    "#;
+    let report = drill(&format!("{NETWORK}{trouble}"), true);
+    assert_eq!(report["blocks"]["final"], 6, "{report:#}");
+    assert!(report["blocks"]["invalid_included"].as_u64() >= Some(1), "{report:#}");
+    assert_eq!(report["punished"]["malicious"], 2, "{report:#}");
+    assert!(report["witnessed"]["statements"].as_u64() > Some(100), "{report:#}");
+}
+
+#[test]
+fn a_malformed_scenario_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("s.toml"), format!("colour = 'red'\n{NETWORK}")).unwrap();
+    assert!(
+        expect(lattice(dir.path(), "drill s.toml").output().unwrap(), false).contains("colour")
+    );
+    let missing = expect(lattice(dir.path(), "drill none.toml").output().unwrap(), false);
+    assert!(missing.contains("none.toml"));
+}

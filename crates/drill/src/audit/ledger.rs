@@ -1,0 +1,253 @@
+//! Reads the sealed log, and notes for each block what evidence was there when it was ruled on.
+//!
+//! The relay's state machine is used only to learn *what* was ruled, and its answer is held to the
+//! roots that a quorum sealed. Whether a ruling was earned is worked out here from the entries.
+
+use crate::record::{DisputeFacts, Included, LogFacts};
+use lattice_protocol::{
+    Approval, Beacon, Book, Candidate, ChainName, Claim, Digest, Entry, Level, Order, PublicKey,
+    RelayBlock, RelayHeader, Roster, RulingKind, Seal, Serial, Tip, ValidatorIndex, Verdict, Votes,
+};
+use lattice_relay::{Rejection, Ruled, State};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub struct Ledger {
+    roster: Arc<Roster>,
+    state: State,
+    /// Of every chain, so a block's place in `blocks` is its serial.
+    facts: LogFacts,
+    pending: BTreeMap<Serial, Tally>,
+    /// Each with the first serial that it is good for.
+    books: BTreeMap<(ValidatorIndex, u64), (Book, Serial)>,
+    beacons: BTreeMap<u64, Beacon>,
+    producers: BTreeMap<ChainName, Vec<PublicKey>>,
+    finals: BTreeMap<ChainName, Tip>,
+    booked_ms: Option<u64>,
+}
+
+/// Who has said what about a pending block.
+#[derive(Default)]
+struct Tally {
+    height: u64,
+    claims: BTreeMap<ValidatorIndex, (Level, Digest)>,
+    approvers: BTreeSet<ValidatorIndex>,
+    valid: BTreeSet<ValidatorIndex>,
+    invalid: BTreeSet<ValidatorIndex>,
+    accuser: Option<ValidatorIndex>,
+}
+
+impl Ledger {
+    pub fn new(roster: Arc<Roster>) -> Result<Self, Rejection> {
+        let chains = || roster.genesis().chains.iter();
+        Ok(Self {
+            state: State::genesis(&roster)?,
+            facts: LogFacts::default(),
+            pending: BTreeMap::new(),
+            books: BTreeMap::new(),
+            beacons: BTreeMap::new(),
+            producers: chains().map(|c| (c.name.clone(), c.producers.clone())).collect(),
+            finals: chains().map(|chain| (chain.name.clone(), chain.origin())).collect(),
+            booked_ms: None,
+            roster,
+        })
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The log time at which every validator had its first book on the log.
+    pub fn booked_ms(&self) -> Option<u64> {
+        self.booked_ms
+    }
+
+    /// What the log holds so far, with the blocks of the chains that `keep` picks.
+    pub fn facts(&self, keep: impl Fn(&ChainName) -> bool) -> LogFacts {
+        let mut facts = self.facts.clone();
+        facts.blocks.retain(|block| keep(&block.header.chain));
+        facts
+    }
+
+    /// Takes the next relay block. If that is unsound, it notes a defect and returns false.
+    pub fn append(&mut self, block: &RelayBlock, seal: &Seal) -> bool {
+        let appended = self.try_append(block, seal);
+        if let Err(defect) = &appended {
+            let defect = format!("relay block {} {defect}", self.state.height() + 1);
+            if !self.facts.defects.contains(&defect) {
+                self.facts.defects.push(defect);
+            }
+        }
+        appended.is_ok()
+    }
+
+    fn try_append(&mut self, block: &RelayBlock, seal: &Seal) -> Result<(), String> {
+        let header = &block.header;
+        let parent = self.facts.digests.last().copied().unwrap_or(self.roster.hash());
+        let require = |holds: bool, defect: &str| holds.then_some(()).ok_or(defect.to_owned());
+        require(seal.verify(&self.roster) == Ok(header), "is not sealed by a quorum")?;
+        require(header.height == self.state.height() + 1, "has another height")?;
+        require(header.parent == parent, "does not follow the one before")?;
+        require(header.entries == RelayBlock::entries_hash(&block.entries), "has other entries")?;
+        let applied = self.state.apply(&self.roster, header.time_ms, &block.entries);
+        let applied = applied.map_err(|rejection| format!("does not apply: {rejection}"))?;
+        require(header.state == applied.state.root(), "commits to another state")?;
+        require(header.rulings == applied.rulings_root(), "commits to other rulings")?;
+
+        block.entries.iter().for_each(|entry| self.enter(header, entry));
+        applied.ruled.iter().for_each(|ruled| self.rule(header, ruled));
+        self.state = applied.state;
+        self.facts.digests.push(header.digest());
+        let validators = || self.roster.committee().indices();
+        self.facts.disabled = validators().filter(|&v| self.state.is_disabled(v)).collect();
+        if self.booked_ms.is_none() && validators().all(|v| self.books.contains_key(&(v, 0))) {
+            self.booked_ms = Some(header.time_ms);
+        }
+        Ok(())
+    }
+
+    /// An entry that does not hold up counts for nothing.
+    fn enter(&mut self, header: &RelayHeader, entry: &Entry) {
+        let roster = &self.roster;
+        match entry {
+            Entry::Order(order) => self.order(&order.body),
+            Entry::Book(book) if book.check(roster).is_ok() => {
+                let slot = self.books.entry((book.body.validator, book.body.number));
+                slot.or_insert((book.body.clone(), self.facts.blocks.len() as Serial));
+            }
+            // R5: only a later relay block can hold a height's beacon.
+            Entry::Beacon(beacon)
+                if beacon.height < header.height && beacon.check(roster).is_ok() =>
+            {
+                self.beacons.insert(beacon.height, *beacon);
+            }
+            Entry::Votes(votes) if votes.check(roster).is_ok() => self.vote(header, &votes.body),
+            Entry::Claim(claim) => _ = self.claim(claim),
+            Entry::Approval(approval) => _ = self.approve(approval),
+            Entry::Candidate(candidate) => self.include(header, candidate),
+            _ => {}
+        }
+    }
+
+    fn order(&mut self, order: &Order) {
+        let producers = match order {
+            Order::Register(chain) => {
+                self.finals.entry(chain.name.clone()).or_insert(chain.origin());
+                &chain.producers
+            }
+            Order::SetProducers { producers, .. } => producers,
+            Order::Upgrade { .. } => return,
+        };
+        self.producers.insert(order.chain().clone(), producers.clone());
+    }
+
+    fn in_good_standing(&self, validator: ValidatorIndex) -> bool {
+        !self.facts.disabled.contains(&validator)
+    }
+
+    fn include(&mut self, relay: &RelayHeader, Candidate { header, backings, saved }: &Candidate) {
+        let (roster, id) = (&self.roster, header.body.id());
+        let genuine = backings.iter().filter(|b| b.body.block == id && b.check(roster).is_ok());
+        let backers = genuine.map(|backing| backing.body.validator);
+        let backers: Vec<_> = backers.filter(|&backer| self.in_good_standing(backer)).collect();
+        let producers = self.producers.get(&header.body.chain);
+        let registered = producers.is_some_and(|keys| keys.contains(&header.key));
+        let serial = self.facts.blocks.len() as Serial;
+        let valid = backers.iter().copied().collect();
+        self.pending.insert(serial, Tally { height: relay.height, valid, ..Tally::default() });
+        self.facts.blocks.push(Included {
+            header: header.body.clone(),
+            serial,
+            signed: registered && header.check(roster).is_ok(),
+            backers,
+            holders: if saved.check(roster, &id).is_ok() { saved.signers.len() } else { 0 },
+            claimants: Vec::new(),
+            approvals: Vec::new(),
+            dispute: None,
+            included_ms: relay.time_ms,
+            drawn_ms: None,
+            approved_ms: None,
+            end: None,
+            continues: false,
+        });
+    }
+
+    fn claim(&mut self, claim: &Claim) -> Option<()> {
+        let tally = self.pending.get_mut(&claim.serial)?;
+        let block = &mut self.facts.blocks[claim.serial as usize];
+        let (book, good_from) = self.books.get(&(claim.validator, Book::covering(claim.serial)))?;
+        let beacon = self.beacons.get(&tally.height)?;
+        let new = !tally.claims.contains_key(&claim.validator);
+        (new && *good_from <= claim.serial && claim.opens(&self.roster, book)).then(|| {
+            let tranche = claim.tranche(&self.roster, &block.header.id(), beacon);
+            tally.claims.insert(claim.validator, (tranche, claim.lock));
+            block.claimants.push(claim.validator);
+        })
+    }
+
+    fn approve(&mut self, approval: &Approval) -> Option<()> {
+        let allowed = self.in_good_standing(approval.validator);
+        let tally = self.pending.get_mut(&approval.serial)?;
+        let &(tranche, lock) = tally.claims.get(&approval.validator)?;
+        let genuine = allowed && approval.lock(&self.roster) == lock;
+        (genuine && tally.approvers.insert(approval.validator)).then(|| {
+            tally.valid.insert(approval.validator);
+            self.facts.blocks[approval.serial as usize].approvals.push(tranche);
+        })
+    }
+
+    fn vote(&mut self, header: &RelayHeader, &Votes { validator, ref verdicts }: &Votes) {
+        for &(serial, verdict) in verdicts {
+            let accusing = |tally: &Tally| tally.accuser == Some(validator);
+            let may_accuse = verdict == Verdict::Invalid
+                && self.in_good_standing(validator)
+                && !self.pending.values().any(accusing);
+            let Some(tally) = self.pending.get_mut(&serial) else { continue };
+            let block = &mut self.facts.blocks[serial as usize];
+            if may_accuse && block.dispute.is_none() {
+                tally.accuser = Some(validator);
+                block.dispute = Some(DisputeFacts::opened(header.time_ms));
+            }
+            match verdict {
+                Verdict::Valid => tally.valid.insert(validator),
+                Verdict::Invalid => tally.invalid.insert(validator),
+            };
+        }
+    }
+
+    fn rule(&mut self, header: &RelayHeader, Ruled { ruling, timeline, .. }: &Ruled) {
+        let tally = self.pending.get_mut(&ruling.serial);
+        let block = self.facts.blocks.get_mut(ruling.serial as usize);
+        let Some((tally, block)) = tally.zip(block).filter(|b| b.1.header.id() == ruling.block)
+        else {
+            return self.facts.defects.push(format!("{ruling:?} is about no pending block"));
+        };
+        block.dispute = block.dispute.take().or(timeline.disputed_ms.map(DisputeFacts::opened));
+        if let Some(dispute) = block.dispute.as_mut().filter(|dispute| !dispute.upheld) {
+            (dispute.valid, dispute.invalid) = (tally.valid.len(), tally.invalid.len());
+            dispute.upheld = ruling.kind == RulingKind::Upheld;
+        }
+        tally.accuser = None;
+        if ruling.kind == RulingKind::Final {
+            let last = self.finals.insert(block.header.chain.clone(), block.header.tip());
+            let child = &block.header;
+            block.continues = last.is_some_and(|last| {
+                (last.number + 1, last.id, last.head)
+                    == (child.number, child.parent, child.parent_head)
+            });
+        }
+        if ruling.kind != RulingKind::Upheld {
+            (block.drawn_ms, block.approved_ms) = (timeline.drawn_ms, timeline.approved_ms);
+            block.end = Some((ruling.kind, header.time_ms));
+            self.pending.remove(&ruling.serial);
+        }
+    }
+}
+
+impl DisputeFacts {
+    fn opened(opened_ms: u64) -> Self {
+        Self { opened_ms, ..Self::default() }
+    }
+}

@@ -1,0 +1,131 @@
+//! Checks every promise against what was recorded, and takes no validator's word for anything.
+//!
+//! Nothing here does I/O. A [`Ledger`] and a [`Witness`] turn relay blocks and overheard messages
+//! into the facts of a [`Record`]; [`Evidence`] joins the records of all hosts and judges them.
+
+mod certificate;
+mod ledger;
+mod promises;
+mod witness;
+
+pub use ledger::Ledger;
+pub use promises::{MAX_LAG_MS, PROMISES, Promise};
+pub use witness::Witness;
+
+use crate::{
+    plan::Plan,
+    record::{Included, Rebuild, Record, Sent},
+};
+use lattice_protocol::{BlockId, ChainName, RulingKind, ValidatorIndex};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+/// How many breaches of one promise are spelt out.
+const EXAMPLES: usize = 5;
+
+/// The records of one run, joined.
+pub struct Evidence<'a> {
+    pub records: &'a [Record],
+    pub plan: Plan,
+    pub sent: BTreeMap<BlockId, &'a Sent>,
+    pub rebuilds: BTreeMap<BlockId, &'a Rebuild>,
+    /// See [`Plan::quorate`].
+    pub quorate: Vec<Range<u64>>,
+}
+
+/// An honest producer's block that fell due, whether or not it was ever handed in.
+#[derive(Clone, Copy)]
+pub struct Wait<'a> {
+    pub chain: &'a ChainName,
+    pub due_ms: u64,
+    pub sent: Option<&'a Sent>,
+}
+
+impl Wait<'_> {
+    pub fn final_ms(&self) -> Option<u64> {
+        self.sent?.final_ms
+    }
+
+    /// Infinite for a block that never became final.
+    pub fn seconds(&self) -> f64 {
+        self.final_ms().map_or(f64::INFINITY, |at| at.saturating_sub(self.due_ms) as f64 / 1000.0)
+    }
+}
+
+impl<'a> Evidence<'a> {
+    /// `None` without records.
+    pub fn new(records: &'a [Record]) -> Option<Self> {
+        let plan = Plan::new(&records.first()?.scenario);
+        let sent = records.iter().flat_map(|record| &record.sent);
+        let rebuilds = records.iter().flat_map(|record| &record.rebuilds);
+        Some(Self {
+            records,
+            quorate: plan.quorate(),
+            plan,
+            sent: sent.map(|sent| (sent.id, sent)).collect(),
+            rebuilds: rebuilds.map(|rebuild| (rebuild.id, rebuild)).collect(),
+        })
+    }
+
+    /// Each broken promise, with examples.
+    pub fn violations(&self) -> Vec<String> {
+        let mut violations = Vec::new();
+        for (promise, check) in PROMISES {
+            let mut breaches = check(self);
+            breaches.dedup();
+            let more = breaches.len().saturating_sub(EXAMPLES);
+            breaches.truncate(EXAMPLES);
+            breaches.extend((more > 0).then(|| format!("and {more} more")));
+            violations.extend(breaches.into_iter().map(|breach| format!("{promise}: {breach}")));
+        }
+        violations
+    }
+
+    pub fn first(&self) -> &'a Record {
+        &self.records[0]
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = &'a Included> + use<'a> {
+        self.records.iter().flat_map(|record| &record.log.blocks)
+    }
+
+    pub fn finals(&self) -> impl Iterator<Item = BlockId> + use<'a> {
+        let finals = self.blocks().filter(|block| block.ended_as(RulingKind::Final));
+        finals.map(|block| block.header.id())
+    }
+
+    pub fn disabled(&self) -> BTreeSet<ValidatorIndex> {
+        self.records.iter().flat_map(|record| &record.log.disabled).copied().collect()
+    }
+
+    /// Whether its producer made it so, or the audit's own run of it failed.
+    pub fn is_invalid(&self, id: &BlockId) -> bool {
+        self.sent.get(id).is_some_and(|sent| sent.flaw.is_some())
+            || self.rebuilds.get(id).is_some_and(|rebuild| rebuild.valid == Some(false))
+    }
+
+    pub fn waits(&self) -> Vec<Wait<'_>> {
+        let sent: BTreeMap<_, _> = self.sent.values().map(|&s| ((&s.chain, s.due_ms), s)).collect();
+        let honest = self.plan.chains.iter().filter(|chain| chain.is_honest());
+        let due =
+            honest.flat_map(|chain| chain.turns.iter().map(|turn| (&chain.name, turn.due_ms)));
+        due.map(|key| Wait { chain: key.0, due_ms: key.1, sent: sent.get(&key).copied() }).collect()
+    }
+
+    pub fn ended_ms(&self) -> u64 {
+        self.records.iter().map(|record| record.ended_ms).max().unwrap_or(0)
+    }
+
+    /// A log time on the scenario's clock.
+    pub fn on_clock(&self, log_ms: u64) -> u64 {
+        log_ms.saturating_sub(self.first().started_ms)
+    }
+
+    /// The longest unbroken part of `span` in which a quorum was honest and connected.
+    pub fn quorate_ms(&self, span: Range<u64>) -> u64 {
+        let shared = |q: &Range<u64>| q.end.min(span.end).saturating_sub(q.start.max(span.start));
+        self.quorate.iter().map(shared).max().unwrap_or(0)
+    }
+}

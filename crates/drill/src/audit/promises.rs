@@ -1,0 +1,202 @@
+//! One function for each promise. Each returns what broke it.
+
+use super::{Evidence, certificate::Certificates};
+use crate::record::{Flaw, Included, Record};
+use lattice_protocol::RulingKind::{Final, Invalid};
+use std::collections::BTreeSet;
+
+/// With a quorum honest and connected, no block waits this long.
+pub const MAX_LAG_MS: u64 = 60_000;
+
+/// A promise's name, and its check.
+pub type Promise = (&'static str, fn(&Evidence) -> Vec<String>);
+
+pub const PROMISES: [Promise; 10] = [
+    ("the records are of one whole run", whole_run),
+    ("a final block was backed, saved and approved", earned_finality),
+    ("no invalid block is final, and no valid one is thrown out", right_verdicts),
+    ("a saved block can be rebuilt byte for byte", saved_blocks_rebuild),
+    ("honest validators agree, and nothing final is reverted", agreement),
+    ("every dispute ends", disputes_end),
+    ("no honest validator is punished", no_honest_punished),
+    ("no honest validator contradicts itself", no_contradiction),
+    ("no honest validator stops by itself", no_mishap),
+    ("finality trails by under 60 s while a quorum is honest and connected", bounded_lag),
+];
+
+fn name(block: &Included) -> String {
+    format!("{} #{} ({:?})", block.header.chain, block.header.number, block.header.id())
+}
+
+fn whole_run(evidence: &Evidence) -> Vec<String> {
+    let first = evidence.first();
+    let mut broken = Vec::new();
+    for place in 0..first.settings.hosts {
+        let count = evidence.records.iter().filter(|record| record.place == place).count();
+        if count != 1 {
+            broken.push(format!("there are {count} records of host {place}"));
+        }
+    }
+    let same = |other: &Record| {
+        (other.genesis, &other.scenario, other.started_ms)
+            == (first.genesis, &first.scenario, first.started_ms)
+    };
+    let strangers = evidence.records.iter().filter(|record| !same(record));
+    broken.extend(strangers.map(|record| format!("host {} played another run", record.place)));
+    broken
+}
+
+/// R4, R6 and R8.
+fn earned_finality(evidence: &Evidence) -> Vec<String> {
+    let validators = evidence.plan.committee.size();
+    let two_thirds = validators - validators / 3;
+    let certificates = Certificates::new(validators);
+    let mut broken = Vec::new();
+    for block in evidence.blocks().filter(|block| block.ended_as(Final)) {
+        let upheld = block.dispute.as_ref().map(|d| d.upheld && d.valid >= two_thirds);
+        let conditions = [
+            (block.signed, "its producer's signature"),
+            (block.backers.iter().collect::<BTreeSet<_>>().len() >= 2, "two backers"),
+            (block.holders >= two_thirds, "a saved certificate"),
+            (upheld == Some(true) || certificates.hold(&block.approvals), "enough approvals"),
+            (upheld != Some(false), "an end to its dispute"),
+            (block.continues, "continuing its chain's last final block"),
+        ];
+        let lacking = conditions.into_iter().filter(|condition| !condition.0);
+        broken.extend(lacking.map(|(_, what)| format!("{} is final without {what}", name(block))));
+    }
+    broken
+}
+
+/// R1 and R7.
+fn right_verdicts(evidence: &Evidence) -> Vec<String> {
+    let validators = evidence.plan.committee.size();
+    let mut broken = Vec::new();
+    for block in evidence.blocks() {
+        let id = block.header.id();
+        let flawed = evidence.is_invalid(&id);
+        let against = block.dispute.as_ref().map_or(0, |dispute| dispute.invalid);
+        let upheld = block.dispute.as_ref().is_some_and(|dispute| dispute.upheld);
+        let wrongs = [
+            (flawed && block.ended_as(Final), "is invalid, and final"),
+            (flawed && upheld, "is invalid, and was upheld"),
+            (!flawed && block.ended_as(Invalid), "is valid, and was thrown out"),
+            (
+                block.ended_as(Invalid) && against < validators - validators / 3,
+                "was thrown out by too few votes",
+            ),
+            (!evidence.sent.contains_key(&id), "is on the log, though no producer made it"),
+        ];
+        let wrongs = wrongs.into_iter().filter(|wrong| wrong.0);
+        broken.extend(wrongs.map(|(_, what)| format!("{} {what}", name(block))));
+    }
+    broken
+}
+
+/// R3.
+fn saved_blocks_rebuild(evidence: &Evidence) -> Vec<String> {
+    let included: BTreeSet<_> = evidence.blocks().map(|block| block.header.id()).collect();
+    let finals: BTreeSet<_> = evidence.finals().collect();
+    let owed = evidence.plan.owes_bundles(evidence.ended_ms());
+    let mut broken = Vec::new();
+    for (id, sent) in &evidence.sent {
+        let mut report = |what: &str| broken.push(format!("{id:?} of {} {what}", sent.chain));
+        if sent.fetch.and_then(|fetch| fetch.bundle).is_some_and(|got| got != sent.bundle) {
+            report("reached a client with other bytes");
+        }
+        // Chunks that are no codeword rebuild to nothing, and that is their producer's doing.
+        if sent.flaw == Some(Flaw::BadEncoding) {
+            continue;
+        }
+        let saved = sent.saved_ms.is_some() || included.contains(id);
+        match evidence.rebuilds.get(id).map(|rebuild| (&rebuild.bundle, rebuild.valid)) {
+            Some((Ok(got), _)) if *got != sent.bundle => report("was rebuilt with other bytes"),
+            Some((Ok(_), None)) if finals.contains(id) => report("could not be run again"),
+            Some((Err(why), _)) if owed => report(&format!("could not be rebuilt: {why}")),
+            None if owed && saved => report("was not rebuilt"),
+            _ => {}
+        }
+    }
+    broken
+}
+
+fn agreement(evidence: &Evidence) -> Vec<String> {
+    let finals: BTreeSet<_> = evidence.finals().collect();
+    let logs = evidence.records.iter().map(|record| &record.log);
+    let longest = logs.max_by_key(|log| log.digests.len()).expect("there is a record");
+    let disabled = evidence.disabled();
+    let mut broken = Vec::new();
+    for record in evidence.records {
+        broken.extend(record.log.defects.iter().cloned());
+        if !longest.digests.starts_with(&record.log.digests) {
+            broken.push(format!("host {} followed another log", record.place));
+        }
+        for view in &record.views {
+            let mut report = |what| broken.push(format!("validator {} {what}", view.validator));
+            let sealed = |height: u64| longest.digests.get(height.checked_sub(1)? as usize);
+            if let Some((height, _)) = view.headers.iter().find(|h| sealed(h.0) != Some(&h.1)) {
+                report(format!("showed a relay block at height {height} that is not the log's"));
+            }
+            let reached = view.headers.last().map_or(0, |header| header.0);
+            if let Some(owed) = view.owed_height.filter(|&owed| reached < owed) {
+                report(format!("stayed at height {reached}, though the log had reached {owed}"));
+            }
+            if let Some(id) = view.finals.iter().find(|id| !finals.contains(id)) {
+                report(format!("calls {id:?} final, which the log does not"));
+            }
+            if let Some(other) = view.disabled.iter().find(|other| !disabled.contains(other)) {
+                report(format!("calls validator {other} disabled, which the log does not"));
+            }
+        }
+    }
+    let proven = evidence.sent.values().filter(|sent| sent.final_ms.is_some());
+    let reverted = proven.filter(|sent| !finals.contains(&sent.id));
+    broken.extend(reverted.map(|sent| format!("{:?} was proven final, and is not", sent.id)));
+    broken
+}
+
+fn disputes_end(evidence: &Evidence) -> Vec<String> {
+    let overdue = |block: &&Included| {
+        let opened_ms = block.dispute.as_ref().map_or(0, |dispute| dispute.opened_ms);
+        let since = evidence.on_clock(opened_ms);
+        block.is_disputed() && evidence.quorate_ms(since..evidence.ended_ms()) >= MAX_LAG_MS
+    };
+    let open = evidence.blocks().filter(overdue);
+    open.map(|block| format!("the dispute on {} is still open", name(block))).collect()
+}
+
+/// R9.
+fn no_honest_punished(evidence: &Evidence) -> Vec<String> {
+    let punished = evidence.disabled().into_iter().filter(|&v| evidence.plan.is_honest(v));
+    punished.map(|validator| format!("validator {validator} was disabled")).collect()
+}
+
+/// R10 to R12.
+fn no_contradiction(evidence: &Evidence) -> Vec<String> {
+    let all = evidence.records.iter().flat_map(|record| &record.testimony.contradictions);
+    let honest = all.filter(|(validator, _)| evidence.plan.is_honest(*validator));
+    honest.map(|(validator, what)| format!("validator {validator} signed {what}")).collect()
+}
+
+fn no_mishap(evidence: &Evidence) -> Vec<String> {
+    evidence.records.iter().flat_map(|record| record.mishaps.iter().cloned()).collect()
+}
+
+fn bounded_lag(evidence: &Evidence) -> Vec<String> {
+    let mut broken = Vec::new();
+    for wait in evidence.waits() {
+        let until_ms = wait.final_ms().unwrap_or(evidence.ended_ms());
+        let lag_ms = evidence.quorate_ms(wait.due_ms..until_ms);
+        if lag_ms >= MAX_LAG_MS {
+            let refusal = wait.sent.and_then(|sent| sent.refusal.as_deref());
+            broken.push(format!(
+                "the block of {} due at {} s waited {} s with a quorum there{}",
+                wait.chain,
+                wait.due_ms / 1000,
+                lag_ms / 1000,
+                refusal.map(|why| format!(" (last refusal: {why})")).unwrap_or_default(),
+            ));
+        }
+    }
+    broken
+}

@@ -1,0 +1,224 @@
+//! A network on this machine to try things on: validators, toy chains, and gateways.
+
+mod founding;
+mod toys;
+
+use crate::{
+    Report, Run, Scenario,
+    audit::Evidence,
+    machine::{self, Fleet, Site, Tuning},
+    play::{Probe, blocking},
+};
+use anyhow::{Context, Result, bail, ensure};
+use founding::Founding;
+use lattice_client::gateway;
+use lattice_node::{files, keyfile};
+use lattice_protocol::{ChainName, Roster};
+use serde_json::json;
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{net::TcpListener, task::JoinSet, time::sleep};
+
+const POLL: Duration = Duration::from_millis(200);
+const START_UP: Duration = Duration::from_secs(180);
+const GRACE: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Options {
+    pub dir: PathBuf,
+    /// These three matter only when the devnet is founded.
+    pub validators: Option<u16>,
+    pub toy_chains: Option<u16>,
+    /// Chains that wait for their users, with the files of their rules.
+    pub chains: Vec<(ChainName, PathBuf)>,
+    pub tuning: Tuning,
+}
+
+/// The devnet's folder, which one process has at a time. `devnet.json` is there while it runs.
+struct Folder {
+    site: Site,
+    _lock: File,
+}
+
+impl Folder {
+    fn open(options: &Options) -> Result<Self> {
+        let site = Site::new(&options.dir)?;
+        let lock = File::open(&site.root)?;
+        ensure!(lock.try_lock().is_ok(), "a devnet is running in {}", site.root.display());
+        let folder = Self { site, _lock: lock };
+        folder.withdraw();
+        Ok(folder)
+    }
+
+    fn notice(&self) -> PathBuf {
+        self.site.root.join("devnet.json")
+    }
+
+    /// Writes `devnet.json`, and tells the user the same.
+    fn announce(
+        &self,
+        site: &Site,
+        roster: &Roster,
+        fleet: &Fleet,
+        gateways: &BTreeMap<ChainName, String>,
+    ) -> Result<()> {
+        let api = |validator: u16| &roster.genesis().validators[usize::from(validator)].api;
+        let validators = fleet.launches.iter().map(|(&validator, launch)| {
+            let (pid, api) = (fleet.pid(validator), api(validator));
+            json!({"pid": pid, "api": api, "data": launch.data, "command": launch.command})
+        });
+        let chains = gateways.iter().map(|(name, url)| {
+            (name.to_string(), json!({"gateway": url, "key": founding::key_file(site, name)}))
+        });
+        let (explorer, registrar) = (format!("{}/", api(0)), founding::registrar_file(site));
+        let notice = json!({
+            "genesis": site.genesis(),
+            "explorer": explorer,
+            "registrar": registrar.exists().then_some(&registrar),
+            "validators": validators.collect::<Vec<_>>(),
+            "chains": chains.collect::<serde_json::Map<_, _>>(),
+        });
+        files::replace(&self.notice(), format!("{notice:#}\n").as_bytes(), files::PUBLIC)?;
+        say(format!("{} validators are finalizing. Ctrl-C stops them.", fleet.launches.len()));
+        say(format!("  explorer   {explorer}\n  details    {}", self.notice().display()));
+        if registrar.exists() {
+            say(format!("  registrar  {}", registrar.display()));
+        }
+        for (name, url) in gateways {
+            say(format!("  gateway    {url}/v1/chains/{name}/blocks"));
+        }
+        Ok(())
+    }
+
+    fn withdraw(&self) {
+        // It is absent unless a devnet was up.
+        let _ = fs::remove_file(self.notice());
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.withdraw();
+    }
+}
+
+/// Unlike `println!`, it does not bring the network down when nobody reads any more.
+fn say(line: String) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// Founds or resumes a devnet, and runs it until SIGINT or SIGTERM.
+pub async fn run(options: Options) -> Result<()> {
+    let stop = machine::stop_signal()?;
+    machine::raise_file_limit();
+    let folder = Folder::open(&options)?;
+    let site = folder.site.clone();
+    let founding = blocking(move || Founding::open(&site, &options)).await?;
+    let program = [std::env::current_exe()?.display().to_string(), "validator".into()];
+    let validators = founding.roster.committee().indices();
+    let fleet = Fleet::start(validators.map(|v| (v, folder.site.launch(v, &program))).collect())?;
+    let result = tokio::select! {
+        result = serve(&folder, &founding, &fleet) => result,
+        () = stop => Ok(()),
+    };
+    fleet.stop(GRACE);
+    result
+}
+
+async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()> {
+    let (site, roster) = (&folder.site, &founding.roster);
+    let mut tasks = JoinSet::new();
+    let mut gateways = BTreeMap::new();
+    for (chain, port) in founding.gateways() {
+        let listener = TcpListener::bind(("127.0.0.1", port)).await?;
+        gateways.insert(chain.clone(), format!("http://{}", listener.local_addr()?));
+        let config = gateway::Config {
+            roster: roster.clone(),
+            producer: keyfile::read(&founding::key_file(site, &chain), None)?,
+            data: site.root.join(format!("chains/{chain}/gateway")),
+            chain,
+            token: None,
+        };
+        tasks.spawn(async { gateway::serve(config, listener).await.context("a gateway failed") });
+    }
+    let probe = Probe::new(roster.clone());
+    await_finalizing(roster, &probe, fleet).await?;
+    folder.announce(site, roster, fleet, &gateways)?;
+    let toys = founding.toys(site)?;
+    let names: Vec<_> = toys.iter().map(|toy| toy.name.clone()).collect();
+    for (nth, toy) in toys.into_iter().enumerate() {
+        tasks.spawn(toys::produce(roster.clone(), toy, nth as f64 / names.len() as f64));
+    }
+    tokio::select! {
+        Some(ended) = tasks.join_next() => ended?,
+        () = narrate(roster, &probe, fleet, &names) => Ok(()),
+    }
+}
+
+/// Waits until every validator is ready, and the log has grown since.
+async fn await_finalizing(roster: &Arc<Roster>, probe: &Probe, fleet: &Fleet) -> Result<()> {
+    let began = Instant::now();
+    let pause = async || {
+        if let Some((_, last_words)) = fleet.reap().pop() {
+            bail!("the devnet did not start: {last_words}");
+        }
+        ensure!(began.elapsed() < START_UP, "the devnet did not start; see validators/*/log");
+        sleep(POLL / 2).await;
+        Ok(())
+    };
+    for validator in roster.committee().indices() {
+        while !probe.is_ready(validator).await {
+            pause().await?;
+        }
+    }
+    let height = async || probe.status(0).await.map_or(0, |status| status.height);
+    let before = height().await;
+    while height().await <= before {
+        pause().await?;
+    }
+    Ok(())
+}
+
+/// Tells of validators that end, and of final blocks other than the toys', which speak for
+/// themselves.
+async fn narrate(roster: &Roster, probe: &Probe, fleet: &Fleet, toys: &[ChainName]) {
+    let mut told = BTreeMap::new();
+    for source in roster.committee().indices().cycle() {
+        let asked = tokio::time::timeout(2 * POLL, probe.chains(source)).await;
+        for chain in asked.into_iter().flatten().flatten().filter(|c| !toys.contains(&c.name)) {
+            let tip = chain.finalized;
+            let last = told.entry(chain.name.clone()).or_insert(tip.number);
+            if tip.number > *last {
+                *last = tip.number;
+                say(format!("final  {:<12} #{:<5} {}", chain.name, tip.number, tip.id));
+            }
+        }
+        fleet.reap().into_iter().for_each(|(_, last_words)| say(last_words));
+        sleep(POLL).await;
+    }
+}
+
+/// Plays a scenario on a new network, and leaves that up until SIGINT or SIGTERM.
+pub async fn watch(options: Options, scenario: Scenario) -> Result<()> {
+    let stop = machine::stop_signal()?;
+    let folder = Folder::open(&options)?;
+    let dir = tempfile::Builder::new().prefix("scenario-").tempdir_in(&folder.site.root)?;
+    let show = async {
+        let mut run = Run::start(scenario, dir.path(), None, options.tuning).await?;
+        folder.announce(&run.net.site, &run.net.roster, &run.net.fleet, &BTreeMap::new())?;
+        let records = [run.play().await?];
+        say(Report::new(&Evidence::new(&records).expect("there is a record")).to_string());
+        say("The network stays up until Ctrl-C.".into());
+        std::future::pending().await
+    };
+    tokio::select! {
+        failure = show => failure,
+        () = stop => Ok(()),
+    }
+}

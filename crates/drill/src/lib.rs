@@ -1,0 +1,22 @@
+//! Local networks, and drills: a scenario is played on real processes, recorded, and audited.
+//!
+//! A [`Scenario`] becomes a [`Plan`]. A [`Run`] plays one host's share of it and leaves a
+//! [`Record`]. The [`audit`] and the [`Report`] are pure functions of all hosts' records.
+
+pub mod audit;
+pub mod devnet;
+mod machine;
+pub mod plan;
+mod play;
+mod producer;
+pub mod record;
+pub mod report;
+pub mod rogue;
+pub mod scenario;
+
+pub use machine::{Tuning, stop_signal};
+pub use plan::Plan;
+pub use play::{Hosts, Run};
+pub use record::Record;
+pub use report::Report;
+pub use scenario::Scenario;

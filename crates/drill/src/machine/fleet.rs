@@ -1,0 +1,174 @@
+//! The validator processes of this machine. None outlives the fleet.
+
+use super::os;
+use anyhow::{Context, Result};
+use lattice_protocol::ValidatorIndex;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+/// How to start one validator.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    pub command: Vec<String>,
+    pub data: PathBuf,
+    pub log: PathBuf,
+}
+
+struct Process {
+    child: Child,
+    paused: bool,
+}
+
+type Order = (Command, mpsc::Sender<io::Result<Child>>);
+
+pub struct Fleet {
+    pub launches: BTreeMap<ValidatorIndex, Launch>,
+    /// `None` once the fleet has stopped, so that a late restart leaves nothing behind.
+    running: Mutex<Option<BTreeMap<ValidatorIndex, Process>>>,
+    /// Children die with the thread that made them, so one thread that stays makes them all.
+    nursery: mpsc::Sender<Order>,
+}
+
+impl Fleet {
+    pub fn start(launches: BTreeMap<ValidatorIndex, Launch>) -> Result<Self> {
+        let (nursery, orders) = mpsc::channel::<Order>();
+        thread::Builder::new().name("nursery".into()).spawn(move || {
+            for (mut command, reply) in orders {
+                os::tie_to_this_thread(&mut command);
+                let _ = reply.send(command.spawn());
+            }
+        })?;
+        let fleet = Self { launches, running: Mutex::new(Some(BTreeMap::new())), nursery };
+        fleet.launches.keys().try_for_each(|&validator| fleet.restart(validator))?;
+        Ok(fleet)
+    }
+
+    pub fn restart(&self, validator: ValidatorIndex) -> Result<()> {
+        let launch = &self.launches[&validator];
+        let log = fs::File::options().create(true).append(true).open(&launch.log)?;
+        let mut command = Command::new(&launch.command[0]);
+        // In a group of its own, it does not hear the terminal's Ctrl-C before we do.
+        command.args(&launch.command[1..]).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let (reply, born) = mpsc::channel();
+        self.nursery.send((command, reply))?;
+        let child = born.recv()?.with_context(|| format!("starting {}", launch.command[0]))?;
+        let process = Process { child, paused: false };
+        let unwanted = match &mut *self.running.lock() {
+            Some(running) => running.insert(validator, process),
+            None => Some(process),
+        };
+        unwanted.into_iter().for_each(Process::end);
+        Ok(())
+    }
+
+    pub fn kill(&self, validator: ValidatorIndex) {
+        let process = self.running.lock().as_mut().and_then(|all| all.remove(&validator));
+        process.into_iter().for_each(Process::end);
+    }
+
+    /// Returns whether it was paused before.
+    pub fn set_paused(&self, validator: ValidatorIndex, paused: bool) -> bool {
+        self.with(validator, |process| {
+            os::send(&process.child, if paused { libc::SIGSTOP } else { libc::SIGCONT });
+            std::mem::replace(&mut process.paused, paused)
+        })
+        .unwrap_or(false)
+    }
+
+    /// Its process id, while it runs and is not paused.
+    pub fn pid(&self, validator: ValidatorIndex) -> Option<u32> {
+        self.with(validator, |process| (!process.paused).then(|| process.child.id()))?
+    }
+
+    /// Copies its disk as a crash would leave it. The validator stands still meanwhile.
+    pub fn copy_disk(&self, validator: ValidatorIndex, to: &Path) -> io::Result<()> {
+        let was_paused = self.set_paused(validator, true);
+        let copied = copy_tree(&self.launches[&validator].data, to);
+        self.set_paused(validator, was_paused);
+        copied
+    }
+
+    /// Gives a validator that does not run an earlier copy of its disk, or an empty one.
+    pub fn replace_disk(&self, validator: ValidatorIndex, with: Option<&Path>) -> io::Result<()> {
+        let data = &self.launches[&validator].data;
+        fs::remove_dir_all(data)?;
+        with.map_or_else(|| fs::create_dir(data), |copy| fs::rename(copy, data))
+    }
+
+    /// The validators that have ended without our doing since the last call, and their last words.
+    pub fn reap(&self) -> Vec<(ValidatorIndex, String)> {
+        let mut ended = Vec::new();
+        if let Some(running) = &mut *self.running.lock() {
+            running.retain(|&validator, process| {
+                let status = process.child.try_wait().ok().flatten();
+                ended.extend(status.map(|status| (validator, status)));
+                status.is_none()
+            });
+        }
+        let describe = |(validator, status)| {
+            let log = fs::read_to_string(&self.launches[&validator].log).unwrap_or_default();
+            let lines: Vec<_> = log.lines().map(str::trim).filter(|l| !l.is_empty()).collect();
+            let last = lines[lines.len().saturating_sub(3)..].join(" | ");
+            (validator, format!("validator {validator} ended ({status}): {last:.600}"))
+        };
+        ended.into_iter().map(describe).collect()
+    }
+
+    /// Asks every validator to stop, and kills those that have not after `grace`.
+    pub fn stop(&self, grace: Duration) {
+        let running = self.running.lock().take().unwrap_or_default();
+        let signal = if grace.is_zero() { libc::SIGKILL } else { libc::SIGTERM };
+        for process in running.values() {
+            os::send(&process.child, signal);
+            os::send(&process.child, libc::SIGCONT);
+        }
+        let deadline = Instant::now() + grace;
+        for mut process in running.into_values() {
+            while Instant::now() < deadline && matches!(process.child.try_wait(), Ok(None)) {
+                thread::sleep(Duration::from_millis(10));
+            }
+            process.end();
+        }
+    }
+
+    fn with<T>(&self, validator: ValidatorIndex, act: impl FnOnce(&mut Process) -> T) -> Option<T> {
+        self.running.lock().as_mut()?.get_mut(&validator).map(act)
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.stop(Duration::ZERO);
+    }
+}
+
+impl Process {
+    fn end(mut self) {
+        // Either fails only if the process has gone already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        let copied =
+            if from.is_dir() { copy_tree(&from, &to) } else { fs::copy(from, to).map(drop) };
+        // A removal that was under way when the validator was stopped may still go through.
+        copied.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,157 @@
+//! The few system calls that the standard library lacks.
+
+#![allow(unsafe_code)]
+
+use std::{
+    io,
+    os::unix::process::CommandExt,
+    process::{Child, Command},
+    time::Duration,
+};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Each validator has a connection to every other. Children inherit the limit.
+pub fn raise_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls touch only `limit`, which outlives them.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(1 << 16));
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
+
+/// Resolves on SIGINT or SIGTERM. Both are caught from this call on.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+pub fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`, which outlives it.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// A child keeps its id until it is waited for, so the signal cannot reach a stranger.
+pub(super) fn send(child: &Child, signal: libc::c_int) {
+    // SAFETY: `kill` touches no memory.
+    unsafe { libc::kill(child.id() as libc::pid_t, signal) };
+}
+
+/// On Linux, the child is killed when the thread that spawns it ends, for whatever reason.
+pub(super) fn tie_to_this_thread(command: &mut Command) {
+    let parent = std::process::id();
+    let tie = move || {
+        #[cfg(target_os = "linux")]
+        // SAFETY: `prctl` touches no memory with these arguments.
+        unsafe {
+            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL)
+        };
+        let orphaned = std::os::unix::process::parent_id() != parent;
+        if orphaned { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+    };
+    // SAFETY: `tie` neither allocates nor locks, so it may run between fork and exec.
+    unsafe { command.pre_exec(tie) };
+}
+
+/// A process's CPU seconds so far, and its resident bytes. It needs Linux's `/proc`.
+pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The fields are numbered from 1, and the name, which may hold spaces, is the second.
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    // SAFETY: `sysconf` touches no memory.
+    let (ticks, page) =
+        unsafe { (libc::sysconf(libc::_SC_CLK_TCK), libc::sysconf(libc::_SC_PAGESIZE)) };
+    Some(((field(14)? + field(15)?) as f64 / ticks as f64, field(24)? * page as u64))
+}
+
+/// For each TCP socket of a child: an id, and the bytes that its peer has acknowledged.
+///
+/// `/proc/PID/io` misses what goes through `send`, and the kernel's list of all sockets does not
+/// say whose they are. So borrow each descriptor and ask it.
+#[cfg(target_os = "linux")]
+pub(super) fn bytes_sent(pid: u32) -> io::Result<Vec<(u64, u64)>> {
+    use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+
+    /// The place of `tcpi_bytes_acked` in `tcp_info`, in 8-byte words.
+    const BYTES_ACKED: usize = 15;
+
+    fn owned(result: libc::c_long) -> io::Result<OwnedFd> {
+        if result < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        // SAFETY: both callers pass a descriptor that the kernel has just made for them.
+        Ok(unsafe { OwnedFd::from_raw_fd(result as libc::c_int) })
+    }
+
+    fn option<const N: usize>(of: &OwnedFd, level: i32, name: i32) -> Option<[u64; N]> {
+        let (mut words, mut len) = ([0u64; N], 8 * N as libc::socklen_t);
+        let place = words.as_mut_ptr().cast();
+        // SAFETY: the call writes at most `len` bytes to `words`.
+        let result = unsafe { libc::getsockopt(of.as_raw_fd(), level, name, place, &mut len) };
+        (result == 0).then_some(words)
+    }
+
+    // SAFETY: the call touches no memory.
+    let process = owned(unsafe { libc::syscall(libc::SYS_pidfd_open, pid, 0) })?;
+    let mut sockets = Vec::new();
+    for entry in std::fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let Ok(number) = entry?.file_name().to_string_lossy().parse::<i32>() else { continue };
+        // SAFETY: the call touches no memory.
+        let copy = unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), number, 0) };
+        let socket = match owned(copy) {
+            Err(error) if error.raw_os_error() == Some(libc::EBADF) => continue,
+            other => other?,
+        };
+        if let Some(info) = option::<16>(&socket, libc::IPPROTO_TCP, libc::TCP_INFO)
+            && let Some([id]) = option(&socket, libc::SOL_SOCKET, libc::SO_COOKIE)
+        {
+            sockets.push((id, info[BYTES_ACKED]));
+        }
+    }
+    Ok(sockets)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn bytes_sent(_pid: u32) -> io::Result<Vec<(u64, u64)>> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+    };
+
+    #[test]
+    fn sent_bytes_are_counted() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut far, _) = listener.accept().unwrap();
+        near.write_all(&[7; 12_345]).unwrap();
+        far.read_exact(&mut [0; 12_345]).unwrap();
+        // The answer carries the acknowledgement.
+        far.write_all(&[1]).unwrap();
+        near.read_exact(&mut [0]).unwrap();
+        // Some sandboxes forbid the call. The drill then says that it has no figure.
+        if let Ok(sockets) = super::bytes_sent(std::process::id()) {
+            // The opening of a connection counts as one byte.
+            assert!(sockets.iter().any(|socket| socket.1 == 12_346), "{sockets:?}");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A network's files on this machine: the genesis, and a folder for each validator.
+
+use super::{Launch, cores};
+use crate::record::Settings;
+use anyhow::{Context, Result};
+use lattice_node::{Config, files, keyfile};
+use lattice_protocol::{Genesis, Params, SOUNDNESS_BITS, ValidatorIndex, ValidatorKeys};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    thread,
+};
+
+/// Founding mostly waits for the disk.
+const FOUNDING_THREADS: usize = 16;
+
+/// What to use in place of the values that fit the machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tuning {
+    pub pace_ms: Option<u32>,
+    pub patience_ms: Option<u32>,
+    pub checkers: Option<usize>,
+    pub threads: Option<usize>,
+}
+
+impl Tuning {
+    /// Settings for a machine that runs `local` validators.
+    pub(crate) fn fit(&self, local: usize, hosts: usize) -> Settings {
+        let (cores, local) = (cores(), local.max(1));
+        // The pace is in the genesis, so hosts that may differ cannot each fit it to themselves.
+        let fitting = match hosts {
+            1 => (local * 50 / cores).clamp(200, 1000) as u32,
+            _ => Params::default().pace_ms,
+        };
+        let pace_ms = self.pace_ms.unwrap_or(fitting);
+        Settings {
+            hosts,
+            cores,
+            pace_ms,
+            patience_ms: self.patience_ms.unwrap_or(Params::paced(pace_ms).patience_ms),
+            checkers: self.checkers.unwrap_or((cores / local).clamp(2, 8)),
+            threads: self.threads.unwrap_or((cores / local).clamp(1, 2)),
+            soundness_bits: SOUNDNESS_BITS,
+            ..Settings::default()
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn params(&self) -> Params {
+        Params { patience_ms: self.patience_ms, ..Params::paced(self.pace_ms) }
+    }
+}
+
+#[derive(Clone)]
+pub struct Site {
+    /// Absolute, so that a validator's command works from anywhere.
+    pub root: PathBuf,
+}
+
+impl Site {
+    pub fn new(root: &Path) -> Result<Self> {
+        let root = fs::create_dir_all(root).and_then(|()| root.canonicalize());
+        Ok(Self { root: root.context("cannot make the network's folder")? })
+    }
+
+    pub fn genesis(&self) -> PathBuf {
+        self.root.join("genesis.json")
+    }
+
+    pub fn file(&self, validator: ValidatorIndex, name: &str) -> PathBuf {
+        self.root.join(format!("validators/{validator}/{name}"))
+    }
+
+    pub fn config_file(&self, validator: ValidatorIndex) -> PathBuf {
+        self.file(validator, "config.toml")
+    }
+
+    pub fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let written = files::replace(&self.genesis(), genesis.to_json().as_bytes(), files::PUBLIC);
+        written.context("cannot write the genesis")
+    }
+
+    pub fn config(
+        &self,
+        validator: ValidatorIndex,
+        [listen, api]: [SocketAddr; 2],
+        settings: &Settings,
+    ) -> Config {
+        Config {
+            genesis: self.genesis(),
+            keys: self.file(validator, "keys.json"),
+            data: self.file(validator, "data"),
+            listen,
+            api,
+            checkers: Some(settings.checkers),
+            threads: Some(settings.threads),
+            peers: Default::default(),
+            tape: None,
+        }
+    }
+
+    /// Writes each validator's configuration, keys and first record.
+    pub fn found(&self, validators: &[(ValidatorIndex, Config, &ValidatorKeys)]) -> Result<()> {
+        let found = |(validator, config, keys): &(_, Config, &ValidatorKeys)| {
+            config.save(&self.config_file(*validator))?;
+            keyfile::write(&config.keys, keys, None)?;
+            lattice_node::found(&config.data)
+        };
+        thread::scope(|scope| {
+            let shares = validators.chunks(validators.len().div_ceil(FOUNDING_THREADS).max(1));
+            let threads: Vec<_> =
+                shares.map(|share| scope.spawn(move || share.iter().try_for_each(found))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("founding panicked"))
+        })
+    }
+
+    /// `program` is the start of the command line, up to `--config`.
+    pub fn launch(&self, validator: ValidatorIndex, program: &[String]) -> Launch {
+        let config = ["--config".into(), self.config_file(validator).display().to_string()];
+        Launch {
+            command: [program, &config].concat(),
+            data: self.file(validator, "data"),
+            log: self.file(validator, "log"),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Feeds the ledger with the log as it grows, and finds out when the network is ready.
+
+use super::{blocking, clock::unix_ms, network::Network};
+use anyhow::{Result, bail};
+use futures::{StreamExt, stream};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const POLL: Duration = Duration::from_millis(100);
+
+pub async fn follow(net: Arc<Network>) {
+    // The plan cannot say whom to ask before the clock starts, so ask those that run.
+    let honest = net.plan.committee.indices().filter(|&validator| net.plan.is_honest(validator));
+    let (near, far): (Vec<_>, Vec<_>) = honest.partition(|&validator| net.layout.runs(validator));
+    let (mut near, mut far) = (near.iter().cycle(), far.iter().cycle());
+    let mut misses = 0;
+    let mut source = None;
+    loop {
+        let height = net.ledger.lock().state().height() + 1;
+        let block = match source {
+            Some(source) => net.probe.relay_block(source, height).await.ok(),
+            None => None,
+        };
+        let shared = net.clone();
+        if let Some((block, seal)) = block
+            && blocking(move || shared.append(&block, &seal)).await
+        {
+            misses = 0;
+            continue;
+        }
+        misses += 1;
+        // After a while without news, this host's validators may all be down or cut off.
+        let remote = (misses > 30 && misses % 2 == 0).then(|| far.next()).flatten();
+        let running = near.by_ref().take(net.fleet.launches.len());
+        let mut running = running.filter(|&&validator| net.fleet.pid(validator).is_some());
+        source = remote.or_else(|| running.next()).or_else(|| far.next()).copied();
+        sleep(POLL).await;
+    }
+}
+
+/// Waits until every validator has its tickets on the log, and all of this host's are voting and
+/// connected to every other. Returns the log time of the former.
+pub async fn ready(net: &Network) -> Result<u64> {
+    let size = net.plan.committee.size();
+    let deadline_ms = unix_ms().max(net.layout.hosts.start_at_ms) + 120_000 + 200 * size as u64;
+    let mut waiting: Vec<_> = net.fleet.launches.keys().copied().collect();
+    loop {
+        if let Some((_, last_words)) = net.fleet.reap().pop() {
+            bail!("the network did not start: {last_words}");
+        }
+        let (booked_ms, height) = {
+            let ledger = net.ledger.lock();
+            (ledger.booked_ms(), ledger.state().height())
+        };
+        if let Some(booked_ms) = booked_ms {
+            let unready = async |v| (!net.probe.is_ready(v).await).then_some(v);
+            let unready = stream::iter(waiting).map(unready).buffer_unordered(32);
+            waiting = unready.filter_map(std::future::ready).collect().await;
+            if waiting.is_empty() {
+                return Ok(booked_ms);
+            }
+        }
+        if unix_ms() > deadline_ms {
+            let (first, count) = (waiting[..waiting.len().min(5)].to_vec(), waiting.len());
+            match booked_ms {
+                None => bail!("the network did not start: at height {height} some have no tickets"),
+                Some(_) => bail!("the network did not start: {count} are not ready, as {first:?}"),
+            }
+        }
+        sleep(2 * POLL).await;
+    }
+}

@@ -1,0 +1,119 @@
+//! Which machine runs what. A drill on one machine is the case of one host.
+//!
+//! Hosts send each other no commands. They derive one genesis, read their clock's start from the
+//! log, and each keeps a port open for as long as it still needs the others' validators.
+
+use crate::machine::Ports;
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use lattice_protocol::{Digest, ValidatorIndex};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+/// How long a host that has finished keeps its validators up for the others.
+const LINGER: Duration = Duration::from_secs(240);
+
+/// The machines of a drill. All are given the same, but for `place`.
+#[derive(Clone, Debug)]
+pub struct Hosts {
+    pub names: Vec<String>,
+    pub place: usize,
+    /// The earliest start of the scenario's clock, in milliseconds since 1970.
+    pub start_at_ms: u64,
+    /// Every key derives from this and from the start.
+    pub secret: String,
+    pub first_port: u16,
+}
+
+pub struct Layout {
+    pub hosts: Hosts,
+    /// Two for each validator, and then one for each host.
+    ports: Vec<u16>,
+    listen: Ipv4Addr,
+    _reserved: Option<Ports>,
+}
+
+impl Layout {
+    pub fn new(hosts: Option<Hosts>, validators: usize) -> Result<Self> {
+        let Some(hosts) = hosts else {
+            let (listen, reserved) = (Ipv4Addr::LOCALHOST, Ports::reserve(2 * validators + 1)?);
+            let hosts = Hosts {
+                names: vec![listen.to_string()],
+                place: 0,
+                start_at_ms: 0,
+                secret: Digest(rand::random()).to_string(),
+                first_port: reserved.numbers[0],
+            };
+            let ports = reserved.numbers.clone();
+            return Ok(Self { hosts, ports, listen, _reserved: Some(reserved) });
+        };
+        let count = 2 * validators + hosts.names.len();
+        let ports: Vec<_> = (hosts.first_port..u16::MAX).take(count).collect();
+        ensure!(ports.len() == count, "there are not {count} ports from {}", hosts.first_port);
+        ensure!(hosts.place < hosts.names.len(), "places count from 0, and must name a host");
+        Ok(Self { hosts, ports, listen: Ipv4Addr::UNSPECIFIED, _reserved: None })
+    }
+
+    pub fn count(&self) -> usize {
+        self.hosts.names.len()
+    }
+
+    /// Whether this host runs the validator, or the chain, with this index.
+    pub fn runs(&self, index: impl Into<usize>) -> bool {
+        index.into() % self.count() == self.hosts.place
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        Digest::of("drill", &(&self.hosts.secret, self.hosts.start_at_ms)).0
+    }
+
+    fn ports_of(&self, validator: ValidatorIndex) -> [u16; 2] {
+        [0, 1].map(|which| self.ports[2 * usize::from(validator) + which])
+    }
+
+    /// Where a validator listens for peers, and for clients.
+    pub fn sockets(&self, validator: ValidatorIndex) -> [SocketAddr; 2] {
+        self.ports_of(validator).map(|port| (self.listen, port).into())
+    }
+
+    /// Where the others find it.
+    pub fn addresses(&self, validator: ValidatorIndex) -> (String, String) {
+        let host = &self.hosts.names[usize::from(validator) % self.count()];
+        let [mesh, api] = self.ports_of(validator);
+        (format!("{host}:{mesh}"), format!("http://{host}:{api}"))
+    }
+
+    fn busy_port(&self, place: usize) -> u16 {
+        self.ports[self.ports.len() - self.count() + place]
+    }
+
+    /// Shows the other hosts that this one is busy, until the future is dropped.
+    pub async fn show_busy(&self) -> Result<impl Future<Output = ()> + use<>> {
+        let port = self.busy_port(self.hosts.place);
+        let listener = TcpListener::bind((self.listen, port)).await;
+        let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
+        Ok(async move {
+            loop {
+                if listener.accept().await.is_err() {
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        })
+    }
+
+    /// Waits until no host is busy, or for [`LINGER`].
+    pub async fn wait_for_the_others(&self) {
+        let idle = async |(place, name): (usize, &String)| {
+            while TcpStream::connect((name.as_str(), self.busy_port(place))).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let _ = timeout(LINGER, join_all(self.hosts.names.iter().enumerate().map(idle))).await;
+    }
+}

@@ -1,0 +1,255 @@
+//! Plays one host's share of a scenario on real processes, and records what happened.
+
+mod clock;
+mod faults;
+mod follow;
+mod hosts;
+mod inspect;
+mod network;
+mod probe;
+mod rebuild;
+
+pub(crate) use clock::{Clock, unix_ms};
+pub use hosts::Hosts;
+pub(crate) use network::Network;
+pub(crate) use probe::Probe;
+
+use crate::{
+    machine::{self, Meter, Site, Tuning},
+    plan::Plan,
+    producer::{self, Toy},
+    record::{Cost, Load, LogFacts, Record, Sent, Settings, Testimony, View},
+    rogue::Orders,
+    scenario::Scenario,
+};
+use anyhow::Result;
+use hosts::Layout;
+use inspect::Inspector;
+use lattice_protocol::BlockId;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time::{sleep, timeout, timeout_at},
+};
+
+/// How long after the last block falls due the drill waits for blocks and disputes to end.
+const DRAIN_MS: u64 = 90_000;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// A running network with a scenario to play. Dropping it kills this host's validators.
+pub struct Run {
+    scenario: Scenario,
+    settings: Settings,
+    pub(crate) net: Arc<Network>,
+    booked_ms: u64,
+    chores: JoinSet<()>,
+    busy: AbortHandle,
+}
+
+/// What the tasks of a scenario share.
+pub(crate) struct Stage {
+    pub net: Arc<Network>,
+    pub clock: Clock,
+    pub rounds_per_ms: u32,
+    pub sent: Mutex<BTreeMap<BlockId, Sent>>,
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is stopping, and will drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+impl Run {
+    /// Founds the network in the empty folder `dir`, and returns once it is finalizing.
+    pub async fn start(
+        scenario: Scenario,
+        dir: &Path,
+        hosts: Option<Hosts>,
+        tuning: Tuning,
+    ) -> Result<Self> {
+        let began = Instant::now();
+        machine::raise_file_limit();
+        let (plan, site) = (Plan::new(&scenario), Site::new(dir)?);
+        let layout = Layout::new(hosts, scenario.validators)?;
+        let mut chores = JoinSet::new();
+        let busy = chores.spawn(layout.show_busy().await?);
+        let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
+        let settings = Settings { rounds_per_ms: Toy::calibrate(), ..fitted };
+        let chosen = settings.clone();
+        let net = Arc::new(blocking(move || Network::found(plan, layout, site, &chosen)).await?);
+        tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
+        chores.spawn(follow::follow(net.clone()));
+        let mut run = Self { scenario, settings, net, booked_ms: 0, chores, busy };
+        run.booked_ms = follow::ready(&run.net).await?;
+        run.settings.start_up_s = began.elapsed().as_millis() as f64 / 1000.0;
+        tracing::info!("the network is finalizing after {:.1} s", run.settings.start_up_s);
+        Ok(run)
+    }
+
+    pub async fn play(&mut self) -> Result<Record> {
+        let net = self.net.clone();
+        let (size, honest) = (net.plan.committee.size(), net.honest().collect::<Vec<_>>());
+        let meter = blocking(move || Meter::new(&net.fleet, &honest, size)).await;
+        let stage = Arc::new(Stage {
+            net: self.net.clone(),
+            clock: self.start_clock()?,
+            rounds_per_ms: self.settings.rounds_per_ms,
+            sent: Mutex::default(),
+        });
+        for validator in stage.net.honest() {
+            self.chores.spawn(faults::afflict(stage.clone(), validator));
+        }
+        let mut inspector = Inspector::new(&stage.net);
+        let ((costs, load), ended_ms) = tokio::select! {
+            played = async { tokio::join!(measure(&stage, meter), produce(&stage)) } => played,
+            () = inspector.patrol(&stage.net) => unreachable!("a patrol has no end"),
+        };
+
+        tracing::info!("auditing");
+        let (views, checks) = inspector.close(&stage, ended_ms).await;
+        let log = self.log_covering(&views).await;
+        let sent = worth_recording(&stage, &log);
+        let rebuilds = rebuild::rebuild_all(&stage, &sent, &log).await?;
+        let net = self.net.clone();
+        let testimony = blocking(move || testimony(&net)).await;
+        self.net.reap();
+        Ok(Record {
+            scenario: self.scenario.clone(),
+            genesis: self.net.roster.hash(),
+            place: self.net.layout.hosts.place,
+            settings: self.settings.clone(),
+            started_ms: stage.clock.started_ms,
+            ended_ms,
+            sent,
+            log,
+            views,
+            rebuilds,
+            testimony,
+            checks,
+            costs,
+            load,
+            mishaps: self.net.mishaps.lock().clone(),
+        })
+    }
+
+    /// Keeps this host's validators up until no other host needs them.
+    pub async fn leave(self) {
+        self.busy.abort();
+        sleep(TICK).await;
+        self.net.layout.wait_for_the_others().await;
+    }
+
+    fn start_clock(&self) -> Result<Clock> {
+        // Several hosts must agree, so they go by the log, and allow for the mesh to complete.
+        let ready_ms = match self.net.layout.count() {
+            1 => unix_ms() + 1500,
+            _ => self.booked_ms + 5000 + 20 * self.net.plan.committee.size() as u64,
+        };
+        let started_ms = ready_ms.max(self.net.layout.hosts.start_at_ms);
+        if started_ms < unix_ms() {
+            tracing::warn!("this host is {} ms late for the start", unix_ms() - started_ms);
+        }
+        Orders::start_clock(&self.net.site.root, started_ms)?;
+        Ok(Clock::starting_at(started_ms))
+    }
+
+    /// The log, up to the highest relay block that any validator showed.
+    async fn log_covering(&self, views: &[View]) -> LogFacts {
+        let highest = views.iter().flat_map(|view| &view.headers).map(|header| header.0).max();
+        let caught_up = async {
+            while Some(self.net.ledger.lock().state().height()) < highest {
+                sleep(TICK).await;
+            }
+        };
+        // If it never does, the audit finds headers that are not the log's.
+        let _ = timeout(Duration::from_secs(60), caught_up).await;
+        self.net.ledger.lock().facts(|chain| self.net.runs_chain(chain))
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.net.fleet.stop(Duration::ZERO);
+    }
+}
+
+/// Runs this host's producers, and then waits for all to end. Returns when that was.
+async fn produce(stage: &Arc<Stage>) -> u64 {
+    let (net, clock) = (&stage.net, stage.clock);
+    let ours = (0..net.toys.len()).filter(|&chain| net.layout.runs(chain));
+    let producers: JoinSet<_> = ours.map(|chain| producer::run(stage.clone(), chain)).collect();
+    let settled = async {
+        producers.join_all().await;
+        clock.until(net.plan.duration_ms).await;
+        // What a malicious producer handed in last may still be on its way to the log.
+        let (mut calm_since_ms, calm_ms) = (clock.now_ms(), 1000 + 3 * net.roster.params().pace_ms);
+        while clock.now_ms() < calm_since_ms + u64::from(calm_ms) {
+            if net.ledger.lock().state().pending().next().is_some() {
+                calm_since_ms = clock.now_ms();
+            }
+            sleep(TICK).await;
+        }
+    };
+    let _ = timeout_at(clock.instant(net.plan.duration_ms + DRAIN_MS), settled).await;
+    clock.now_ms()
+}
+
+/// Samples the costs once a second for the scenario's duration, and says how it is going.
+async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
+    stage.clock.until(0).await;
+    meter.start();
+    for second in 1..=stage.net.plan.duration_ms.div_ceil(1000) {
+        stage.clock.until(second * 1000).await;
+        let net = stage.net.clone();
+        meter = blocking(move || {
+            net.reap();
+            meter.sample(&net.fleet);
+            meter
+        })
+        .await;
+        if second % 10 == 0 {
+            let finals = stage.sent.lock().values().filter(|sent| sent.final_ms.is_some()).count();
+            let state = stage.net.ledger.lock().state().clone();
+            let (height, pending) = (state.height(), state.pending().count());
+            tracing::info!("{second:>4} s: height {height}, {finals} final, {pending} pending");
+        }
+    }
+    let net = stage.net.clone();
+    blocking(move || meter.finish(&net.fleet)).await
+}
+
+/// All but the malicious producers' attempts that came to nothing.
+fn worth_recording(stage: &Stage, log: &LogFacts) -> Vec<Sent> {
+    let included: Vec<_> = log.blocks.iter().map(|block| block.header.id()).collect();
+    let honest: Vec<_> = stage.net.plan.chains.iter().filter(|chain| chain.is_honest()).collect();
+    let matters = |sent: &&Sent| {
+        sent.saved_ms.is_some()
+            || honest.iter().any(|chain| chain.name == sent.chain)
+            || included.contains(&sent.id)
+    };
+    stage.sent.lock().values().filter(matters).cloned().collect()
+}
+
+/// Two votes of one view go to the same collectors, so each host can read its own tapes alone.
+fn testimony(net: &Network) -> Testimony {
+    let mut witness = net.witness.lock();
+    for validator in net.honest() {
+        // There is no tape if nobody was to be overheard.
+        let tape = std::fs::read(net.site.file(validator, network::TAPE)).unwrap_or_default();
+        for (sender, lane, message) in lattice_node::tape::read(&tape) {
+            witness.overhear(sender, lane, &message);
+        }
+    }
+    witness.testimony()
+}

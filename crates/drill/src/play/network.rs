@@ -1,0 +1,135 @@
+//! Founds a scenario's network, and starts this host's share of it.
+
+use super::{hosts::Layout, probe::Probe};
+use crate::{
+    audit::{Ledger, Witness},
+    machine::{Fleet, Launch, Site},
+    plan::Plan,
+    producer::Toy,
+    record::Settings,
+    rogue::Orders,
+};
+use anyhow::{Context, Result, ensure};
+use lattice_node::tape::Tape;
+use lattice_protocol::{ChainName, Founded, RelayBlock, Roster, Seal, Seed, ValidatorIndex, deal};
+use parking_lot::Mutex;
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use std::{collections::BTreeMap, sync::Arc};
+
+pub const TAPE: &str = "tape";
+
+/// Up to this size every validator is overheard. Beyond it, only those most likely to slip.
+const OVERHEAR_ALL: usize = 100;
+
+pub struct Network {
+    pub plan: Plan,
+    pub layout: Layout,
+    pub site: Site,
+    pub roster: Arc<Roster>,
+    /// In the order of the plan's chains.
+    pub toys: Vec<Toy>,
+    pub fleet: Fleet,
+    pub probe: Probe,
+    pub ledger: Mutex<Ledger>,
+    pub witness: Mutex<Witness>,
+    pub mishaps: Mutex<Vec<String>>,
+}
+
+impl Network {
+    pub fn found(plan: Plan, layout: Layout, site: Site, settings: &Settings) -> Result<Self> {
+        let mut rng = ChaCha20Rng::from_seed(layout.seed());
+        let chains = (0..).zip(&plan.chains);
+        let toys: Vec<_> = chains
+            .map(|(variant, chain)| Toy::new(chain.name.clone(), variant, &Seed::random(&mut rng)))
+            .collect();
+        let chains = toys.iter().zip(&plan.chains).map(|(toy, c)| toy.registration_for(&c.kind));
+        let chains: Vec<_> = chains.collect();
+        let mut params = settings.params();
+        params.caps.fuel =
+            chains.iter().map(|c| c.rules.limits.fuel).fold(params.caps.fuel, u64::max);
+        let size = plan.committee.size() as ValidatorIndex;
+        let Founded { genesis, validators: keys, .. } =
+            deal(&mut rng, size, params, chains, |validator| layout.addresses(validator));
+        site.write_genesis(&genesis)?;
+
+        let local: Vec<_> = plan.committee.indices().filter(|&v| layout.runs(v)).collect();
+        let overheard = overheard(&plan);
+        let member = |&validator: &ValidatorIndex| {
+            let mut config = site.config(validator, layout.sockets(validator), settings);
+            config.tape = (!overheard.is_empty())
+                .then(|| Tape { file: site.file(validator, TAPE), senders: overheard.clone() });
+            (validator, config, &keys[usize::from(validator)])
+        };
+        site.found(&local.iter().map(member).collect::<Vec<_>>())?;
+        let launches =
+            local.iter().map(|&validator| Ok((validator, launch(&plan, &site, validator)?)));
+        let fleet = Fleet::start(launches.collect::<Result<BTreeMap<_, _>>>()?)?;
+
+        let roster = Roster::new(genesis)?;
+        let (probe, ledger) = (Probe::new(roster.clone()), Ledger::new(roster.clone())?.into());
+        let (witness, mishaps) = (Witness::new(roster.clone()).into(), Mutex::default());
+        Ok(Self { plan, layout, site, roster, toys, fleet, probe, ledger, witness, mishaps })
+    }
+
+    /// Takes the log's next block, and returns whether it is sound.
+    pub fn append(&self, block: &RelayBlock, seal: &Seal) -> bool {
+        let sound = self.ledger.lock().append(block, seal);
+        if sound {
+            self.witness.lock().see(block);
+        }
+        sound
+    }
+
+    /// This host's honest validators.
+    pub fn honest(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.fleet.launches.keys().copied().filter(|&validator| self.plan.is_honest(validator))
+    }
+
+    /// Whether this host runs the producer of `chain`.
+    pub fn runs_chain(&self, chain: &ChainName) -> bool {
+        self.toys.iter().position(|toy| toy.name == *chain).is_some_and(|at| self.layout.runs(at))
+    }
+
+    /// Honest validators that run and are not cut off: this host's, or else any.
+    pub fn sources(&self, at_ms: u64) -> Vec<ValidatorIndex> {
+        let sound = self.plan.committee.indices().filter(|&v| self.plan.is_sound(v, at_ms));
+        let (near, far): (Vec<_>, _) = sound.partition(|&validator| self.layout.runs(validator));
+        if near.is_empty() { far } else { near }
+    }
+
+    pub fn mishap(&self, what: String) {
+        tracing::warn!("{what}");
+        self.mishaps.lock().push(what);
+    }
+
+    /// Notes the validators that stopped by themselves. An attacker that did is a mishap too,
+    /// since the attack was then weaker than the scenario says.
+    pub fn reap(&self) {
+        self.fleet.reap().into_iter().for_each(|(_, last_words)| self.mishap(last_words));
+    }
+}
+
+/// The validators whose messages every other keeps a tape of. There are none in a run without
+/// faults or attackers, whose costs should be those of a real network.
+fn overheard(plan: &Plan) -> Vec<ValidatorIndex> {
+    let troubled = !plan.strikes.is_empty() || !plan.attackers.is_empty();
+    let all = troubled && plan.committee.size() <= OVERHEAR_ALL;
+    let returns =
+        |v| plan.strikes_on(v).any(|s| s.action.stops() && s.during.end < plan.duration_ms);
+    plan.committee.indices().filter(|&validator| all || returns(validator)).collect()
+}
+
+/// The validator that operators run, unless the plan needs a seam in this one.
+fn launch(plan: &Plan, site: &Site, validator: ValidatorIndex) -> Result<Launch> {
+    let lattice = std::env::current_exe().context("cannot find this program")?;
+    let Some(orders) = Orders::for_validator(plan, validator, &site.root) else {
+        return Ok(site.launch(validator, &[lattice.display().to_string(), "validator".into()]));
+    };
+    let (rogue, file) =
+        (lattice.with_file_name("lattice-rogue"), site.file(validator, "orders.json"));
+    ensure!(rogue.exists(), "{} is missing; `cargo build` makes it", rogue.display());
+    std::fs::write(&file, serde_json::to_vec(&orders)?)?;
+    let program = [rogue.display().to_string(), "--orders".into(), file.display().to_string()];
+    Ok(site.launch(validator, &program))
+}

@@ -1,0 +1,108 @@
+//! After the scenario: fetches every saved block of this host's chains, and runs it again.
+
+use super::{Stage, blocking};
+use crate::record::{Flaw, Included, LogFacts, Rebuild, Sent};
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lattice_erasure::Code;
+use lattice_executor::{Executor, Limits, Outcome, Program};
+use lattice_protocol::{BlockId, Digest, Header, Roster, Rules};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// Once nothing has come back for this long, each block that is left gets one try.
+const PATIENCE_MS: u64 = 45_000;
+
+/// R1, from the genesis and the bytes alone.
+struct Examiner {
+    code: Code,
+    programs: BTreeMap<Digest, (Program, u32)>,
+}
+
+impl Examiner {
+    fn new(roster: &Roster, wanted: &[Included]) -> Result<Self> {
+        let (committee, executor) = (roster.committee(), Executor::new());
+        let compile = |rules: &Rules| {
+            let (fuel, memory_bytes) = (rules.limits.fuel, rules.limits.memory_bytes);
+            let program = executor.compile(&rules.module, Limits { fuel, memory_bytes })?;
+            Ok((rules.hash(), (program, rules.limits.bundle_bytes)))
+        };
+        let chains = roster.genesis().chains.iter();
+        let used = chains.filter(|chain| wanted.iter().any(|b| b.header.chain == chain.name));
+        let programs = used.map(|chain| compile(&chain.rules)).collect::<Result<_>>()?;
+        Ok(Self { code: Code::new(committee.size(), committee.data_chunks()), programs })
+    }
+
+    /// `None` if this machine could not run the rules.
+    fn is_valid(&self, header: &Header, bundle: Bytes) -> Option<bool> {
+        let Some((program, most_bytes)) = self.programs.get(&header.rules) else {
+            return Some(false);
+        };
+        let whole = header.bundle_bytes <= *most_bytes
+            && bundle.len() == header.bundle_bytes as usize
+            && self.code.root(&bundle) == header.chunk_root.0;
+        let outcome = program.run(header.parent_head.0, bundle).ok()?;
+        Some(whole && matches!(outcome, Outcome::Head { head, .. } if head == header.head.0))
+    }
+}
+
+pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result<Vec<Rebuild>> {
+    let examiner = Arc::new(Examiner::new(&stage.net.roster, &log.blocks)?);
+    let included: BTreeMap<_, _> = log.blocks.iter().map(|b| (b.header.id(), b)).collect();
+    let last_success_ms = AtomicU64::new(stage.clock.now_ms());
+    let rebuild = async |id: BlockId| {
+        let block = included.get(&id);
+        match fetch(stage, id, block.copied(), &last_success_ms).await {
+            Err(error) => Rebuild { id, bundle: Err(format!("{error:#}")), valid: None },
+            Ok(bundle) => {
+                let (examiner, header) = (examiner.clone(), block.map(|b| b.header.clone()));
+                blocking(move || Rebuild {
+                    id,
+                    bundle: Ok(Sent::hash(&bundle)),
+                    valid: header.and_then(|header| examiner.is_valid(&header, bundle)),
+                })
+                .await
+            }
+        }
+    };
+    let saved =
+        sent.iter().filter(|sent| sent.saved_ms.is_some() || included.contains_key(&sent.id));
+    let ids: Vec<_> = saved.filter(|s| s.flaw != Some(Flaw::BadEncoding)).map(|s| s.id).collect();
+    let at_once = crate::machine::cores().clamp(4, 16);
+    Ok(stream::iter(ids).map(rebuild).buffer_unordered(at_once).collect().await)
+}
+
+async fn fetch(
+    stage: &Stage,
+    id: BlockId,
+    block: Option<&Included>,
+    last_success_ms: &AtomicU64,
+) -> Result<Bytes> {
+    let (net, clock) = (&stage.net, stage.clock);
+    loop {
+        let mut sources = net.sources(clock.now_ms());
+        // A backer might answer from its memory, and not from the holders' chunks.
+        if let Some(block) = block.filter(|block| sources.len() > block.backers.len()) {
+            sources.retain(|source| !block.backers.contains(source));
+        }
+        let fetched = match sources.get(rand::random_range(0..sources.len().max(1))) {
+            Some(&source) => net.probe.bundle(source, id).await,
+            None => Err(anyhow!("no honest validator runs")),
+        };
+        if fetched.is_ok() {
+            last_success_ms.store(clock.now_ms(), Relaxed);
+        }
+        let hopeful = clock.now_ms() < last_success_ms.load(Relaxed) + PATIENCE_MS;
+        if fetched.is_ok() || !hopeful || !net.plan.owes_bundles(clock.now_ms()) {
+            return fetched;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}

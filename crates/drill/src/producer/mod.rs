@@ -1,0 +1,114 @@
+//! The producers of a scenario. Each has its own client, and notes all that it sends.
+
+mod honest;
+mod malicious;
+mod toy;
+
+pub use toy::Toy;
+
+use crate::{
+    plan::{ChainPlan, Turn},
+    play::{Stage, blocking},
+    record::{Flaw, Sent},
+};
+use lattice_client::{Client, Draft, Progress, Undelivered};
+use lattice_protocol::{BlockId, Digest, Head, Registration, Tip};
+use std::sync::Arc;
+use toy::Work;
+
+#[derive(Clone)]
+struct Producer {
+    stage: Arc<Stage>,
+    /// Its place among the plan's chains.
+    index: usize,
+    rules: Digest,
+    client: Client,
+}
+
+/// Produces one chain's blocks. An honest producer returns once all of them are final.
+pub async fn run(stage: Arc<Stage>, index: usize) {
+    let roster = stage.net.roster.clone();
+    let rules = roster.genesis().chains[index].rules.hash();
+    let producer = Producer { stage, index, rules, client: Client::new(roster) };
+    if producer.plan().is_honest() {
+        honest::run(producer).await;
+    } else {
+        malicious::run(producer).await;
+    }
+}
+
+impl Producer {
+    fn plan(&self) -> &ChainPlan {
+        &self.stage.net.plan.chains[self.index]
+    }
+
+    fn toy(&self) -> &Toy {
+        &self.stage.net.toys[self.index]
+    }
+
+    fn registration(&self) -> &Registration {
+        &self.stage.net.roster.genesis().chains[self.index]
+    }
+
+    fn rounds(&self, turn: &Turn) -> u32 {
+        (turn.cost_ms * f64::from(self.stage.rounds_per_ms)) as u32
+    }
+
+    /// Also returns the bundle's hash, for the record.
+    async fn work(&self, parent: Head, bundle_bytes: u32, rounds: u32) -> (Work, Digest) {
+        let toy = self.toy().clone();
+        blocking(move || {
+            let work = toy.work(parent, bundle_bytes, rounds);
+            let hash = Sent::hash(&work.bundle);
+            (work, hash)
+        })
+        .await
+    }
+
+    async fn draft(&self, parent: Tip, work: Work) -> Draft {
+        let (toy, roster, rules) = (self.toy().clone(), self.stage.net.roster.clone(), self.rules);
+        blocking(move || toy.draft(&roster, parent, rules, work)).await
+    }
+
+    /// Call this before a block leaves.
+    fn record(&self, draft: &Draft, bundle: Digest, due_ms: u64, flaw: Option<Flaw>) {
+        let id = draft.header.body.id();
+        self.stage.sent.lock().entry(id).or_insert(Sent {
+            id,
+            chain: self.toy().name.clone(),
+            bundle,
+            flaw,
+            due_ms,
+            ready_ms: self.stage.clock.now_ms(),
+            saved_ms: None,
+            final_ms: None,
+            fetch: None,
+            refusal: None,
+        });
+    }
+
+    /// `change` also gets the time.
+    fn update(&self, id: BlockId, change: impl FnOnce(&mut Sent, u64)) {
+        let now_ms = self.stage.clock.now_ms();
+        self.stage.sent.lock().entry(id).and_modify(|sent| change(sent, now_ms));
+    }
+
+    /// Delivers a block as any producer would, and records how far it gets.
+    async fn deliver(&self, draft: &Draft) -> Result<(), Undelivered> {
+        let id = draft.header.body.id();
+        let progress = |progress| {
+            if let Progress::Saved(_) = progress {
+                self.update(id, |sent, now_ms| _ = sent.saved_ms.get_or_insert(now_ms));
+            }
+        };
+        let proof = self.client.deliver(draft, progress).await.inspect_err(|undelivered| {
+            self.update(id, |sent, _| sent.refusal = Some(undelivered.to_string()));
+        })?;
+        // The client has verified it, but the audit takes nobody's word.
+        match proof.verify(&self.stage.net.roster) {
+            Ok(proven) if proven == id => self.update(id, |sent, now| sent.final_ms = Some(now)),
+            other => self.stage.net.mishap(format!("the client took {other:?} as proof of {id}")),
+        }
+        Ok(())
+    }
+}

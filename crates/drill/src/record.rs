@@ -1,0 +1,208 @@
+//! What one host saw in a drill. The audit and the report are pure functions of all the records.
+//!
+//! Unless a field says otherwise, times are milliseconds from the start of the scenario's clock.
+
+use crate::scenario::Scenario;
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub scenario: Scenario,
+    pub genesis: Digest,
+    /// This host's place among `settings.hosts`.
+    pub place: usize,
+    pub settings: Settings,
+    /// When the scenario's clock started, in milliseconds since 1970.
+    pub started_ms: u64,
+    /// When the host stopped waiting for blocks and disputes to end.
+    pub ended_ms: u64,
+    /// What this host's producers handed in.
+    pub sent: Vec<Sent>,
+    pub log: LogFacts,
+    /// What this host's honest validators showed.
+    pub views: Vec<View>,
+    pub rebuilds: Vec<Rebuild>,
+    pub testimony: Testimony,
+    /// By serial, how many of this host's honest validators began to check that block.
+    pub checks: Vec<u16>,
+    pub costs: Vec<Cost>,
+    /// One sample for each second.
+    pub load: Vec<Load>,
+    /// Honest validators that stopped by themselves, and whatever kept the drill from its plan.
+    pub mishaps: Vec<String>,
+}
+
+/// What the drill chose to fit the machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub hosts: usize,
+    pub cores: usize,
+    pub pace_ms: u32,
+    pub patience_ms: u32,
+    /// Threads of each validator for checks, and for its event loop.
+    pub checkers: usize,
+    pub threads: usize,
+    /// Rounds of the toy chain's work that take a millisecond here.
+    pub rounds_per_ms: u32,
+    pub soundness_bits: u32,
+    pub start_up_s: f64,
+}
+
+/// How a block was meant to do harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Flaw {
+    WrongHead,
+    BadEncoding,
+    TooLarge,
+    TooCostly,
+}
+
+/// One block, as its producer knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sent {
+    pub id: BlockId,
+    pub chain: ChainName,
+    /// The hash of its bundle.
+    pub bundle: Digest,
+    pub flaw: Option<Flaw>,
+    pub due_ms: u64,
+    /// When it was encoded and signed.
+    pub ready_ms: u64,
+    /// When the producer held its saved certificate.
+    pub saved_ms: Option<u64>,
+    /// When the producer had verified its finality proof.
+    pub final_ms: Option<u64>,
+    pub fetch: Option<Fetch>,
+    /// Why it was last turned down.
+    pub refusal: Option<String>,
+}
+
+impl Sent {
+    /// How a record names a bundle's bytes.
+    pub fn hash(bundle: &[u8]) -> Digest {
+        Digest(*blake3::hash(bundle).as_bytes())
+    }
+}
+
+/// A client's fetch of a final block while the scenario ran.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    /// `None` if it never ended.
+    pub took_ms: Option<u64>,
+    pub bundle: Option<Digest>,
+}
+
+/// What the sealed log holds. See [`Ledger`](crate::audit::Ledger).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogFacts {
+    /// Of the relay headers from height 1 on.
+    pub digests: Vec<Digest>,
+    /// The blocks of this host's chains, in the order of their inclusion.
+    pub blocks: Vec<Included>,
+    pub disabled: Vec<ValidatorIndex>,
+    /// Seals, signatures and commitments that did not hold.
+    pub defects: Vec<String>,
+}
+
+/// One inclusion of a block, with the evidence that the log held for it when it ended.
+/// Its times are log time, in milliseconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Included {
+    pub header: Header,
+    pub serial: Serial,
+    /// Whether a producer of its chain signed it.
+    pub signed: bool,
+    /// Validators in good standing whose backings hold.
+    pub backers: Vec<ValidatorIndex>,
+    /// Signers of its saved certificate, or 0 if that does not hold.
+    pub holders: usize,
+    pub claimants: Vec<ValidatorIndex>,
+    /// The tranche of each genuine approval.
+    pub approvals: Vec<Level>,
+    pub dispute: Option<DisputeFacts>,
+    pub included_ms: u64,
+    pub drawn_ms: Option<u64>,
+    pub approved_ms: Option<u64>,
+    /// What the log made of it: final, invalid or orphaned.
+    pub end: Option<(RulingKind, u64)>,
+    /// Whether, as it became final, it continued the number, id and head of its chain's last
+    /// final block.
+    pub continues: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DisputeFacts {
+    pub opened_ms: u64,
+    /// Validators who said so in a genuine statement on the log.
+    pub valid: usize,
+    pub invalid: usize,
+    /// Whether the log ruled that the block is valid.
+    pub upheld: bool,
+}
+
+impl Included {
+    pub fn ended_as(&self, kind: RulingKind) -> bool {
+        self.end.is_some_and(|end| end.0 == kind)
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.end.is_none() && self.dispute.as_ref().is_some_and(|dispute| !dispute.upheld)
+    }
+}
+
+/// One honest validator's log, seen from outside.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub validator: ValidatorIndex,
+    /// Its newest relay header, every few seconds. Each commits to the whole log before it.
+    pub headers: Vec<(u64, Digest)>,
+    /// The height that it had to reach once the scenario was over, if it was sound then.
+    pub owed_height: Option<u64>,
+    /// At the end: whom it held to be disabled, and its last final block of this host's chains.
+    pub disabled: Vec<ValidatorIndex>,
+    pub finals: Vec<BlockId>,
+}
+
+/// A saved block, fetched again after the scenario.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rebuild {
+    pub id: BlockId,
+    /// The hash of the bytes that came back, or why none did.
+    pub bundle: Result<Digest, String>,
+    /// For an included block: whether these bytes pass R1 when the audit runs them.
+    pub valid: Option<bool>,
+}
+
+/// What validators were seen to sign. See [`Witness`](crate::audit::Witness).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Testimony {
+    pub statements: u64,
+    /// The first contradiction of each validator that made one.
+    pub contradictions: Vec<(ValidatorIndex, String)>,
+}
+
+/// What one honest validator used while it ran, by the operating system's count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    pub validator: ValidatorIndex,
+    pub up_s: f64,
+    pub cpu_s: f64,
+    pub rss_mb_mean: f64,
+    pub rss_mb_max: f64,
+    pub bytes_out: u64,
+}
+
+/// Sums over the honest validators that run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub running: u32,
+    pub cores: f32,
+    pub rss_mb: f32,
+    pub mbit_s_out: f32,
+    /// The drill itself, with its producers.
+    pub drill_cores: f32,
+}

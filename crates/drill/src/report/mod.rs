@@ -1,0 +1,121 @@
+//! The figures of a run, and whether it passed.
+
+mod page;
+mod plot;
+mod score;
+mod summary;
+
+pub use page::page;
+pub use plot::plot;
+
+use crate::record::Settings;
+use serde::{Serialize, Serializer};
+
+/// What JSON shows for a wait that never ended, since it has no infinity.
+pub const FOR_EVER_S: f64 = 1e9;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub passed: bool,
+    pub violations: Vec<String>,
+    /// Of the first host.
+    pub settings: Settings,
+    pub validators: usize,
+    /// Percentiles cover the blocks due from this time on.
+    pub scored_from_s: Figure,
+    pub blocks: Blocks,
+    pub wait_s: Waits,
+    /// The wait, from one stage to the next.
+    pub stages_s: Vec<Stage>,
+    /// The longest recovery from a fault that was undone.
+    pub recover_s: Option<Figure>,
+    pub fetch_s: Percentiles,
+    pub checks_per_block: Spread,
+    /// The checks whose claims reached the log in time.
+    pub claims_per_block: Spread,
+    pub disputes: Disputes,
+    pub punished: Punished,
+    pub witnessed: Witnessed,
+    pub cores: Spread,
+    pub rss_mb: Spread,
+    pub mbit_s_out: Spread,
+    /// Over all hosts, on average: the honest validators together, and the drill itself.
+    pub total_cores: Figure,
+    pub drill_cores: Figure,
+}
+
+/// A measurement. JSON gets it rounded, and finite.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub struct Figure(pub f64);
+
+impl Serialize for Figure {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_f64((self.0.min(FOR_EVER_S) * 1e4).round() / 1e4)
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Blocks {
+    pub due: usize,
+    pub r#final: usize,
+    pub invalid_included: usize,
+    pub invalid_final: usize,
+    /// Saved blocks of any producer that came back byte for byte.
+    pub rebuilt: usize,
+    pub executed_again: usize,
+    pub included: usize,
+    pub orphaned: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Waits {
+    pub p50: Figure,
+    pub p99: Figure,
+    /// Of every block, also those due before the first fault.
+    pub max: Figure,
+    pub worst_chain_p99: Figure,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Stage {
+    pub until: &'static str,
+    #[serde(flatten)]
+    pub took: Percentiles,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Percentiles {
+    pub p50: Figure,
+    pub p99: Figure,
+    pub count: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Spread {
+    pub mean: Figure,
+    pub max: Figure,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Disputes {
+    pub opened: usize,
+    pub valid: usize,
+    pub invalid: usize,
+    pub moot: usize,
+    pub unfinished: usize,
+    pub invalid_max_s: Figure,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Punished {
+    pub malicious: usize,
+    pub honest: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Witnessed {
+    pub statements: u64,
+    /// Malicious validators that were seen to contradict themselves.
+    pub two_faced: usize,
+}

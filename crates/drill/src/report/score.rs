@@ -1,0 +1,211 @@
+//! How a run is scored.
+
+use super::{
+    Blocks, Disputes, Figure, Percentiles, Punished, Report, Spread, Stage, Waits, Witnessed,
+};
+use crate::{
+    audit::{Evidence, MAX_LAG_MS, Wait},
+    plan::{NEVER, ms},
+    record::{Cost, Included, Load},
+};
+use lattice_protocol::RulingKind::{Final, Invalid, Orphaned};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The middle four are log times: when the relay block that holds the step was proposed.
+const STAGES: [&str; 7] = ["encoded", "saved", "included", "drawn", "approved", "final", "proven"];
+
+impl Report {
+    pub fn new(evidence: &Evidence) -> Self {
+        let from_ms = evidence.plan.first_trouble_ms();
+        let all = evidence.waits();
+        let scored: Vec<_> = all.iter().filter(|wait| wait.due_ms >= from_ms).copied().collect();
+        let fetches = evidence.sent.values().filter_map(|sent| sent.fetch);
+        let costs = || evidence.records.iter().flat_map(|r| &r.costs).filter(|c| c.up_s > 0.0);
+        let per_second = |used: fn(&Cost) -> f64| spread(costs().map(|c| used(c) / c.up_s));
+        let (malicious, honest) = punished(evidence);
+        let mut report = Self {
+            name: evidence.first().scenario.name.clone(),
+            passed: false,
+            violations: evidence.violations(),
+            settings: evidence.first().settings.clone(),
+            validators: evidence.plan.committee.size(),
+            scored_from_s: Figure(seconds(Some(from_ms))),
+            blocks: blocks(evidence, &all),
+            wait_s: waits(&all, &scored),
+            stages_s: stages(evidence, &scored),
+            recover_s: recovery(evidence, &all),
+            fetch_s: percentiles(fetches.map(|fetch| seconds(fetch.took_ms))),
+            checks_per_block: per_block(evidence, |block| checks(evidence, block)),
+            claims_per_block: per_block(evidence, |block| claims(evidence, block)),
+            disputes: disputes(evidence),
+            punished: Punished { malicious, honest },
+            witnessed: witnessed(evidence),
+            cores: per_second(|cost| cost.cpu_s),
+            rss_mb: Spread {
+                mean: spread(costs().map(|cost| cost.rss_mb_mean)).mean,
+                max: spread(costs().map(|cost| cost.rss_mb_max)).max,
+            },
+            mbit_s_out: per_second(|cost| cost.bytes_out as f64 * 8e-6),
+            total_cores: mean_load(evidence, |load| load.cores),
+            drill_cores: mean_load(evidence, |load| load.drill_cores),
+        };
+        report.hold_to_expectations(evidence);
+        report.passed = report.violations.is_empty();
+        report
+    }
+
+    fn hold_to_expectations(&mut self, evidence: &Evidence) {
+        let expect = &evidence.first().scenario.expect;
+        let lines = [
+            ("p99_s", expect.p99_s, self.wait_s.p99),
+            ("max_lag_s", expect.max_lag_s, self.wait_s.max),
+            ("recover_within_s", expect.recover_within_s, self.recover_s.unwrap_or_default()),
+        ];
+        for (line, limit, measured) in lines {
+            if let Some(limit) = limit.filter(|&limit| measured.0 > limit) {
+                self.violations.push(format!("expected {line} = {limit}, measured {measured}"));
+            }
+        }
+    }
+}
+
+fn seconds(milliseconds: Option<u64>) -> f64 {
+    milliseconds.map_or(f64::INFINITY, |milliseconds| milliseconds as f64 / 1000.0)
+}
+
+/// By nearest rank, so that each is a value that occurred.
+fn percentiles(values: impl Iterator<Item = f64>) -> Percentiles {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let at = |percent: usize| {
+        let rank = (values.len() * percent).div_ceil(100);
+        Figure(rank.checked_sub(1).map_or(0.0, |index| values[index]))
+    };
+    Percentiles { p50: at(50), p99: at(99), count: values.len() }
+}
+
+fn spread(values: impl Iterator<Item = f64>) -> Spread {
+    let (count, sum, max) = values.fold((0.0, 0.0, 0.0), |(count, sum, max), value| {
+        (count + 1.0, sum + value, value.max(max))
+    });
+    Spread { mean: Figure(sum / f64::max(count, 1.0)), max: Figure(max) }
+}
+
+fn blocks(evidence: &Evidence, all: &[Wait]) -> Blocks {
+    let invalid = || evidence.blocks().filter(|block| evidence.is_invalid(&block.header.id()));
+    let rebuilds = || evidence.rebuilds.values();
+    let sent = |id| evidence.sent.get(id).map(|sent| &sent.bundle);
+    Blocks {
+        due: all.len(),
+        r#final: all.iter().filter_map(Wait::final_ms).count(),
+        invalid_included: invalid().count(),
+        invalid_final: invalid().filter(|block| block.ended_as(Final)).count(),
+        rebuilt: rebuilds()
+            .filter(|r| r.bundle.as_ref().is_ok_and(|got| Some(got) == sent(&r.id)))
+            .count(),
+        executed_again: rebuilds().filter(|rebuild| rebuild.valid.is_some()).count(),
+        included: evidence.blocks().count(),
+        orphaned: evidence.blocks().filter(|block| block.ended_as(Orphaned)).count(),
+    }
+}
+
+fn waits(all: &[Wait], scored: &[Wait]) -> Waits {
+    let Percentiles { p50, p99, .. } = percentiles(scored.iter().map(Wait::seconds));
+    // Waits come chain by chain.
+    let chains = scored.chunk_by(|a, b| a.chain == b.chain);
+    let worst = spread(chains.map(|chain| percentiles(chain.iter().map(Wait::seconds)).p99.0)).max;
+    Waits { p50, p99, max: spread(all.iter().map(Wait::seconds)).max, worst_chain_p99: worst }
+}
+
+fn stages(evidence: &Evidence, scored: &[Wait]) -> Vec<Stage> {
+    let on_log: BTreeMap<_, _> = evidence.blocks().map(|b| (b.header.id(), b)).collect();
+    let steps = |wait: &Wait| {
+        let sent = wait.sent?;
+        let block = on_log.get(&sent.id)?;
+        let ended_ms = block.end?.1;
+        let [included, drawn, approved, ended] =
+            [Some(block.included_ms), block.drawn_ms, block.approved_ms, Some(ended_ms)]
+                .map(|log_ms| evidence.on_clock(log_ms.unwrap_or(ended_ms)));
+        let saved = sent.saved_ms.unwrap_or(included).min(included);
+        let mut last = wait.due_ms;
+        Some([sent.ready_ms, saved, included, drawn, approved, ended, sent.final_ms?].map(|at| {
+            let took = at.saturating_sub(last);
+            last += took;
+            seconds(Some(took))
+        }))
+    };
+    let steps: Vec<_> = scored.iter().filter_map(steps).collect();
+    let stage =
+        |(i, until)| Stage { until, took: percentiles(steps.iter().map(|s: &[_; 7]| s[i])) };
+    STAGES.into_iter().enumerate().map(stage).collect()
+}
+
+/// From the undoing of a fault, once a quorum is there to stay, until all that was due is final.
+fn recovery(evidence: &Evidence, all: &[Wait]) -> Option<Figure> {
+    let stay_ms = evidence.first().scenario.expect.recover_within_s.map_or(MAX_LAG_MS, ms);
+    let after = |undone_ms: u64| {
+        evidence.quorate.iter().filter(|span| span.end > undone_ms).find_map(|span| {
+            let from_ms = span.start.max(undone_ms);
+            let due = all.iter().filter(|wait| wait.due_ms <= from_ms);
+            let done_ms = due.map(|wait| wait.final_ms().unwrap_or(NEVER)).fold(from_ms, u64::max);
+            let stayed = done_ms <= span.end || span.end - from_ms >= stay_ms;
+            stayed.then(|| seconds((done_ms != NEVER).then(|| done_ms - from_ms)))
+        })
+    };
+    let undone = evidence.plan.strikes.iter().map(|strike| strike.during.end);
+    undone.filter(|&at_ms| at_ms != NEVER).filter_map(after).reduce(f64::max).map(Figure)
+}
+
+fn claims(evidence: &Evidence, block: &Included) -> usize {
+    block.claimants.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count()
+}
+
+/// A validator that is killed takes its last few checks with it, but its claims stay on the log.
+fn checks(evidence: &Evidence, block: &Included) -> usize {
+    let counts = evidence.records.iter().filter_map(|r| r.checks.get(block.serial as usize));
+    counts.map(|&count| usize::from(count)).sum::<usize>().max(claims(evidence, block))
+}
+
+/// The mean is over the blocks included from the first fault or attack on.
+fn per_block(evidence: &Evidence, count: impl Fn(&Included) -> usize) -> Spread {
+    let from_ms = evidence.plan.first_trouble_ms();
+    let scored = evidence.blocks().filter(|b| evidence.on_clock(b.included_ms) >= from_ms);
+    Spread {
+        mean: spread(scored.map(|block| count(block) as f64)).mean,
+        max: spread(evidence.blocks().map(|block| count(block) as f64)).max,
+    }
+}
+
+fn disputes(evidence: &Evidence) -> Disputes {
+    let disputed = || evidence.blocks().filter_map(|b| Some((b, b.dispute.as_ref()?)));
+    let invalid = evidence.blocks().filter(|block| evidence.is_invalid(&block.header.id()));
+    let lives = invalid.map(|b| seconds(b.end.map(|end| end.1.saturating_sub(b.included_ms))));
+    Disputes {
+        opened: disputed().count(),
+        valid: disputed().filter(|(_, dispute)| dispute.upheld).count(),
+        invalid: disputed().filter(|(block, _)| block.ended_as(Invalid)).count(),
+        moot: disputed().filter(|(b, dispute)| b.ended_as(Orphaned) && !dispute.upheld).count(),
+        unfinished: disputed().filter(|(block, _)| block.is_disputed()).count(),
+        invalid_max_s: spread(lives).max,
+    }
+}
+
+fn punished(evidence: &Evidence) -> (usize, usize) {
+    let disabled = evidence.disabled();
+    let honest = disabled.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count();
+    (disabled.len() - honest, honest)
+}
+
+fn witnessed(evidence: &Evidence) -> Witnessed {
+    let testimonies = || evidence.records.iter().map(|record| &record.testimony);
+    let caught = testimonies().flat_map(|t| &t.contradictions).map(|(validator, _)| *validator);
+    Witnessed {
+        statements: testimonies().map(|testimony| testimony.statements).sum(),
+        two_faced: caught.filter(|&v| !evidence.plan.is_honest(v)).collect::<BTreeSet<_>>().len(),
+    }
+}
+
+fn mean_load(evidence: &Evidence, of: fn(&Load) -> f32) -> Figure {
+    let mean = |samples: &[Load]| spread(samples.iter().map(|load| of(load).into())).mean.0;
+    Figure(evidence.records.iter().map(|record| mean(&record.load)).sum())
+}

@@ -1,0 +1,97 @@
+//! A report for the terminal.
+
+use super::{Figure, Report};
+use std::fmt;
+
+impl fmt::Display for Figure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            f64::INFINITY => f.write_str("for ever"),
+            value => write!(f, "{value:.*}", f.precision().unwrap_or(2)),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let settings = &self.settings;
+        writeln!(
+            f,
+            "{}: {} validators on {} × {} cores; pace {} ms, {} checkers each",
+            self.name,
+            self.validators,
+            settings.hosts,
+            settings.cores,
+            settings.pace_ms,
+            settings.checkers
+        )?;
+        for (label, text) in self.progress_rows().into_iter().chain(self.audit_rows()) {
+            writeln!(f, "  {label:<10}{text}")?;
+        }
+        for violation in &self.violations {
+            writeln!(f, "  BROKEN    {violation}")?;
+        }
+        f.write_str(if self.passed { "PASSED" } else { "FAILED" })
+    }
+}
+
+impl Report {
+    fn progress_rows(&self) -> Vec<(&'static str, String)> {
+        let Self { blocks, wait_s: wait, fetch_s: fetch, .. } = self;
+        let stages = self.stages_s.iter();
+        let stages: Vec<_> = stages
+            .map(|stage| format!("{} {}/{}", stage.until, stage.took.p50, stage.took.p99))
+            .collect();
+        let waits = format!(
+            "p50 {} s, p99 {} s, worst chain's p99 {} s (from {:.0} s on); longest {} s",
+            wait.p50, wait.p99, wait.worst_chain_p99, self.scored_from_s, wait.max
+        );
+        let mut rows = vec![
+            ("blocks", format!("{} of {} final", blocks.r#final, blocks.due)),
+            ("wait", waits),
+            ("p50/p99", stages.join(", ")),
+            ("fetch", format!("p50 {} s, p99 {} s of {}", fetch.p50, fetch.p99, fetch.count)),
+        ];
+        rows.extend(self.recover_s.map(|longest| ("recovery", format!("within {longest} s"))));
+        rows
+    }
+
+    fn audit_rows(&self) -> Vec<(&'static str, String)> {
+        let Self { blocks, disputes, punished, cores, rss_mb, mbit_s_out: out, .. } = self;
+        let checks = format!(
+            "{:.1} a block, at most {:.0}; {:.1} claims a block on the log",
+            self.checks_per_block.mean, self.checks_per_block.max, self.claims_per_block.mean
+        );
+        let invalid = format!(
+            "{} included, {} final, the last ended after {} s; {} orphaned",
+            blocks.invalid_included, blocks.invalid_final, disputes.invalid_max_s, blocks.orphaned
+        );
+        let outcomes = format!(
+            "{} opened: {} valid, {} invalid, {} moot, {} unfinished",
+            disputes.opened, disputes.valid, disputes.invalid, disputes.moot, disputes.unfinished
+        );
+        let audited = format!(
+            "{} blocks rebuilt, {} run again; {} statements overheard, {} attackers two-faced",
+            blocks.rebuilt,
+            blocks.executed_again,
+            self.witnessed.statements,
+            self.witnessed.two_faced
+        );
+        let each = format!(
+            "{:.3} cores (at most {:.3}), {:.0} MB ({:.0}), {} Mbit/s out ({})",
+            cores.mean, cores.max, rss_mb.mean, rss_mb.max, out.mean, out.max
+        );
+        vec![
+            ("checks", checks),
+            ("invalid", invalid),
+            ("disputes", outcomes),
+            ("punished", format!("{} malicious, {} honest", punished.malicious, punished.honest)),
+            ("audit", audited),
+            ("each", each),
+            (
+                "in all",
+                format!("{} cores, and {} for the drill", self.total_cores, self.drill_cores),
+            ),
+        ]
+    }
+}

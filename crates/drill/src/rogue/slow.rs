@@ -1,0 +1,46 @@
+//! The `slow` fault: each step of a check holds its worker `factor` times as long.
+
+use super::Schedule;
+use crate::{machine::thread_cpu_time, scenario::Action};
+use lattice_relay::Registered;
+use lattice_validator::{Case, Check, Judge, Step};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// How soon a held worker notices that the fault was undone.
+const NAP: Duration = Duration::from_millis(200);
+
+struct Slow<T> {
+    inner: T,
+    schedule: Arc<Schedule>,
+}
+
+pub(super) fn wrap(inner: Arc<dyn Judge>, schedule: Arc<Schedule>) -> Arc<dyn Judge> {
+    Arc::new(Slow { inner, schedule })
+}
+
+impl Judge for Slow<Arc<dyn Judge>> {
+    fn begin(&self, case: Case) -> Box<dyn Check> {
+        Box::new(Slow { inner: self.inner.begin(case), schedule: self.schedule.clone() })
+    }
+
+    fn prepare(&self, rules: &Registered) {
+        self.inner.prepare(rules);
+    }
+}
+
+impl Check for Slow<Box<dyn Check>> {
+    fn step(&mut self) -> Step {
+        // CPU time, or the wait for a core of a crowded machine would be multiplied too.
+        let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        let step = self.inner.step();
+        let worked = thread_cpu_time() - cpu_before;
+        let factor = || self.schedule.in_force(Action::Slow).map(|s| s.factor).fold(1.0, f64::max);
+        while let Some(left) = worked.mul_f64(factor()).checked_sub(began.elapsed()) {
+            std::thread::sleep(left.min(NAP));
+        }
+        step
+    }
+}

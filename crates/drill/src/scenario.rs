@@ -1,0 +1,207 @@
+//! A scenario file: the network, its load, its attackers, its faults and what is expected of it.
+
+use lattice_adversary::Behaviour;
+use lattice_protocol::{MAX_BUNDLE_BYTES, MAX_VALIDATORS};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+const MAX_CHAINS: usize = 1000;
+const MAX_COST_MS: f64 = 5000.0;
+const MAX_DURATION_S: f64 = 86_400.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error("the scenario cannot be read: {0}")]
+    Unreadable(#[from] std::io::Error),
+    #[error("the scenario is malformed: {0}")]
+    Malformed(#[from] toml::de::Error),
+    #[error("the scenario makes no sense: {0}")]
+    Senseless(&'static str),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    /// Fixes the schedule. Keys and bundles are new in every run.
+    pub seed: u64,
+    pub duration_s: f64,
+    pub validators: usize,
+    #[serde(default)]
+    pub chains: Vec<Chains>,
+    #[serde(default)]
+    pub adversaries: Vec<Adversaries>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+/// Some chains that are alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Chains {
+    pub count: usize,
+    pub interval_ms: u32,
+    pub phase: Phase,
+    /// Log-uniform for each block.
+    pub bundle_bytes: [u32; 2],
+    /// Uniform for each block.
+    pub cost_ms: [f64; 2],
+    #[serde(default)]
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    #[serde(default)]
+    pub producer: Producer,
+    /// The share of its turns in which a malicious producer misbehaves. The default is all.
+    pub misbehave_share: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Aligned,
+    Spread,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Producer {
+    #[default]
+    Honest,
+    Invalid,
+    Equivocate,
+    Oversize,
+    Flood,
+}
+
+/// Some malicious validators. All of them collude.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Adversaries {
+    pub count: usize,
+    #[serde(default)]
+    pub from_s: f64,
+    pub behaviours: Vec<Behaviour>,
+}
+
+/// Hits `count` random honest validators that are up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub action: Action,
+    pub count: usize,
+    pub for_s: Option<f64>,
+    pub every_s: Option<f64>,
+    /// Only for [`Action::Slow`].
+    pub factor: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Action {
+    Kill,
+    Pause,
+    Isolate,
+    Wipe,
+    Rollback,
+    Slow,
+}
+
+impl Action {
+    /// Whether its victims do not run while it lasts.
+    pub fn stops(self) -> bool {
+        !matches!(self, Self::Isolate | Self::Slow)
+    }
+
+    pub fn loses_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    pub p99_s: Option<f64>,
+    pub max_lag_s: Option<f64>,
+    pub recover_within_s: Option<f64>,
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        std::fs::read_to_string(path)?.parse()
+    }
+
+    fn check(&self) -> Result<(), ScenarioError> {
+        let chains = self.chains.iter().map(|group| group.count).fold(0, usize::saturating_add);
+        let liars = self.adversaries.iter().map(|group| group.count).fold(0, usize::saturating_add);
+        let Expect { p99_s, max_lag_s, recover_within_s } = self.expect;
+        require((4..=MAX_VALIDATORS).contains(&self.validators), "validators must be 4 to 1024")?;
+        require(is_span(self.duration_s), "duration_s must be above 0 and at most a day")?;
+        require((1..=MAX_CHAINS).contains(&chains), "there must be 1 to 1000 chains")?;
+        require(liars <= self.validators / 3, "at most a third of the validators may attack")?;
+        let limits = [p99_s, max_lag_s, recover_within_s];
+        require(limits.into_iter().flatten().all(is_time), "[expect] takes times in seconds")?;
+        for group in &self.adversaries {
+            require(is_time(group.from_s), "from_s must be a time in seconds")?;
+            require(!group.behaviours.is_empty(), "adversaries need a behaviour")?;
+        }
+        self.chains.iter().try_for_each(Chains::check)?;
+        self.faults.iter().try_for_each(|fault| fault.check(self.validators - liars))
+    }
+}
+
+impl std::str::FromStr for Scenario {
+    type Err = ScenarioError;
+
+    fn from_str(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.check().map(|()| scenario)
+    }
+}
+
+impl Chains {
+    fn check(&self) -> Result<(), ScenarioError> {
+        let ([least, most], [cheapest, dearest]) = (self.bundle_bytes, self.cost_ms);
+        let sizes = 1 <= least && least <= most && most <= MAX_BUNDLE_BYTES;
+        require(sizes, "bundle_bytes must be [least, most], from 1 to 5242880")?;
+        let costs = 0.0 <= cheapest && cheapest <= dearest && dearest <= MAX_COST_MS;
+        require(costs, "cost_ms must be [least, most], from 0 to 5000")?;
+        require(self.interval_ms > 0, "interval_ms must be above 0")?;
+        require(is_time(self.from_s), "from_s must be a time in seconds")?;
+        let ordered = self.until_s.is_none_or(|until| is_time(until) && until >= self.from_s);
+        require(ordered, "until_s must not come before from_s")?;
+        let share = self.misbehave_share.is_none_or(|share| (0.0..=1.0).contains(&share));
+        require(share, "misbehave_share must be 0 to 1")
+    }
+}
+
+impl Fault {
+    fn check(&self, honest: usize) -> Result<(), ScenarioError> {
+        require(is_time(self.at_s), "at_s must be a time in seconds")?;
+        require(self.count <= honest, "a fault hits more validators than are honest")?;
+        require(self.for_s.is_none_or(is_time), "for_s must be a time in seconds")?;
+        let repeats = self.every_s.is_none_or(|every| is_time(every) && every >= 0.1);
+        require(repeats, "every_s must be at least 0.1")?;
+        match (self.action, self.factor) {
+            (Action::Slow, Some(factor)) => {
+                require((1.0..=1e6).contains(&factor), "factor must be 1 to a million")
+            }
+            (Action::Slow, None) => require(false, "a slow fault needs a factor"),
+            (_, factor) => require(factor.is_none(), "only a slow fault takes a factor"),
+        }
+    }
+}
+
+fn is_time(seconds: f64) -> bool {
+    (0.0..=MAX_DURATION_S).contains(&seconds)
+}
+
+fn is_span(seconds: f64) -> bool {
+    is_time(seconds) && seconds > 0.0
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), ScenarioError> {
+    holds.then_some(()).ok_or(ScenarioError::Senseless(otherwise))
+}
