@@ -127,6 +127,7 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
     struct Problem {
         detail: String,
         /// Present if the problem is that a block has failed.
+        #[serde(flatten)]
         block: Option<Status>,
     }
     let mut tries = 0;
