@@ -68,6 +68,11 @@ impl Fetch {
         fetch
     }
 
+    /// How many holders have given their chunks.
+    pub fn gathered(&self) -> usize {
+        self.given.len()
+    }
+
     /// Whether so many holders said that they have nothing that it cannot succeed.
     pub fn hopeless(&self, desk: &Desk) -> bool {
         let committee = desk.committee();

@@ -16,6 +16,8 @@ use tokio::sync::oneshot;
 const MOST_REBUILDS: usize = 8;
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
+/// Repair tries again by itself, so it does not wait long for holders who keep silent.
+const REPAIR_STALL_MS: u64 = 5000;
 
 pub type Reply = oneshot::Sender<Result<Bytes, Missing>>;
 
@@ -25,6 +27,8 @@ struct Rebuild {
     /// `None` while a worker decodes.
     fetch: Option<Fetch>,
     began_at: u64,
+    /// When it began, or last got a chunk.
+    moved_at: u64,
     waiters: Vec<Reply>,
 }
 
@@ -45,7 +49,9 @@ impl Rebuilds {
             None if !full => {
                 let fetch = Some(Fetch::start(desk, header.clone(), purpose, Vec::new()));
                 let (began_at, waiters) = (desk.now, vec![reply]);
-                self.0.insert(block, Rebuild { header, purpose, fetch, began_at, waiters });
+                let moved_at = began_at;
+                self.0
+                    .insert(block, Rebuild { header, purpose, fetch, began_at, moved_at, waiters });
             }
             _ => {
                 desk.meters.dropped("rebuilds_full");
@@ -65,9 +71,13 @@ impl Rebuilds {
         block: BlockId,
         chunk: &Chunk,
     ) {
-        if let Some(rebuild) = self.0.get_mut(&block)
-            && let Some(chunks) = rebuild.fetch.as_mut().and_then(|f| f.on_chunk(desk, from, chunk))
-        {
+        let Some(rebuild) = self.0.get_mut(&block) else { return };
+        let Some(fetch) = &mut rebuild.fetch else { return };
+        let (before, enough) = (fetch.gathered(), fetch.on_chunk(desk, from, chunk));
+        if fetch.gathered() > before {
+            rebuild.moved_at = desk.now;
+        }
+        if let Some(chunks) = enough {
             rebuild.fetch = None;
             desk.chore(Chore::Rebuild(Box::new(rebuild.header.clone()), chunks));
         }
@@ -82,7 +92,9 @@ impl Rebuilds {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.0 {
             let Some(fetch) = &mut rebuild.fetch else { continue };
-            if fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
+            let stalled =
+                rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + REPAIR_STALL_MS;
+            if stalled || fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
                 failed.push(block);
             } else {
                 fetch.on_tick(desk);

@@ -61,6 +61,9 @@ pub struct Repair {
     gaps_seen: i64,
     /// Blocks that can never be rebuilt.
     given_up: Recent<BlockId, ()>,
+    /// Blocks that too few hold, so that they were probably never saved. A liar can make these at
+    /// will, so they come last, get one more try each time, and do not count as missing.
+    doubtful: Recent<BlockId, ()>,
     budget: Bucket,
 }
 
@@ -74,6 +77,7 @@ impl Default for Repair {
             gaps: BTreeMap::new(),
             gaps_seen: 0,
             given_up: Recent::new(GIVEN_UP_KEPT),
+            doubtful: Recent::new(GIVEN_UP_KEPT),
             budget: Bucket::default(),
         }
     }
@@ -83,7 +87,8 @@ impl Repair {
     pub fn progress(&self, desk: &Desk) -> Progress {
         let sweeps = self.sweeps.len() + usize::from(self.asked.is_some() || !self.swept);
         let restored = desk.meters.chunks_restored.get();
-        Progress { missing: (self.gaps.len() + sweeps) as u64, restored }
+        let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
+        Progress { missing: (gaps + sweeps) as u64, restored }
     }
 
     /// Notes a block that has just come up, if its chunk is not here.
@@ -104,7 +109,8 @@ impl Repair {
             desk.meters.dropped("repair_full");
         } else if missing {
             self.gaps_seen += 1;
-            let gap = Gap { age, hint, due_at: desk.now + GRACE_MS, tries: 0, restoring: false };
+            let tries = if hint.is_some() && self.doubtful.contains(&block) { TRIES } else { 0 };
+            let gap = Gap { age, hint, due_at: desk.now + GRACE_MS, tries, restoring: false };
             self.gaps.entry(block).or_insert(gap);
         }
         missing
@@ -174,7 +180,7 @@ impl Repair {
                 self.sweep(desk, 1, true);
             }
             // A block that was never saved cannot be rebuilt. Spot checks bring back any other.
-            (Err(_), _) if gap.tries + 1 >= TRIES => {}
+            (Err(_), _) if gap.tries + 1 >= TRIES => self.doubtful.insert(block, (), 1),
             (Err(_), _) => {
                 (gap.due_at, gap.restoring) = (desk.now + (500 << gap.tries), false);
                 gap.tries += 1;
@@ -189,7 +195,9 @@ impl Repair {
         while restoring < MOST_RESTORING && desk.synced() {
             let due =
                 self.gaps.iter_mut().filter(|(_, gap)| !gap.restoring && gap.due_at <= desk.now);
-            let Some((&block, gap)) = due.min_by_key(|(_, gap)| gap.age) else { return };
+            let Some((&block, gap)) = due.min_by_key(|(_, gap)| (gap.tries, gap.age)) else {
+                return;
+            };
             if desk.chunks.contains(&block) {
                 self.gaps.remove(&block);
             } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
