@@ -194,3 +194,44 @@ impl Schedule {
         live.or_else(|| others.find(|&peer| self.is_connected(peer)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_host::{Lane, To};
+
+    struct AllUp;
+
+    impl Links for AllUp {
+        fn send(&self, _: To, _: Lane, _: bytes::Bytes) {}
+
+        fn connected(&self, _: ValidatorIndex) -> bool {
+            true
+        }
+    }
+
+    /// In view 20 of a network in which validator `v` leads view `v`.
+    fn schedule(announced: &[ValidatorIndex]) -> Schedule {
+        let mut schedule = Schedule::new(Rotation((0..100).collect()), 0, Arc::new(AllUp));
+        (1..=20).for_each(|view| _ = schedule.enter(view));
+        announced.iter().for_each(|&peer| schedule.note_ready(peer, peer.into()));
+        schedule
+    }
+
+    #[test]
+    fn silent_and_disabled_validators_neither_lead_nor_collect() {
+        let mut schedule = schedule(&[21, 23, 24, 25]);
+        schedule.note_ready(21, 22);
+        schedule.note_disabled(|peer| peer == 23);
+        assert_eq!(schedule.collectors(20, 0), [21, 24, 25]);
+        assert_eq!([21, 22, 23, 24].map(|view| schedule.enter(view)), [true, false, false, true]);
+    }
+
+    #[test]
+    fn retries_reach_everybody_in_the_end_but_never_many_at_once() {
+        let schedule = schedule(&[]);
+        let tries: Vec<_> = (2..12).map(|attempt| schedule.collectors(20, attempt)).collect();
+        assert!(tries.iter().all(|peers| peers.len() <= 32));
+        assert!((0..100).all(|peer| tries.iter().any(|peers| peers.contains(&peer))));
+    }
+}

@@ -17,6 +17,8 @@ const MAX_CERTIFICATE_BYTES: usize = 320;
 /// hold the very last votes, and they may not be among the first to answer.
 const GRACE_MS: u64 = 300;
 const ASK_AGAIN_MS: u64 = 250;
+/// When a whole network starts at once, everybody is answering everybody.
+const ASK_AGAIN_MS_PER_PEER: u64 = 4;
 const ASK_AGAIN_MOST_MS: u64 = 4000;
 
 /// The newest signatures of each validator that this one has seen, by [`Kind`].
@@ -77,8 +79,8 @@ pub struct Handshake {
 
 impl Handshake {
     pub fn new(committee: Committee, me: ValidatorIndex, voice: Voice, found: Record) -> Self {
-        let (answered, asks) =
-            (Signers::from_iter([me]), vec![(0, ASK_AGAIN_MS); committee.size()]);
+        let wait_ms = ASK_AGAIN_MS + ASK_AGAIN_MS_PER_PEER * committee.size() as u64;
+        let (answered, asks) = (Signers::from_iter([me]), vec![(0, wait_ms); committee.size()]);
         Self { committee, me, voice, found, answered, asks, quorum_ms: None, claimed: Vec::new() }
     }
 

@@ -49,6 +49,8 @@ pub struct Spread {
     /// Views whose leaders have sent us a block.
     led: BTreeSet<u64>,
     pulls: BTreeMap<Digest, Pull>,
+    /// The last block that came after a pull, and since when it had been wanted.
+    pulled: Option<(Digest, u64)>,
     /// How long after its digest a pushed block comes.
     usual: Usual,
 }
@@ -91,7 +93,11 @@ impl<E: Runtime> Follower<E> {
             let peers = peers.filter(|&peer| self.shared.roster.committee().contains(peer));
             self.shared.send_log(To::Some(peers.collect()), &message);
         }
-        if self.tree.get(&digest).is_some() {
+        if let Some((_, since_ms)) = self.spread.pulled.take_if(|pulled| pulled.0 == digest) {
+            // A second copy: the pull was too early.
+            self.spread.usual.observe(self.now_ms().saturating_sub(since_ms));
+        } else if self.tree.get(&digest).is_some() {
+            // We have it already.
         } else if from_leader || self.spread.pulls.contains_key(&digest) {
             self.admit(bytes);
         } else if near {
@@ -105,11 +111,13 @@ impl<E: Runtime> Follower<E> {
 
     pub(super) fn admit(&mut self, bytes: Bytes) -> bool {
         let Some(block) = Block::read(bytes) else { return false };
-        let waited_ms = match self.spread.pulls.remove(&block.digest) {
-            Some(pull) => self.now_ms().saturating_sub(pull.since_ms) * u64::from(pull.tries == 0),
-            None => 0,
-        };
-        self.spread.usual.observe(waited_ms);
+        match self.spread.pulls.remove(&block.digest) {
+            Some(pull) if pull.tries > 0 => {
+                self.spread.pulled = Some((block.digest, pull.since_ms))
+            }
+            Some(pull) => self.spread.usual.observe(self.now_ms().saturating_sub(pull.since_ms)),
+            None => self.spread.usual.observe(0),
+        }
         self.tree.insert(block);
         self.again = true;
         true

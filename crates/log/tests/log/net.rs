@@ -8,7 +8,8 @@ use lattice_log::{
     wire::{self, About, EngineMessage, Kind},
 };
 use lattice_protocol::{
-    Digest, Entry, Nonce, Params, Roster, Signed, ValidatorIndex, ValidatorKeys, deal,
+    Digest, Entry, Head, Limits, Nonce, Order, Params, Registration, Roster, Rules, Seed, Signed,
+    SignedOrder, SigningKey, ValidatorIndex, ValidatorKeys, deal,
 };
 use lattice_relay::State;
 use lattice_store::disk::{SimDisk, WithDisk};
@@ -153,6 +154,7 @@ pub struct Net {
     pub roster: Arc<Roster>,
     pub rotation: Rotation,
     pub keys: Vec<ValidatorKeys>,
+    registrar: Seed,
     pub disks: Vec<SimDisk>,
     pub skews_ms: Vec<i64>,
     world: Arc<Mutex<World>>,
@@ -206,9 +208,22 @@ impl Net {
                 }
             }
         });
-        let (rotation, keys) = (Rotation::new(&roster), founded.validators);
+        let (rotation, keys, registrar) =
+            (Rotation::new(&roster), founded.validators, founded.registrar);
         let (skews_ms, tasks) = (vec![0; size.into()], BTreeMap::new());
-        Self { context, roster, rotation, keys, disks, skews_ms, world, flights, tasks, started: 0 }
+        Self {
+            context,
+            roster,
+            rotation,
+            keys,
+            registrar,
+            disks,
+            skews_ms,
+            world,
+            flights,
+            tasks,
+            started: 0,
+        }
     }
 
     pub fn world(&self) -> MutexGuard<'_, World> {
@@ -316,6 +331,36 @@ impl Net {
         let body = Nonce { validator, nonce: Digest::of("test", &number) };
         let identity = self.keys[usize::from(validator)].seed.identity();
         (body.nonce, Entry::Nonce(Signed::new(&self.roster, &identity, body)))
+    }
+
+    /// Registers a chain whose rules are padded by 900,000 bytes, which makes for a large relay
+    /// block and a large state.
+    pub async fn register_a_large_chain(
+        &self,
+        validator: ValidatorIndex,
+        name: &str,
+        limit_ms: u64,
+    ) {
+        let mut module = lattice_executor::toy::module(name.len() as _).to_vec();
+        // A custom section: its id, its length as LEB128, and an empty name.
+        module.extend([0, 0xa0, 0xf7, 0x36]);
+        module.resize(module.len() + 900_000, 0);
+        let key = SigningKey::new(&self.registrar);
+        let name: lattice_protocol::ChainName = name.parse().unwrap();
+        let order = Order::Register(Registration {
+            name: name.clone(),
+            owner: key.public(),
+            producers: vec![key.public()],
+            rules: Rules { module: module.into(), limits: Limits::default() },
+            interval_ms: 6000,
+            burst: 4,
+            first_head: Head::ZERO,
+        });
+        let order = SignedOrder::new(&self.roster, &key, order);
+        self.state(validator).unwrap().check_order(&self.roster, &order).unwrap();
+        self.log(validator).submit(Entry::Order(Box::new(order)));
+        let is_final = |net: &Self| net.state(validator).unwrap().chain(&name).is_some();
+        self.until("the chain is registered", limit_ms, is_final).await;
     }
 
     /// Has `validator` submit an entry, and returns how long it took to be final there.

@@ -4,6 +4,8 @@ use crate::net::{Net, run};
 use lattice_host::Lane;
 use lattice_log::wire::{About, EngineMessage, Kind, LogMessage};
 use lattice_protocol::{Entry, RelayBlock, decode, encode};
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 /// `Params::paced(100)` waits this long for a leader.
 const LEADER_MS: u64 = 1200;
@@ -126,6 +128,40 @@ fn a_block_that_reaches_only_one_peer_is_pulled_in_time() {
         assert!(worst_entry_ms(net, 0, 10, 3 * LEADER_MS).await < LEADER_MS);
         assert!(net.counted("pulls") > 0);
     });
+}
+
+#[test]
+fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
+    for droppers in [0, 5] {
+        run(16, 23, async |net| {
+            net.advance(2, 3000).await;
+            let copies = Arc::new(Mutex::new([0; 16]));
+            let (sent, rotation) = (copies.clone(), net.rotation.clone());
+            net.meddle(move |from, _, lane, message| match LogMessage::decode(&message) {
+                Some(LogMessage::Block { block, .. })
+                    if lane == Lane::Log && block.len() > 9999 =>
+                {
+                    let view = decode::<RelayBlock>(&block).unwrap().header.view;
+                    sent.lock()[usize::from(from)] += 1;
+                    // The next leader is always a relayer, and others follow from half way round.
+                    let hostile = [1, 8, 10, 11, 12].map(|turn| rotation.leader(view + turn));
+                    (!hostile[..droppers].contains(&from)).then_some(message)
+                }
+                _ => Some(message),
+            });
+            net.register_a_large_chain(0, "large", LEADER_MS / 2).await;
+            net.advance(0, LEADER_MS / 2).await;
+            let (copies, pulls) = (*copies.lock(), net.counted("pulls"));
+            if droppers == 0 {
+                assert_eq!(
+                    (copies.iter().sum::<u32>(), copies.iter().max(), pulls),
+                    (15, Some(&4), 0)
+                );
+            } else {
+                assert!(pulls > 0);
+            }
+        });
+    }
 }
 
 #[test]
