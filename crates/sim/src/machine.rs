@@ -56,13 +56,14 @@ pub struct Machine {
     pub index: ValidatorIndex,
     pub keys: ValidatorKeys,
     pub disk: SimDisk,
-    /// Used from the next start on.
-    pub judge: Arc<dyn Judge>,
     /// Whether its disk has been made to fail, so that it may stop by itself.
     pub disk_fails: bool,
     /// Whether bits have flipped on its disk, so that it may stop with an error.
     pub disk_rots: bool,
+    /// Whether it is started again when it stops by itself.
+    pub supervised: bool,
     site: Arc<Site>,
+    judge: Arc<dyn Judge>,
     plot: Option<Plot>,
     skew_ms: i64,
     check_ms: Arc<AtomicU64>,
@@ -90,6 +91,7 @@ impl Machine {
             judge,
             disk_fails: false,
             disk_rots: false,
+            supervised: true,
             site,
             plot,
             skew_ms: 0,
@@ -184,6 +186,9 @@ impl Machine {
 
     /// Starts again a validator that has stopped by itself, as a service manager would.
     pub(crate) fn supervise(&mut self) {
+        if !self.supervised {
+            return;
+        }
         if self.disk.is_down() {
             self.crash();
             return self.start();

@@ -226,6 +226,48 @@ impl World {
         .await;
     }
 
+    /// Hands a block in, again and again, until it is on the log.
+    pub async fn include(&mut self, chain: usize, truth: &Arc<Truth>) {
+        let (producer, mut due_ms) = (self.producers[chain].clone(), 0);
+        self.expect("the block is included", 60_000, |world| {
+            let included = world.checker().ending(truth.id()).is_some();
+            if !included && world.now_ms() >= due_ms {
+                due_ms = world.now_ms() + 2000;
+                producer.hand_in(truth);
+            }
+            included
+        })
+        .await;
+    }
+
+    /// Makes the chain's next block, and sees it final.
+    pub async fn finalize_one(&mut self, chain: usize) -> Arc<Truth> {
+        let truth = self.producers[chain].make(self.producers[chain].tip(), None);
+        self.include(chain, &truth).await;
+        self.expect("the block is final", 60_000, |w| w.checker().is_final(truth.id())).await;
+        truth
+    }
+
+    /// Lets the log grow by this many heights.
+    pub async fn run_heights(&mut self, heights: u64) {
+        let goal = self.checker().height() + heights;
+        let limit_ms = 20_000 + heights * 5000;
+        self.expect("the log grows", limit_ms, |world| world.checker().height() >= goal).await;
+    }
+
+    /// Whether `holder`'s chunk of a block is on its disk.
+    pub fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
+        let chunk = truth.chunk_for(self.roster().committee(), holder);
+        self.machines[usize::from(holder)].disk.copy().contains(&chunk)
+    }
+
+    /// Breaks the run unless `holds`. Unlike a panic, it lets the checker speak first.
+    pub fn require(&self, holds: bool, what: &str) {
+        if !holds && self.checker().is_content() {
+            self.checker().report(Violation::Stuck(what.into(), self.describe()));
+        }
+    }
+
     /// Has `validator` rebuild a block, trying again while it is told to.
     pub async fn rebuild(
         &mut self,

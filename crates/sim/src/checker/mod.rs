@@ -13,8 +13,8 @@ use commonware_runtime::deterministic::Context;
 use lattice_erasure::Encoding;
 use lattice_host::{Lane, now_ms};
 use lattice_protocol::{
-    BlockId, Candidate, Digest, RelayBlock, RelayHeader, Roster, RulingKind, Seal, SignedHeader,
-    ValidatorIndex, Verdict,
+    BlockId, Candidate, Committee, Digest, RelayBlock, RelayHeader, Roster, RulingKind, Seal,
+    SignedHeader, ValidatorIndex, Verdict, encode,
 };
 use lattice_relay::{Event, State};
 use lattice_store::disk::SimDisk;
@@ -42,6 +42,11 @@ impl Truth {
 
     pub fn is_codeword(&self) -> bool {
         self.flaw != Some(Flaw::BadEncoding)
+    }
+
+    /// The chunk that `holder` must keep, with its proof, as a disk would hold it.
+    pub fn chunk_for(&self, committee: Committee, holder: ValidatorIndex) -> Vec<u8> {
+        encode(&self.chunks.chunk(committee.chunk_of(&self.id(), holder)))
     }
 
     /// R1, which knows nothing of a block's parent.
@@ -222,7 +227,7 @@ impl Checker {
         let event = (notes.fingerprint, now_ms(&self.clock), from, lane as u8, message);
         notes.fingerprint = Digest::of("fingerprint", &event);
         let honest = self.honest.contains(&from);
-        let heard = notes.witness.hear(from, honest, lane, message, &notes.truths);
+        let heard = notes.witness.hear(from, honest, lane, message, &notes.truths, &notes.ledger);
         notes.note(heard);
     }
 
@@ -248,7 +253,7 @@ impl Checker {
         self.finalized(validator, &block.header);
         let notes = &mut *self.notes.lock();
         for &signer in &self.honest {
-            block.entries.iter().for_each(|entry| notes.witness.hear_entry(signer, entry));
+            block.entries.iter().for_each(|entry| drop(notes.witness.hear_entry(signer, entry)));
         }
         let read = notes.read(&self.roster, block, seal);
         notes.note(read);

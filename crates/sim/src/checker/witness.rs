@@ -1,11 +1,11 @@
 //! Hears every message as it is sent, and remembers what each honest validator has signed.
 
-use super::{Truth, Violation};
+use super::{Truth, Violation, ledger::Ledger};
 use bytes::Bytes;
 use lattice_host::Lane;
 use lattice_log::wire::{self, About, EngineMessage, Kind, LogMessage};
 use lattice_protocol::{
-    BlockId, Digest, Entry, RelayHeader, Roster, Serial, ValidatorIndex, Verdict, decode, encode,
+    BlockId, Digest, Entry, RelayHeader, Roster, Serial, ValidatorIndex, Verdict, decode,
 };
 use lattice_store::disk::{Image, SimDisk};
 use lattice_validator::wire::Message;
@@ -51,6 +51,7 @@ impl Witness {
         lane: Lane,
         message: &Bytes,
         truths: &BTreeMap<BlockId, Arc<Truth>>,
+        ledger: &Ledger,
     ) -> Result<(), Violation> {
         match lane {
             Lane::Engine => match EngineMessage::decode(message) {
@@ -64,10 +65,15 @@ impl Witness {
                 _ => Ok(()),
             },
             Lane::Log if honest => {
-                if let Some(LogMessage::Entries(entries)) = LogMessage::decode(message) {
-                    entries.iter().for_each(|entry| self.hear_entry(from, entry));
-                }
-                Ok(())
+                let Some(LogMessage::Entries(entries)) = LogMessage::decode(message) else {
+                    return Ok(());
+                };
+                let verdicts: Vec<_> =
+                    entries.iter().flat_map(|one| self.hear_entry(from, one)).collect();
+                verdicts.into_iter().try_for_each(|(serial, verdict)| {
+                    let block = ledger.blocks.get(serial as usize);
+                    block.map_or(Ok(()), |block| self.on_record(from, block.header.id(), verdict))
+                })
             }
             Lane::Duty if honest => {
                 decode(message).map_or(Ok(()), |m| self.hear_duty(from, m, truths))
@@ -106,18 +112,15 @@ impl Witness {
         Err(Violation::Contradiction(from, format!("{what} in view {view}")))
     }
 
-    /// Notes an entry, if it is `signer`'s own verdict.
-    pub fn hear_entry(&mut self, signer: ValidatorIndex, entry: &Entry) {
-        match entry {
-            Entry::Approval(approval) if approval.validator == signer => {
-                self.verdicts.insert((approval.serial, signer, Verdict::Valid));
-            }
-            Entry::Votes(votes) if votes.body.validator == signer => {
-                let verdicts = votes.body.verdicts.iter();
-                self.verdicts.extend(verdicts.map(|&(serial, verdict)| (serial, signer, verdict)));
-            }
-            _ => {}
-        }
+    /// Notes and returns `signer`'s own verdicts in an entry.
+    pub fn hear_entry(&mut self, signer: ValidatorIndex, entry: &Entry) -> Vec<(Serial, Verdict)> {
+        let verdicts = match entry {
+            Entry::Approval(one) if one.validator == signer => vec![(one.serial, Verdict::Valid)],
+            Entry::Votes(votes) if votes.body.validator == signer => votes.body.verdicts.clone(),
+            _ => Vec::new(),
+        };
+        self.verdicts.extend(verdicts.iter().map(|&(serial, verdict)| (serial, signer, verdict)));
+        verdicts
     }
 
     fn hear_duty(
@@ -130,7 +133,8 @@ impl Witness {
             Message::Backing(backing) if backing.body.validator == from => {
                 let block = backing.body.block;
                 let valid = truths.get(&block).is_some_and(|one| one.verdict() == Verdict::Valid);
-                valid.then_some(()).ok_or(Violation::FalseVerdict(from, block))
+                valid.then_some(()).ok_or(Violation::FalseVerdict(from, block))?;
+                self.on_record(from, block, Verdict::Valid)
             }
             Message::Receipt(receipt) => {
                 let held = truths.get(&receipt.block).is_some_and(|truth| self.holds(from, truth));
@@ -144,12 +148,28 @@ impl Witness {
         }
     }
 
-    /// Whether the right chunk, with its proof, would survive a loss of power now.
     fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
-        let index = self.roster.committee().chunk_of(&truth.id(), holder);
-        let chunk = encode(&truth.chunks.chunk(index));
-        self.disks[usize::from(holder)].copy().contains(&chunk)
-            || self.before_rot.iter().any(|(owner, disk)| *owner == holder && disk.contains(&chunk))
+        self.is_synced(holder, &truth.chunk_for(self.roster.committee(), holder))
+    }
+
+    /// R10. The gate files a verdict under this hash.
+    fn on_record(
+        &self,
+        signer: ValidatorIndex,
+        block: BlockId,
+        verdict: Verdict,
+    ) -> Result<(), Violation> {
+        let synced = self.is_synced(signer, &Digest::of("verdict", &(block, verdict)).0);
+        synced.then_some(()).ok_or(Violation::UnsyncedVerdict(signer, block))
+    }
+
+    /// Whether these bytes would survive a loss of power now.
+    fn is_synced(&self, validator: ValidatorIndex, bytes: &[u8]) -> bool {
+        self.disks[usize::from(validator)].copy().contains(bytes)
+            || self
+                .before_rot
+                .iter()
+                .any(|(owner, disk)| *owner == validator && disk.contains(bytes))
     }
 
     /// Checks what needed the final `log`: verdicts on serials, and the timing of shares.

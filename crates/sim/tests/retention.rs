@@ -1,0 +1,67 @@
+//! R3: a saved block lasts 24 hours, and not for ever.
+
+use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
+use lattice_host::Lane;
+use lattice_sim::{Fate, Machine, Setup, World, simulate};
+use lattice_validator::Missing;
+
+const HOUR_MS: u64 = 3_600_000;
+const PERIOD: u64 = 3;
+
+/// Chunks are pruned only after three whole periods.
+const PRUNING_HEIGHTS: u64 = 5 * PERIOD;
+
+/// Switches the network off until `until_ms`, and lets it run until it has had cause to prune.
+async fn sleep_until(world: &mut World, until_ms: u64) {
+    world.machines.iter_mut().for_each(Machine::crash);
+    world.skip(until_ms - world.now_ms()).await;
+    world.machines.iter_mut().for_each(Machine::start);
+    world.run_heights(PRUNING_HEIGHTS).await;
+}
+
+#[test]
+fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![CorruptChunks])];
+    let setup = Setup { liars, period_heights: PERIOD, ..Setup::new(5, 7) };
+    simulate(&setup, async |world| {
+        // Validators 5 and 6 never get a chunk, not even by repair.
+        world.net().surrender(|packet| {
+            if packet.lane == Lane::Bulk && packet.to >= 5 { Fate::Lose } else { Fate::Deliver }
+        });
+        let truth = world.finalize_one(0).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - 40_000).await;
+        world.run_for((day_over_ms - 5000).saturating_sub(world.now_ms())).await;
+        let holders = (2..7).filter(|&one| world.holds(one, &truth)).count();
+        world.require(holders == world.roster().committee().data_chunks(), "just enough hold it");
+        world.expect_intact(2, &truth).await;
+        world.require(world.now_ms() < day_over_ms, "it is rebuilt in the day's last seconds");
+
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
+        let answer = world.rebuild(2, truth.id()).await;
+        world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_clock_set_far_ahead_deletes_nothing() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(6, 4) }, async |world| {
+        let truth = world.finalize_one(0).await;
+        // No repair may hide a deletion.
+        world.net().surrender(|packet| {
+            if packet.lane == Lane::Bulk && packet.to == 0 { Fate::Lose } else { Fate::Deliver }
+        });
+        world.machine(0).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        world.run_heights(PRUNING_HEIGHTS).await;
+        world.machine(0).crash();
+        world.machine(0).start();
+        world.run_heights(PRUNING_HEIGHTS).await;
+        world.require(world.holds(0, &truth), "its chunk is still there");
+        world.net().release();
+        world.expect_intact(0, &truth).await;
+    })
+    .unwrap();
+}

@@ -1,0 +1,38 @@
+//! Random plans. `lattice-sim --seeds N` runs more, and `--replay SEED` shows one.
+
+use lattice_sim::{Plan, Tally, fuzz, play};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// Each of these once found a bug. `journal/simulator.md` tells of them.
+const ONCE_FAILED: [u64; 1] = [154];
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    let mut tally = Tally::default();
+    for seed in (0..12).chain(ONCE_FAILED) {
+        tally += play(&Plan::new(seed)).unwrap().tally;
+    }
+    let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;
+    assert!(finalized > 50 && invalid_included > 0 && upheld > 0 && disabled > 0, "{tally:?}");
+}
+
+#[test]
+fn new_seeds_keep_every_promise() {
+    let first = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    for seed in first..first + 3 {
+        play(&Plan::new(seed)).unwrap();
+    }
+}
+
+#[test]
+fn a_seed_replays_message_for_message() {
+    let run = |seed| play(&Plan::new(seed)).unwrap();
+    let (first, second) = (run(20), run(21));
+    assert_ne!(first.fingerprint, second.fingerprint);
+    assert_eq!((run(20), run(21)), (first, second));
+}
+
+#[test]
+fn mutated_messages_break_no_promise() {
+    assert!(fuzz::run(0, 15_000).unwrap().tally.finalized > 0);
+}
