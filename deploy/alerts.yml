@@ -83,7 +83,7 @@ groups:
           summary: "{{ $labels.instance }}: It lacks chunks, and is restoring none."
 
       - alert: LatticeDamagedRecords
-        expr: lattice_chunks_damaged_total + lattice_archive_damaged_total + lattice_verdicts_damaged_total + lattice_log_archive_store_damaged_total > 0
+        expr: lattice_chunks_shelf_damaged_total > 0 or lattice_archive_shelf_damaged_total > 0 or lattice_verdicts_shelf_damaged_total > 0 or lattice_log_archive_store_shelf_damaged_total > 0
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }}: Records failed their checksums since it started. Check the disk."

@@ -3,6 +3,7 @@
 //! The reads that a gateway answers too are in [`lattice_client::http`], and `reads` supplies
 //! their answers. `hand_in` and `records` hold the routes that only validators have.
 
+mod explorer;
 mod hand_in;
 mod problems;
 mod reads;
@@ -66,7 +67,8 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/relay/headers", get(records::relay_headers))
         .route("/v1/relay/{height}", get(records::relay_block))
         .route("/v1/genesis", get(records::genesis))
-        .with_state(api.clone());
+        .with_state(api.clone())
+        .merge(explorer::router(api.validator.clone()));
     Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi())
 }
 

@@ -259,6 +259,7 @@ impl Reads for Api {
             checks_begun: status.checks_begun,
             checks_waiting: status.checks_waiting,
             alarms: status.alarms,
+            clock_ms: std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         };
         NodeStatus {
             height: status.height,

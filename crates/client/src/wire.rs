@@ -209,6 +209,8 @@ pub struct ValidatorStatus {
     pub checks_waiting: usize,
     /// Final blocks that it found invalid (R8).
     pub alarms: u64,
+    /// Its own clock, in milliseconds since 1970.
+    pub clock_ms: u64,
 }
 
 /// One validator, as another sees it.

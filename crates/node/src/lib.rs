@@ -3,6 +3,7 @@
 pub mod ceremony;
 mod config;
 mod data;
+pub mod doctor;
 pub mod files;
 mod identity;
 pub mod keyfile;

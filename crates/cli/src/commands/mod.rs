@@ -22,6 +22,7 @@ mod audit;
 mod ceremony;
 mod chain;
 mod devnet;
+mod doctor;
 mod drill;
 mod fetch;
 mod gateway;
@@ -53,4 +54,5 @@ commands! {
     Ceremony => ceremony,
     Init => init,
     Validator => validator,
+    Doctor => doctor,
 }

@@ -1,0 +1,58 @@
+// One block's timeline, from its status.
+
+import { byId, clock, count, fill, html, seconds } from "./dom.js";
+
+const ENDS = {
+  final: "it can never be undone",
+  invalid: "its backers are disabled",
+  orphaned: "an ancestor will never be final",
+};
+
+/** Each step is a name, a class, a time if it is known, and some words. */
+function steps({ timeline: line, stage, saved_ms }) {
+  if (!line) return [[stage, "included", saved_ms, ""]];
+  const votes = `${line.votes_valid} votes for it, ${line.votes_invalid} against`;
+  const timed = [
+    ["included", "included", line.included_ms, `at relay height ${count(line.height)}`],
+    ["drawn", "checking", line.drawn_ms, `${line.claims} checkers claimed, ${line.quiet} went quiet`],
+    ["approved", "approved", line.approved_ms, `by ${line.approvals}, at level ${line.level}`],
+    ["disputed", "disputed", line.disputed_ms, votes],
+    [stage, stage, line.ended_ms, ENDS[stage] ?? ""],
+  ];
+  return [
+    ["backed", "included", null, `by validators ${line.backers.join(" and ")}`],
+    ["saved", "included", null, `${line.receipts} validators signed for their chunks`],
+    ...timed.filter((step) => step[2] !== null).sort((a, b) => a[2] - b[2]),
+  ];
+}
+
+function timeline(status) {
+  const start = status.timeline?.included_ms;
+  const when = (name, ms) => {
+    if (ms === null) return "";
+    return name === "included" || start === undefined ? clock(ms) : `+${seconds(ms - start)}`;
+  };
+  const item = (className, ...[name, words, time]) =>
+    html("li", { className }, html("b", {}, name), html("span", {}, words), html("time", {}, time));
+  const items = steps(status).map(([name, tone, ms, words]) => item(tone, name, words, when(name, ms)));
+  if (status.waiting_for) items.push(item("next", "waiting", `for ${status.waiting_for}`, ""));
+  return html("ol", { className: "steps" }, ...items);
+}
+
+export function drawBlock(status) {
+  const { id, chain, number, stage, parent, header } = status;
+  const link = (href, words) => html("a", { href }, words);
+  const links = [link(`v1/blocks/${id}/bundle`, `bundle (${count(header.bundle_bytes)} bytes)`)];
+  if (stage in ENDS) links.push(link(`v1/blocks/${id}/proof`, "proof"));
+  if (number > 1) links.push(link(`#${parent}`, "parent"));
+  fill(byId("block"), [
+    html("h2", {}, `${chain} #${count(number)}`, html("span", { className: `badge ${stage}` }, stage)),
+    html("code", {}, id),
+    timeline(status),
+    html("nav", {}, ...links),
+  ]);
+}
+
+export function drawNoBlock(why) {
+  fill(byId("block"), [html("h2", {}, "Block"), html("p", { className: "empty" }, why)]);
+}

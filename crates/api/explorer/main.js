@@ -1,0 +1,105 @@
+// Polls the validator that served this page, and draws what it says.
+
+import { drawBlock, drawNoBlock } from "./block.js";
+import { drawDisputes } from "./disputes.js";
+import { byId, count, fill, html, seconds } from "./dom.js";
+import { drawLanes } from "./lanes.js";
+import { drawValidators } from "./validators.js";
+import { drawWaits } from "./waits.js";
+
+const POLL_MS = 300;
+const PATIENCE_MS = 10_000;
+const STALLED_MS = 10_000;
+
+/** The block that is shown until the reader picks one. */
+let example = null;
+/** A block whose status can change no more, and need not be asked for again. */
+let settled = null;
+
+const chosen = () => location.hash.match(/^#([0-9a-f]{64})$/)?.[1] ?? example;
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.detail ?? body.title);
+  return body;
+}
+
+function drawHealth(words, tone) {
+  Object.assign(byId("health"), { textContent: words, className: `badge ${tone}` });
+}
+
+function drawFigures(view) {
+  const recent = view.waits.filter((wait) => wait.at_ms > view.time_ms - 60_000);
+  const sum = (field) => recent.reduce((total, wait) => total + field(wait), 0);
+  const blocks = sum((wait) => wait.blocks);
+  const pending = view.chains.flatMap((chain) => chain.blocks).filter((b) => b.wait_ms === null);
+  const open = view.disputes.filter((dispute) => dispute.outcome === "open").length;
+  const figures = [
+    ["Relay height", count(view.height)],
+    ["Final in the last minute", count(blocks)],
+    ["Longest wait of those", blocks ? seconds(Math.max(...recent.map((w) => w.max_ms))) : "–"],
+    ["Checkers for each", blocks ? (sum((wait) => wait.claims) / blocks).toFixed(1) : "–"],
+    ["Under way", count(pending.length)],
+    ["Open disputes", count(open), open ? "open" : ""],
+  ];
+  const tile = ([name, value, className = ""]) =>
+    html("div", {}, html("dt", {}, name), html("dd", { className }, value));
+  fill(byId("figures"), figures.map(tile));
+}
+
+async function refreshNetwork() {
+  let view;
+  try {
+    view = await get("v1/explorer");
+  } catch {
+    document.body.classList.add("stale");
+    return drawHealth("no answer, retrying", "invalid");
+  }
+  document.body.classList.remove("stale");
+  const network = view.genesis.slice(0, 8);
+  byId("source").textContent = `network ${network}, as validator ${view.validator} sees it`;
+  if (view.height > 0 && view.lag_ms > STALLED_MS) {
+    drawHealth(`no relay block for ${seconds(view.lag_ms)}`, "disputed");
+  } else {
+    drawHealth(view.synced ? "live" : "catching up", view.synced ? "live" : "disputed");
+  }
+  example ??= view.chains.flatMap((chain) => chain.blocks)[0]?.id;
+  drawFigures(view);
+  drawLanes(view.chains, chosen());
+  drawWaits(view);
+  drawValidators(view);
+  drawDisputes(view);
+}
+
+async function refreshBlock() {
+  const id = chosen();
+  if (!id) return drawNoBlock("The first block will be shown here.");
+  if (id === settled) return;
+  settled = null;
+  try {
+    const status = await get(`v1/blocks/${id}`);
+    if (["final", "invalid"].includes(status.stage)) settled = id;
+    drawBlock(status);
+  } catch (error) {
+    drawNoBlock(error.message);
+    // Looking for an unknown block makes the validator ask its peers.
+    await new Promise((resume) => setTimeout(resume, 5 * POLL_MS));
+  }
+}
+
+async function repeat(refresh) {
+  try {
+    if (!document.hidden) await refresh();
+  } finally {
+    setTimeout(repeat, POLL_MS, refresh);
+  }
+}
+
+byId("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = new FormData(event.target).get("id").trim();
+  event.target.reset();
+});
+repeat(refreshNetwork);
+repeat(refreshBlock);

@@ -1,0 +1,162 @@
+//! Everything on the explorer's page but one block's timeline.
+
+use super::history::{History, Waits};
+use lattice_protocol::{BlockId, ChainName, Digest, Roster, ValidatorIndex, Verdict};
+use lattice_relay::{Pending, State};
+use lattice_validator::Handle;
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+const ENDED_DISPUTES: usize = 32;
+
+/// A stage, with `included` split at the draw.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Step {
+    Included,
+    Checking,
+    Disputed,
+    Approved,
+    Final,
+    Invalid,
+    Orphaned,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Checks {
+    approvals: usize,
+    need: usize,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Block {
+    pub id: BlockId,
+    pub number: u64,
+    pub stage: Step,
+    /// Until it has ended.
+    #[serde(flatten)]
+    pub checks: Option<Checks>,
+    /// Once it has ended.
+    pub wait_ms: Option<u64>,
+}
+
+impl Block {
+    fn pending(roster: &Roster, block: &Pending) -> Self {
+        let stage = match block {
+            _ if block.is_disputed() => Step::Disputed,
+            Pending { approved: true, .. } => Step::Approved,
+            Pending { beacon: Some(_), .. } => Step::Checking,
+            _ => Step::Included,
+        };
+        let (approvals, need) = (block.approvers().count(), roster.needs().at(block.level));
+        let checks = Some(Checks { approvals, need });
+        Self { id: block.id, number: block.header.body.number, stage, checks, wait_ms: None }
+    }
+}
+
+#[derive(Serialize)]
+struct Chain {
+    name: ChainName,
+    #[serde(rename = "final")]
+    finalized: u64,
+    /// Newest first.
+    blocks: Vec<Block>,
+}
+
+#[derive(Serialize)]
+struct Dispute {
+    block: BlockId,
+    chain: ChainName,
+    number: u64,
+    accuser: ValidatorIndex,
+    valid: usize,
+    invalid: usize,
+    outcome: &'static str,
+}
+
+impl Dispute {
+    /// `otherwise` is what it means to have no verdict.
+    fn new(
+        (block, chain, number): (BlockId, &ChainName, u64),
+        dispute: &lattice_relay::Dispute,
+        otherwise: &'static str,
+    ) -> Self {
+        let outcome = match dispute.outcome {
+            Some(Verdict::Valid) => "valid",
+            Some(Verdict::Invalid) => "invalid",
+            None => otherwise,
+        };
+        let (valid, invalid) = (dispute.valid.len(), dispute.invalid.len());
+        let (chain, accuser) = (chain.clone(), dispute.accuser);
+        Self { block, chain, number, accuser, valid, invalid, outcome }
+    }
+}
+
+#[derive(Serialize)]
+pub struct View {
+    genesis: Digest,
+    validator: ValidatorIndex,
+    height: u64,
+    time_ms: u64,
+    lag_ms: u64,
+    synced: bool,
+    two_thirds: usize,
+    validators: Vec<&'static str>,
+    chains: Vec<Chain>,
+    waits: Vec<Waits>,
+    disputes: Vec<Dispute>,
+}
+
+impl View {
+    pub fn new(validator: &Handle, history: &History) -> Self {
+        let (roster, state, status) = (validator.roster(), validator.state(), validator.status());
+        let standing = |index| match index {
+            _ if state.is_disabled(index) => "disabled",
+            _ if index != validator.index() && !validator.log().seems_live(index) => "down",
+            _ if state.is_quiet(index) => "quiet",
+            _ => "live",
+        };
+        Self {
+            genesis: roster.hash(),
+            validator: validator.index(),
+            height: state.height(),
+            time_ms: state.time_ms(),
+            lag_ms: status.lag_ms,
+            synced: status.synced,
+            two_thirds: roster.committee().two_thirds(),
+            validators: roster.committee().indices().map(standing).collect(),
+            chains: chains(roster, &state, history),
+            waits: history.waits(),
+            disputes: disputes(&state),
+        }
+    }
+}
+
+fn chains(roster: &Roster, state: &State, history: &History) -> Vec<Chain> {
+    let mut pending: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for block in state.pending() {
+        let blocks = pending.entry(&block.header.body.chain).or_default();
+        blocks.insert(0, Block::pending(roster, block));
+    }
+    let lanes = state.chains().map(|chain| {
+        let mut blocks = pending.remove(&chain.name).unwrap_or_default();
+        // An orphan may be included again.
+        let ended = history.ended(&chain.name);
+        blocks.extend(ended.filter(|block| state.pending_block(&block.id).is_none()));
+        Chain { name: chain.name.clone(), finalized: chain.finalized.number, blocks }
+    });
+    lanes.collect()
+}
+
+/// The open ones, most votes first, and then the newest that have ended.
+fn disputes(state: &State) -> Vec<Dispute> {
+    let open = state.pending().filter(|block| block.is_disputed()).filter_map(|block| {
+        let about = (block.id, &block.header.body.chain, block.header.body.number);
+        Some(Dispute::new(about, block.dispute.as_ref()?, "open"))
+    });
+    let mut disputes: Vec<_> = open.collect();
+    disputes.sort_by_key(|dispute| std::cmp::Reverse(dispute.valid + dispute.invalid));
+    let ended = state.recent_disputes().rev().take(ENDED_DISPUTES);
+    disputes.extend(ended.map(|e| Dispute::new((e.id, &e.chain, e.number), &e.dispute, "moot")));
+    disputes
+}

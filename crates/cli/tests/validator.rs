@@ -1,0 +1,68 @@
+//! A validator as a process: its start, its refusals and its end.
+
+mod common;
+
+use common::{Network, eventually};
+use lattice_node::keyfile;
+use lattice_protocol::ValidatorKeys;
+use std::{fs, net::TcpListener, process::Command};
+
+#[track_caller]
+fn refuses(command: &mut Command, words: &str) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(words), "{}: {said}", output.status);
+}
+
+#[test]
+fn it_refuses_to_start_wrongly_and_says_why() {
+    let (ours, theirs) = (Network::found(), Network::found());
+    let validator = || ours.command("validator", 0);
+    let config = &ours.configs[0];
+    for (address, words) in [(config.listen, "cannot listen"), (config.api, "cannot serve")] {
+        let _taken = TcpListener::bind(address).unwrap();
+        refuses(&mut validator(), words);
+    }
+    refuses(validator().env("LATTICE_KEYS", &theirs.configs[0].keys), "does not list");
+    refuses(validator().env("LATTICE_GENESIS", ours.dir.path().join("0.toml")), "not well formed");
+    refuses(validator().env("LATTICE_THREADS", "many"), "`threads`");
+    refuses(ours.command("validator", 1).env("LATTICE_DATA", &config.data), "another validator");
+    refuses(theirs.command("validator", 0).env("LATTICE_DATA", &config.data), "another network");
+    assert!(lattice_node::found(&config.data).is_err());
+
+    let mut first = ours.start(0);
+    eventually("it answers", || ours.status(0));
+    refuses(&mut validator(), "another process");
+    assert!(first.terminate().success());
+}
+
+#[test]
+fn a_lost_disk_is_never_founded_again_and_no_secret_leaves_the_key_file() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    for validator in &mut running[..2] {
+        assert!(validator.terminate().success());
+    }
+    // Three can answer it, but without its vote nothing is final, so its fence must hold.
+    let config = &network.configs[0];
+    fs::remove_dir_all(&config.data).unwrap();
+    running[0] = network.start(0);
+    let fenced = |status: &serde_json::Value| status["validator"]["mode"] == "fenced";
+    eventually("it is fenced", || network.status(0).filter(fenced));
+    running[1] = network.start(1);
+    network.wait_until_synced(0);
+    drop(running);
+
+    let keys: ValidatorKeys = keyfile::read(&config.keys, None).unwrap();
+    let (mut paths, mut written) = (vec![config.data.clone(), network.log(0)], Vec::new());
+    while let Some(path) = paths.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => written.extend(fs::read(path).unwrap()),
+        }
+    }
+    for secret in [keys.seed, keys.share] {
+        let hex = serde_json::to_vec(&secret).unwrap();
+        assert!(!written.windows(32).any(|bytes| bytes == secret.0 || bytes == &hex[1..33]));
+    }
+}

@@ -1,0 +1,73 @@
+//! The doctor, the dashboard and the alerts, against running validators.
+
+mod common;
+
+use common::{Network, eventually, get};
+use lattice_node::doctor::{Metrics, QUIET, SYMPTOMS};
+use serde_json::Value;
+
+const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
+const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+
+#[test]
+fn every_metric_that_is_named_anywhere_exists() {
+    serde_json::from_str::<Value>(DASHBOARD).unwrap();
+    let words = [DASHBOARD, ALERTS].into_iter().flat_map(|text| {
+        text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_')
+    });
+    let mut names: Vec<_> =
+        words.filter(|word| word.starts_with("lattice_") || word.starts_with("runtime_")).collect();
+    assert!(names.len() > 40);
+    names.extend(SYMPTOMS.map(|symptom| symptom.0).into_iter().chain([QUIET]));
+
+    let network = Network::found();
+    let _running = network.start_all();
+    let text = get(network.configs[0].api, "/metrics").unwrap();
+    let metrics = Metrics::parse(&text);
+    // A labelled counter is declared, but has no series until something has happened.
+    let declared = |name: &str| {
+        name.strip_suffix("_total")
+            .is_some_and(|name| text.contains(&format!("TYPE {name} counter")))
+    };
+    names.retain(|name| metrics.get(name).is_none() && !declared(name));
+    assert!(names.is_empty(), "a validator has no {names:?}");
+}
+
+/// The first finding of `check`, as its grade and its words.
+fn finding<'a>(report: &'a Value, check: &str) -> (&'a str, &'a str) {
+    let findings = report["findings"].as_array().unwrap();
+    let finding = findings.iter().find(|finding| finding["check"] == check).expect(check);
+    (finding["grade"].as_str().unwrap(), finding["found"].as_str().unwrap())
+}
+
+#[test]
+fn the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one() {
+    let network = Network::found();
+    let doctor = |more: &[&str]| {
+        let output = network.command("doctor", 0).arg("--json").args(more).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["passed"], output.status.success());
+        report
+    };
+    let mut running = network.start_all();
+    let report = doctor(&[]);
+    for check in ["keys", "clock", "duties"] {
+        assert_eq!(finding(&report, check).0, "ok", "{report:#}");
+    }
+    assert!(finding(&report, "peers").1.starts_with("4 of 4"), "{report:#}");
+    assert!(finding(&report, "space").1.contains("1 chains"), "{report:#}");
+    assert!(finding(&report, "disk").1.contains("a sync takes"), "{report:#}");
+    assert!(finding(&report, "votes").1.contains("at height"), "{report:#}");
+
+    running.truncate(2);
+    eventually("it notices", || network.status(0).filter(|s| s["validator"]["peers"] == 1));
+    let report = doctor(&[]);
+    assert_eq!(finding(&report, "peers").0, "fail");
+    let why = "it is connected to 1 peers, and a quorum takes 2";
+    assert_eq!(finding(&report, "votes"), ("fail", why));
+
+    running.clear();
+    let report = doctor(&["--rules-ms", "11000"]);
+    assert!(finding(&report, "votes").1.contains("no validator answers"));
+    assert_eq!((finding(&report, "cpu").0, &report["passed"]), ("fail", &false.into()));
+}

@@ -1,0 +1,101 @@
+//! Every vote and every receipt waits for a sync (R3, R10), and chunks stay for a day.
+
+use super::{Finding, Grade, median, millis};
+use lattice_client::wire::ChainInfo;
+use lattice_protocol::Roster;
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+const SYNCS: usize = 30;
+const MEASURED_FOR: Duration = Duration::from_secs(3);
+/// About one chunk of the largest bundle, at 600 validators.
+const RECORD_BYTES: usize = 32 << 10;
+/// Syncs that a relay block waits for, one after another.
+const SYNCS_PER_BLOCK: f64 = 4.0;
+const LEAST_FREE_BYTES: u64 = 1 << 30;
+
+/// The data directory, or where it will be.
+fn place(data: &Path) -> &Path {
+    data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."))
+}
+
+pub fn sync_time(data: &Path, roster: &Roster) -> Finding {
+    let advice = "keep `data` on a local SSD that nothing else keeps busy";
+    let times = match time_syncs(place(data)) {
+        Ok(times) => times,
+        Err(error) => {
+            let found = format!("cannot write in {}: {error}", data.display());
+            return Finding::new("disk", Grade::Fail, found, "check the disk and its permissions");
+        }
+    };
+    let worst = millis(times.iter().copied().max().unwrap_or_default());
+    let usual = millis(median(times).unwrap_or_default());
+    let (pace, patience) = (roster.params().pace_ms.into(), roster.params().patience_ms.into());
+    let block = usual * SYNCS_PER_BLOCK;
+    let found = format!("a sync takes {usual:.1} ms, and at worst {worst:.1} ms");
+    Finding::new(
+        "disk",
+        Grade::of(block > pace || worst > patience, block > patience),
+        found,
+        advice,
+    )
+}
+
+fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
+    let mut file = tempfile::tempfile_in(folder)?;
+    let record: Vec<u8> = rand::random_iter().take(RECORD_BYTES).collect();
+    let (began, mut times) = (Instant::now(), Vec::new());
+    while times.len() < SYNCS && began.elapsed() < MEASURED_FOR {
+        let start = Instant::now();
+        file.write_all(&record)?;
+        file.sync_data()?;
+        times.push(start.elapsed());
+    }
+    Ok(times)
+}
+
+/// `chains` is what the validator says is registered. Without it, the genesis's are counted.
+pub fn space(data: &Path, roster: &Roster, chains: Option<Vec<ChainInfo>>) -> Finding {
+    let advice = "add room; a validator whose disk is full stops";
+    let free = match rustix::fs::statvfs(place(data)) {
+        Ok(disk) => disk.f_bavail.saturating_mul(disk.f_frsize),
+        Err(error) => return Finding::new("space", Grade::Warn, error.to_string(), advice),
+    };
+    let founding = roster.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));
+    let loads: Vec<_> = match chains {
+        Some(chains) => chains.iter().map(|chain| (chain.limits, chain.interval_ms)).collect(),
+        None => founding.collect(),
+    };
+    let (retention_ms, parts) = (roster.params().retention_ms, roster.committee().data_chunks());
+    let kept = loads.iter().map(|(limits, interval_ms)| {
+        let blocks = retention_ms as f64 / f64::from(*interval_ms).max(1.0);
+        blocks * f64::from(limits.bundle_bytes) / parts as f64
+    });
+    let (most, used) = (kept.fold(0.0, |sum, bytes| sum + bytes), size_of_tree(data) as f64);
+    let found = format!(
+        "{:.1} GB are free and {:.1} GB in use; {} chains at their limits would need {:.1} GB",
+        free as f64 / 1e9,
+        used / 1e9,
+        loads.len(),
+        most / 1e9
+    );
+    Finding::new(
+        "space",
+        Grade::of(free as f64 + used < most, free < LEAST_FREE_BYTES),
+        found,
+        advice,
+    )
+}
+
+fn size_of_tree(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let size = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { size_of_tree(&entry.path()) } else { metadata.len() })
+    };
+    entries.filter_map(size).sum()
+}

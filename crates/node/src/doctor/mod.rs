@@ -1,0 +1,128 @@
+//! Whether this machine is good enough for its validator, from measurements made now.
+
+mod cpu;
+mod disk;
+mod metrics;
+mod peers;
+mod votes;
+
+pub use metrics::Metrics;
+pub use votes::{QUIET, SYMPTOMS};
+
+use crate::{Config, Identity, read_genesis};
+use lattice_client::wire::{ChainInfo, NodeStatus};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Grade {
+    Ok,
+    Warn,
+    Fail,
+}
+
+/// One measurement, and what to do about it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    pub check: &'static str,
+    pub grade: Grade,
+    pub found: String,
+    /// Unless the grade is ok.
+    pub advice: Option<&'static str>,
+}
+
+impl Finding {
+    fn new(check: &'static str, grade: Grade, found: String, advice: &'static str) -> Self {
+        Self { check, grade, found, advice: (grade != Grade::Ok).then_some(advice) }
+    }
+}
+
+impl Grade {
+    fn of(warn: bool, fail: bool) -> Self {
+        match (warn, fail) {
+            (_, true) => Self::Fail,
+            (true, _) => Self::Warn,
+            _ => Self::Ok,
+        }
+    }
+}
+
+/// Measures for a few seconds. `rules_ms` is what the costliest chain's rules take on a block.
+pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
+    let roster = read_genesis(&config.genesis)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let http = Http(reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?);
+    let own = own_url(config.api);
+    let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains"));
+    let mut findings = vec![keys(config)];
+    findings.extend(runtime.block_on(peers::examine(config, &roster, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &roster, &http)));
+    // Last, so that the validator is not judged under the doctor's own load.
+    findings.push(disk::sync_time(&config.data, &roster));
+    findings.push(disk::space(&config.data, &roster, chains));
+    findings.push(cpu::examine(roster.committee(), config.checker_count(), rules_ms));
+    Ok(findings)
+}
+
+fn keys(config: &Config) -> Finding {
+    let (grade, found) = match Identity::load(config) {
+        Ok(Identity { me, roster, .. }) => {
+            (Grade::Ok, format!("validator {me} of genesis {}", roster.hash()))
+        }
+        Err(error) => {
+            let locked = matches!(error.downcast_ref(), Some(crate::keyfile::Error::Locked(_)));
+            (Grade::of(true, !locked), format!("{error:#}"))
+        }
+    };
+    Finding::new("keys", grade, found, "the validator cannot start without them")
+}
+
+fn own_url(mut api: SocketAddr) -> String {
+    if api.ip().is_unspecified() {
+        let loopback = api.is_ipv4().then_some(Ipv4Addr::LOCALHOST.into());
+        api.set_ip(loopback.unwrap_or(Ipv6Addr::LOCALHOST.into()));
+    }
+    format!("http://{api}")
+}
+
+/// Requests whose only failure is silence.
+struct Http(reqwest::Client);
+
+impl Http {
+    const MAX_BYTES: usize = 16 << 20;
+
+    async fn bytes(&self, base: &str, path: &str) -> Option<Vec<u8>> {
+        let response = self.0.get(format!("{base}{path}")).send().await.ok()?;
+        let (mut response, mut bytes) = (response.error_for_status().ok()?, Vec::new());
+        while let Some(piece) = response.chunk().await.ok()? {
+            bytes.extend(piece);
+            if bytes.len() > Self::MAX_BYTES {
+                return None;
+            }
+        }
+        Some(bytes)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, base: &str, path: &str) -> Option<T> {
+        serde_json::from_slice(&self.bytes(base, path).await?).ok()
+    }
+
+    async fn status(&self, base: &str) -> Option<NodeStatus> {
+        self.json(base, "/v1/status").await
+    }
+}
+
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort();
+    values.get(values.len() / 2).copied()
+}
+
+fn millis(time: Duration) -> f64 {
+    time.as_secs_f64() * 1000.0
+}

@@ -1,0 +1,65 @@
+//! Whether the other validators can be reached from here, and whether our clocks agree.
+
+use super::{Finding, Grade, Http, PATIENCE, median, millis};
+use crate::Config;
+use futures::{StreamExt, stream};
+use lattice_protocol::{Digest, Roster};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use tokio::{net::TcpStream, time::timeout};
+
+const AT_ONCE: usize = 128;
+const CLOCKS_ASKED: usize = 31;
+/// Voters refuse a relay block that is more than a second ahead of them.
+const CLOCK_LIMIT_MS: u64 = 1000;
+
+pub async fn examine(config: &Config, roster: &Roster, http: &Http) -> [Finding; 2] {
+    [reach(config, roster).await, clock(roster, http).await]
+}
+
+async fn reach(config: &Config, roster: &Roster) -> Finding {
+    let members = (0..).zip(&roster.genesis().validators);
+    let addresses =
+        members.map(|(index, member)| config.peers.get(&index).unwrap_or(&member.address));
+    let calls = stream::iter(addresses).map(connect).buffer_unordered(AT_ONCE);
+    let times: Vec<_> = calls.filter_map(async |time| time).collect().await;
+    let (reached, size, quorum) =
+        (times.len(), roster.committee().size(), roster.committee().quorum());
+    let usual = millis(median(times).unwrap_or_default());
+    let found = format!(
+        "{reached} of {size} validators take a connection, usually in {usual:.1} ms; a quorum is {quorum}"
+    );
+    let thin = reached < (quorum + size).div_ceil(2);
+    let grade =
+        Grade::of(thin || usual * 4.0 > roster.params().patience_ms.into(), reached < quorum);
+    let advice = "check the firewall and the route; list validators that have moved under `peers`";
+    Finding::new("peers", grade, found, advice)
+}
+
+async fn connect(address: &String) -> Option<Duration> {
+    let began = Instant::now();
+    timeout(PATIENCE, TcpStream::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
+}
+
+async fn clock(roster: &Roster, http: &Http) -> Finding {
+    let advice = "keep the clock with NTP, for instance with chrony";
+    let asked = roster.committee().draw(&Digest(rand::random()), CLOCKS_ASKED);
+    let urls = asked.iter().filter_map(|&index| Some(&roster.member(index)?.api));
+    let offsets = futures::future::join_all(urls.map(|url| offset_ms(http, url))).await;
+    let offsets: Vec<_> = offsets.into_iter().flatten().collect();
+    let answers = offsets.len();
+    let Some(offset) = median(offsets).filter(|_| answers > 1) else {
+        let found = "too few validators' APIs answer to compare clocks".into();
+        return Finding::new("clock", Grade::Warn, found, advice);
+    };
+    let (ms, side) = (offset.unsigned_abs(), if offset < 0 { "behind" } else { "ahead of" });
+    let found = format!("at least {ms} ms {side} the median of {answers} validators");
+    Finding::new("clock", Grade::of(ms > CLOCK_LIMIT_MS / 4, ms > CLOCK_LIMIT_MS), found, advice)
+}
+
+/// The least by which our clock can differ from theirs, so that a slow answer accuses nobody.
+async fn offset_ms(http: &Http, url: &str) -> Option<i64> {
+    let now_ms = || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_millis() as i64);
+    let before = now_ms()?;
+    let theirs = i64::try_from(http.status(url).await?.validator?.clock_ms).ok()?;
+    Some(theirs.max(before).min(now_ms()?) - theirs)
+}

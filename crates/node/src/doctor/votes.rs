@@ -1,0 +1,122 @@
+//! Why a running validator misses votes, from its status and from how its counters move.
+
+use super::{Finding, Grade, Http, Metrics};
+use lattice_client::wire::{NodeStatus, ValidatorStatus};
+use lattice_protocol::Roster;
+use std::time::Duration;
+
+const WATCHED_FOR: Duration = Duration::from_secs(2);
+/// Several silent leaders in a row pass within this many waits for one.
+const STALLED_WAITS: u32 = 8;
+
+/// Metrics that stay still on a healthy validator: what each means, and what helps.
+pub const SYMPTOMS: [(&str, &str, &str); 5] = [
+    (
+        "lattice_log_dropped_total",
+        "messages were lost to the log's full queues",
+        "it is short of CPU; raise `threads`, or stop other work on this machine",
+    ),
+    (
+        "lattice_log_retries_total",
+        "votes had to be sent again",
+        "their collectors are down or slow, or this machine's uplink is",
+    ),
+    (
+        "lattice_log_pulls_total",
+        "relay blocks came late and had to be asked for",
+        "their leaders are slow, or this machine's downlink is",
+    ),
+    (
+        "lattice_mesh_lane_dropped_total",
+        "messages could not be sent in time",
+        "the uplink is full, or some peers are frozen",
+    ),
+    ("lattice_chunks_shelf_damaged_total", "chunks failed their checksums", "check the disk"),
+];
+
+/// 1 while the log does not rely on this validator's claims.
+pub const QUIET: &str = "lattice_quiet";
+
+pub async fn examine(url: &str, roster: &Roster, http: &Http) -> Vec<Finding> {
+    let metrics = async || {
+        Some(Metrics::parse(&String::from_utf8_lossy(&http.bytes(url, "/metrics").await?)))
+    };
+    let watch = async {
+        let before = metrics().await?;
+        tokio::time::sleep(WATCHED_FOR).await;
+        let status = http.status(url).await?;
+        Some((before, metrics().await?, status.validator.clone()?, status))
+    };
+    let Some((before, after, own, status)) = watch.await else {
+        let found = format!("it misses all of them: no validator answers at {url}");
+        return vec![Finding::new("votes", Grade::Fail, found, "start it, or read its log")];
+    };
+    let mut findings = vec![voting(roster, &status, &own)];
+    for (name, meaning, advice) in SYMPTOMS {
+        let (total, earlier) = (after.get(name).unwrap_or(0.0), before.get(name).unwrap_or(0.0));
+        if total > 0.0 {
+            let lately = total - earlier;
+            let found = format!("{total} {meaning} since it started, {lately} of them just now");
+            findings.push(Finding::new("votes", Grade::of(lately > 0.0, false), found, advice));
+        }
+    }
+    findings.push(duties(&status, &own, after.get(QUIET) == Some(1.0)));
+    findings
+}
+
+fn voting(roster: &Roster, status: &NodeStatus, own: &ValidatorStatus) -> Finding {
+    let (height, lag_s, peers) = (status.height, status.lag_s, own.peers);
+    let (params, needed) = (roster.params(), roster.committee().quorum() - 1);
+    let stalled = lag_s * 1000.0 > f64::from(STALLED_WAITS * (params.pace_ms + params.patience_ms));
+    let (grade, found, advice) = match own.mode.as_str() {
+        _ if status.genesis != Some(roster.hash()) => (
+            Grade::Fail,
+            "what answers at `api` belongs to another network".into(),
+            "stop it, or give this validator another port",
+        ),
+        _ if peers < needed => (
+            Grade::Fail,
+            format!("it is connected to {peers} peers, and a quorum takes {needed}"),
+            "if `peers` passed, open `listen` in the firewall; if not, the others must come back",
+        ),
+        "starting" => (
+            Grade::Fail,
+            "it signs nothing until a quorum has shown it its newest signatures (R11)".into(),
+            "this takes seconds, unless connected peers are frozen",
+        ),
+        "fenced" => (
+            Grade::Warn,
+            "it lost its record, and signs nothing until its nonce is final (R12)".into(),
+            "wait; this needs a quorum of the others to be voting",
+        ),
+        "behind" => (
+            Grade::Warn,
+            format!("it is catching up, at height {height}, {lag_s:.0} s behind"),
+            "wait; if it gains no ground, look at `disk` and `cpu`",
+        ),
+        _ if stalled => (
+            Grade::Fail,
+            format!("it would vote, but height {height} is {lag_s:.0} s old"),
+            "unless `clock` failed, too few of the others are voting",
+        ),
+        _ => (Grade::Ok, format!("it is voting, at height {height}, with {peers} peers"), ""),
+    };
+    Finding::new("votes", grade, found, advice)
+}
+
+fn duties(status: &NodeStatus, own: &ValidatorStatus, quiet: bool) -> Finding {
+    let ValidatorStatus { alarms, checks_begun, checks_waiting, chunks_missing, .. } = own;
+    let counts = format!(
+        "{checks_begun} checks begun, {checks_waiting} waiting; {chunks_missing} chunks to restore"
+    );
+    let (grade, found, advice) = if *alarms > 0 {
+        (Grade::Fail, format!("it found {alarms} final blocks invalid"), "see docs/operating.md")
+    } else if status.disabled.contains(&own.index) {
+        (Grade::Fail, "it is disabled, for losing a dispute (R9)".into(), "see /v1/offences")
+    } else if quiet {
+        (Grade::Warn, format!("its verdicts came too late lately; {counts}"), "look at `cpu`")
+    } else {
+        (Grade::of(*chunks_missing > 0, false), counts, "it restores them by itself")
+    };
+    Finding::new("duties", grade, found, advice)
+}
