@@ -24,12 +24,7 @@ fn every_metric_that_is_named_anywhere_exists() {
     let _running = network.start_all();
     let text = get(network.configs[0].api, "/metrics").unwrap();
     let metrics = Metrics::parse(&text);
-    // A labelled counter is declared, but has no series until something has happened.
-    let declared = |name: &str| {
-        name.strip_suffix("_total")
-            .is_some_and(|name| text.contains(&format!("TYPE {name} counter")))
-    };
-    names.retain(|name| metrics.get(name).is_none() && !declared(name));
+    names.retain(|name| metrics.get(name).is_none());
     assert!(names.is_empty(), "a validator has no {names:?}");
 }
 

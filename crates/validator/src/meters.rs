@@ -33,7 +33,7 @@ pub struct Meters {
 
 impl Meters {
     pub fn new(context: &impl Metrics) -> Self {
-        Self {
+        let meters = Self {
             height: context.gauge("height", "The newest final relay height"),
             synced: context.gauge("synced", "1 when caught up and voting"),
             lag_ms: context.gauge("lag_ms", "How far log time is behind the local clock"),
@@ -50,7 +50,12 @@ impl Meters {
             done: context.family("done", "Duties done, by stage"),
             dropped: context.family("dropped", "Messages and requests turned away, by reason"),
             queued: context.family("queued", "Items in each bounded queue"),
-        }
+        };
+        // A family without a series is not published at all, and would look like a broken scrape.
+        let _ = meters.done.get_or_create(&[("stage", "receipt")]);
+        let _ = meters.dropped.get_or_create(&[("reason", "malformed")]);
+        meters.queued("workers", 0);
+        meters
     }
 
     pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {
