@@ -1,0 +1,48 @@
+//! Real devnets, seen only from outside: over HTTP, through the commands, and through the library.
+//!
+//! Starting a network is the dear part, so checks that do not disturb each other share one, each
+//! on a chain and in a thread of its own.
+
+mod blocks;
+mod commands;
+mod crashes;
+mod devnet;
+mod liars;
+mod schema;
+mod web;
+
+use devnet::Devnet;
+
+type Check = fn(&Devnet, &str);
+
+fn side_by_side(net: &Devnet, checks: &[(&str, Check)]) {
+    std::thread::scope(|scope| {
+        for &(chain, check) in checks {
+            let thread = std::thread::Builder::new().name(chain.into());
+            thread.spawn_scoped(scope, move || check(net, chain)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_healthy_network() {
+    let checks: &[(&str, Check)] = &[
+        ("largest", blocks::the_largest_block_becomes_final_and_comes_back),
+        ("bad-input", blocks::bad_input_gets_a_clear_error_and_harms_nothing),
+        ("parents", blocks::posts_repeat_safely_and_never_fork),
+        ("events", blocks::events_resume_at_any_server),
+        ("schema", schema::the_document_describes_the_servers),
+        ("python", commands::the_python_producer_gets_proofs),
+        ("commands", commands::a_chain_lives_by_commands_alone),
+        ("guard", crashes::a_gateway_guards_its_key_and_its_data),
+        ("liar", liars::one_liar_in_four_decides_nothing),
+        ("rivals", liars::losers_and_their_children_end_rightly),
+    ];
+    let net = Devnet::start(checks.iter().map(|check| check.0));
+    side_by_side(&net, checks);
+}
+
+#[test]
+fn a_network_that_fails() {
+    crashes::nothing_accepted_is_lost(&Devnet::start(["sturdy"]), "sturdy");
+}
