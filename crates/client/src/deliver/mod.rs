@@ -3,6 +3,8 @@
 mod inquest;
 mod lineage;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use lineage::Lineage;
 

@@ -1,0 +1,132 @@
+use super::{
+    lineage::Fate,
+    plan::{Patience, Plan, Step},
+};
+use crate::Code;
+use std::time::Duration;
+
+const GROUP: [u16; 10] = [10, 11, 12, 13, 14, 15, 16, 17, 18, 19];
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// A plan, played forward in steps of 10 ms.
+struct Play {
+    plan: Plan,
+    now: u64,
+    parent: Fate,
+    frozen: Vec<u16>,
+    steps: Vec<(u64, Step)>,
+}
+
+impl Play {
+    fn new() -> Self {
+        let patience = Patience { silence: ms(200), saving: ms(1000), including: ms(800) };
+        let (frozen, steps) = (Vec::new(), Vec::new());
+        Self { plan: Plan::new(patience), now: 0, parent: Fate::Final, frozen, steps }
+    }
+
+    /// Whom it asks, and when, before `end`. Backers that are not frozen send heartbeats.
+    fn until(&mut self, end: u64) -> Vec<(u64, Vec<u16>)> {
+        let seen = self.steps.len();
+        while self.now < end {
+            for backer in GROUP.into_iter().filter(|backer| !self.frozen.contains(backer)) {
+                self.plan.heard(backer, ms(self.now));
+            }
+            let steps = self.plan.step(&GROUP, self.parent, ms(self.now));
+            self.steps.extend(steps.into_iter().map(|step| (self.now, step)));
+            self.now += 10;
+        }
+        let asked = self.steps[seen..].iter().filter_map(|(at, step)| match step {
+            Step::HandIn { to, .. } => Some((*at, to.clone())),
+            _ => None,
+        });
+        asked.collect()
+    }
+
+    fn fail(&mut self, backer: u16, code: Option<Code>, retry_after: Option<u64>) {
+        self.plan.failed(backer, code, retry_after.map(ms), ms(self.now));
+    }
+
+    fn times(&self, wanted: &Step) -> Vec<u64> {
+        self.steps.iter().filter(|(_, step)| step == wanted).map(|(at, _)| *at).collect()
+    }
+}
+
+#[test]
+fn a_dead_backer_is_replaced_at_once_and_a_frozen_one_soon() {
+    let mut play = Play::new();
+    play.frozen = vec![11];
+    assert_eq!(play.until(10), [(0, vec![10, 11, 12])]);
+    play.fail(10, None, None);
+    assert_eq!(play.until(900), [(10, vec![13]), (200, vec![14])]);
+    assert_eq!(play.times(&Step::Frozen(11)), [200]);
+    let last = Step::HandIn { to: vec![14], team: vec![12, 13, 14] };
+    assert_eq!(play.times(&last), [200], "only those at work share the spreading");
+}
+
+#[test]
+fn backers_that_only_pretend_to_work_are_outnumbered() {
+    let asked = Play::new().until(60_000);
+    let wider =
+        [(1000, vec![13, 14]), (2000, vec![15, 16]), (3000, vec![17, 18]), (5000, vec![19])];
+    assert_eq!(asked[1..], wider);
+}
+
+#[test]
+fn a_block_behind_an_unsaved_parent_is_not_widened() {
+    let mut play = Play::new();
+    play.parent = Fate::Unsaved;
+    assert_eq!(play.until(5000).len(), 1);
+    play.parent = Fate::Saved;
+    assert_eq!(play.until(5010), [(5000, vec![13, 14])]);
+}
+
+#[test]
+fn busy_backers_are_left_alone_for_as_long_as_they_ask() {
+    let mut play = Play::new();
+    let mut asked = Vec::new();
+    while play.now < 20_000 {
+        for (at, to) in play.until(play.now + 10) {
+            to.iter().for_each(|&backer| play.fail(backer, Some(Code::Busy), Some(4000)));
+            asked.extend(to.into_iter().map(|backer| (backer, at)));
+        }
+    }
+    asked.sort_unstable();
+    assert!(asked.len() > GROUP.len(), "it never gives up");
+    assert!(asked.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[1].1 >= pair[0].1 + 4000));
+}
+
+#[test]
+fn one_backer_can_neither_pause_a_delivery_nor_start_an_inquest() {
+    for code in [Code::Busy, Code::UnknownChain, Code::AlreadyIncluded] {
+        let mut play = Play::new();
+        play.until(10);
+        play.fail(10, Some(code), Some(u64::MAX));
+        assert_eq!(play.until(900), [(10, vec![13])], "{code:?}");
+        assert_eq!(play.times(&Step::Inquire), [0; 0]);
+    }
+}
+
+#[test]
+fn a_saved_block_is_nudged_before_it_is_sent_again() {
+    let mut play = Play::new();
+    play.parent = Fate::Saved;
+    play.until(100);
+    GROUP.into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
+    assert_eq!(play.until(3000), []);
+    play.parent = Fate::Included;
+    let again = play.until(11_500);
+    assert_eq!(play.times(&Step::Nudge), [3790, 4590, 6190, 7790]);
+    assert_eq!(again, [(10_990, vec![13, 14, 15])]);
+}
+
+#[test]
+fn false_witnesses_only_delay_it() {
+    let mut play = Play::new();
+    play.until(10);
+    [10, 11, 12].into_iter().for_each(|liar| play.fail(liar, Some(Code::AlreadyIncluded), None));
+    let asked = play.until(3000);
+    assert_eq!(asked.first().map(|(_, to)| &to[..]), Some(&[13, 14, 15][..]));
+}

@@ -1,0 +1,86 @@
+//! Slow clients against a real listener.
+
+use axum::{Router, body::Body, routing::post};
+use lattice_client::{
+    Code, Problem,
+    http::{Limits, Seats, receive, send, serve},
+};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+
+/// More than the kernel buffers for a client that does not read.
+const BYTES: usize = 32 << 20;
+
+/// An echo server with room for one body each way.
+async fn echo(fair_time: Duration) -> SocketAddr {
+    let [uploads, downloads] =
+        ["uploads", "downloads"].map(|name| Seats::new(name, BYTES, fair_time));
+    let limits = Arc::new(Limits { uploads, downloads, ..Limits::default() });
+    let route = post(async move |body: Body| send(&limits, receive(&limits, body, BYTES).await?.0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, Router::new().route("/", route)));
+    address
+}
+
+/// Returns once the server has begun to read the body, or to answer.
+async fn begin(server: SocketAddr, length: usize) -> (TcpStream, String) {
+    let mut stream = TcpStream::connect(server).await.unwrap();
+    let head =
+        format!("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: {length}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let status = status(&mut stream).await;
+    (stream, status)
+}
+
+async fn status(stream: &mut TcpStream) -> String {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap());
+    }
+    String::from_utf8_lossy(&head[9..12]).into()
+}
+
+async fn ping(server: SocketAddr) -> reqwest::Response {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client.post(format!("http://{server}/")).body("ping").send().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_stalled_upload_keeps_its_seat_only_for_its_fair_time() {
+    let server = echo(Duration::MAX).await;
+    let _stalled = begin(server, BYTES).await;
+    let turned_away = ping(server).await;
+    assert_eq!(turned_away.headers()["retry-after"], "1");
+    assert_eq!(turned_away.json::<Problem>().await.unwrap().code, Code::Busy);
+
+    let server = echo(Duration::ZERO).await;
+    let (mut stalled, _) = begin(server, BYTES).await;
+    assert_eq!(ping(server).await.text().await.unwrap(), "ping");
+    assert_eq!(status(&mut stalled).await, "429");
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_is_cut_off_for_another() {
+    let server = echo(Duration::ZERO).await;
+    let (mut idle, _) = begin(server, BYTES).await;
+    idle.write_all(&vec![7; BYTES]).await.unwrap();
+    assert_eq!(status(&mut idle).await, "200");
+    assert_eq!(ping(server).await.text().await.unwrap(), "ping");
+    let mut rest = Vec::new();
+    let _ = idle.read_to_end(&mut rest).await;
+    assert!(rest.len() < BYTES);
+}
+
+#[tokio::test]
+async fn a_client_that_sends_everything_first_still_reads_why_it_was_refused() {
+    let (mut stream, answer) = begin(echo(Duration::ZERO).await, BYTES + 1).await;
+    assert_eq!(answer, "413");
+    stream.write_all(&vec![0; BYTES + 1]).await.unwrap();
+    let mut problem = String::new();
+    stream.read_to_string(&mut problem).await.unwrap();
+    assert!(problem.contains("too-large"), "{problem}");
+}
