@@ -22,8 +22,8 @@ use plan::{Patience, Plan, Step};
 use std::time::Duration;
 use tokio::{sync::mpsc, time::Instant};
 
-/// How often timers are looked at.
-const TICK: Duration = Duration::from_millis(25);
+/// How often timers are looked at: less often as a delivery ages, for an outage leaves hundreds.
+const TICKS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 /// Saving a bundle of this size is expected to take twice as long as saving a tiny one.
 const DOUBLING_BYTES: f64 = 3e6;
 /// Validators that are offered a saved block at each nudge.
@@ -171,6 +171,7 @@ impl<'a> Delivery<'a> {
         loop {
             let fate = *parent.borrow_and_update();
             this.advance(fate, &on_progress)?;
+            let tick = (this.start.elapsed() / 20).clamp(TICKS[0], TICKS[1]);
             tokio::select! {
                 // Answers come before timers, so that a stall here is not blamed on backers.
                 biased;
@@ -180,7 +181,7 @@ impl<'a> Delivery<'a> {
                 },
                 Some(hint) = hinted.recv() => this.note(hint),
                 _ = parent.changed() => {}
-                () = tokio::time::sleep(TICK) => {}
+                () = tokio::time::sleep(tick) => {}
             }
             while let Ok(hint) = hinted.try_recv() {
                 this.note(hint);
@@ -191,7 +192,7 @@ impl<'a> Delivery<'a> {
     fn note(&mut self, hint: Hint) {
         match hint {
             Hint::Heard(backer) => self.plan.heard(backer, self.start.elapsed()),
-            Hint::Included(witness) => self.plan.included(witness, self.start.elapsed()),
+            Hint::Included(witness) => self.plan.included(witness),
         }
     }
 

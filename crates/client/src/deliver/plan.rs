@@ -128,7 +128,7 @@ impl Plan {
         let asked_for = retry_after.unwrap_or_default().min(LONGEST_RETRY_AFTER);
         (backer.doing, backer.declined) = (Doing::Resting(now + rest.max(asked_for)), code);
         match code {
-            Some(Code::AlreadyIncluded) => self.included(validator, now),
+            Some(Code::AlreadyIncluded) => self.included(validator),
             // One may be lying. Many mean overload, which asking the rest at once would feed.
             Some(Code::Busy) => self.paused_until = now + BUSY_PAUSE * (self.saying(code) - 1),
             Some(code) if !code.is_passing() && self.objections() >= 2 && self.inquiries == 0 => {
@@ -139,10 +139,8 @@ impl Plan {
     }
 
     /// `witness` says that the block is on the log.
-    pub fn included(&mut self, witness: ValidatorIndex, now: Duration) {
-        if self.witnesses.insert(witness) && self.seems_included() {
-            self.enter(Phase::Waiting, now);
-        }
+    pub fn included(&mut self, witness: ValidatorIndex) {
+        self.witnesses.insert(witness);
     }
 
     pub fn seems_included(&self) -> bool {
@@ -183,6 +181,11 @@ impl Plan {
                 steps.push(Step::Frozen(index));
             }
         }
+        // Without a certificate, two liars must not stop the hand-ins. Those of a block that is
+        // included are declined before their bodies are read.
+        if self.seems_included() && self.witnesses.len() > group.len().min(MAX_TEAM) * 2 / 3 {
+            self.enter(Phase::Waiting, now);
+        }
         if self.phase == Phase::Waiting {
             steps.extend(self.wait(parent, now));
         }
@@ -190,7 +193,8 @@ impl Plan {
             steps.extend(self.hand(group, parent, now));
         }
         // While its parent is on its way, the parent's delivery asks the same questions.
-        if now >= self.inquire_at && (parent >= Fate::Included || self.objections() >= 2) {
+        let adrift = parent >= Fate::Included && !self.seems_included();
+        if now >= self.inquire_at && (adrift || self.objections() >= 2) {
             self.inquire_at = now + doubled(FIRST_REST * 2, self.inquiries).min(LONGEST_STEP / 2);
             self.inquiries += 1;
             steps.push(Step::Inquire);

@@ -123,7 +123,7 @@ fn a_saved_block_is_nudged_before_it_is_sent_again() {
 }
 
 #[test]
-fn false_witnesses_only_delay_it() {
+fn false_witnesses_do_not_stop_the_hand_ins() {
     let mut play = Play::new();
     play.until(10);
     [10, 11, 12].into_iter().for_each(|liar| play.fail(liar, Some(Code::AlreadyIncluded), None));
