@@ -10,7 +10,7 @@ use crate::{
 };
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{Counter, MetricsExt},
+    telemetry::metrics::{Counter, Gauge, MetricsExt},
 };
 use lattice_host::{Lane, Links, To, Workers};
 use lattice_protocol::{Entry, RelayBlock, RelayHeader, Roster, Seal, ValidatorIndex, decode};
@@ -28,6 +28,7 @@ pub struct Counters {
     pub retries: Counter,
     pub pulls: Counter,
     pub jumps: Counter,
+    pub stretch: Gauge,
 }
 
 pub struct Shared {
@@ -58,6 +59,8 @@ impl Shared {
             retries: context.counter("retries", "Votes sent again, to more collectors"),
             pulls: context.counter("pulls", "Requests for a block that nobody pushed in time"),
             jumps: context.counter("jumps", "Snapshots taken over from a peer"),
+            stretch: context
+                .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
         };
         let schedule = Mutex::new(Schedule::new(Rotation::new(&roster), me, links.clone()));
         let (timing, archived) = (Timing::new(roster.params()), AtomicU64::new(0));

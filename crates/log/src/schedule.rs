@@ -4,7 +4,7 @@
 
 use lattice_host::Links;
 use lattice_protocol::{Digest, Roster, ValidatorIndex};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A leader announces itself this many views before its turn. Earlier would leave more leaders
 /// trusted after they freeze; later would leave too few collectors known to be up.
@@ -54,6 +54,7 @@ pub struct Schedule {
     proposed: u64,
     /// Announcements up to this view may have been made while we were away.
     unheard_until: u64,
+    passed_over: BTreeSet<u64>,
     /// Whether this validator may sign and has caught up.
     pub fit_to_lead: bool,
 }
@@ -62,7 +63,17 @@ impl Schedule {
     pub fn new(rotation: Rotation, me: ValidatorIndex, links: Arc<dyn Links>) -> Self {
         let peers = vec![Peer::default(); rotation.0.len()];
         let (view, proposed, unheard_until) = (0, 0, NOTICE_VIEWS);
-        Self { rotation, me, links, peers, view, proposed, unheard_until, fit_to_lead: false }
+        Self {
+            rotation,
+            me,
+            links,
+            peers,
+            view,
+            proposed,
+            unheard_until,
+            passed_over: BTreeSet::new(),
+            fit_to_lead: false,
+        }
     }
 
     pub fn view(&self) -> u64 {
@@ -93,7 +104,16 @@ impl Schedule {
         self.view = self.view.max(view);
         let (expected, leader) = (self.expects(view), usize::from(self.leader(view)));
         self.peers[leader].absent = !expected && !self.peers[leader].disabled;
+        if !expected {
+            self.passed_over.insert(view);
+        }
+        self.passed_over.retain(|passed| passed + NOTICE_VIEWS > self.view);
         expected
+    }
+
+    /// Whether the leader of this recent view was waited for.
+    pub fn was_awaited(&self, view: u64) -> bool {
+        !self.passed_over.contains(&view)
     }
 
     pub fn note_proposal(&mut self, view: u64) {

@@ -10,6 +10,7 @@ use super::{
     restart::{Handshake, Sightings},
     router::{Router, Sends},
     scheme::Voice,
+    surroundings::EngineTime,
 };
 use crate::{
     Error,
@@ -61,6 +62,7 @@ pub struct Desk<E> {
     context: E,
     shared: Arc<Shared>,
     voice: Voice,
+    time: EngineTime,
     /// By [`Channel`].
     engine: [mpsc::Sender<Envelope>; 3],
     follower: mpsc::UnboundedSender<News>,
@@ -83,6 +85,7 @@ impl<E: Runtime> Desk<E> {
         context: E,
         shared: Arc<Shared>,
         voice: Voice,
+        time: EngineTime,
         record: Record,
         engine: [mpsc::Sender<Envelope>; 3],
         follower: mpsc::UnboundedSender<News>,
@@ -103,6 +106,7 @@ impl<E: Runtime> Desk<E> {
             context,
             shared,
             voice,
+            time,
             engine,
             follower,
             record,
@@ -219,7 +223,12 @@ impl<E: Runtime> Desk<E> {
             let _ = self.follower.send(News::Nullified(about.view));
         }
         let lot = self.context.next_u64();
-        self.router.certificate(&self.shared.schedule.lock(), about, certificate, now_ms, lot)
+        let schedule = self.shared.schedule.lock();
+        let sends = self.router.certificate(&schedule, about, certificate, now_ms, lot);
+        let percent = self.router.stretch_percent();
+        self.shared.counters.stretch.set(percent.into());
+        self.time.stretch(self.context.current(), percent);
+        sends
     }
 
     fn tell_finalization(&self, about: About, certificate: &Bytes) {

@@ -6,6 +6,7 @@ mod record;
 mod restart;
 mod router;
 mod scheme;
+mod surroundings;
 
 use crate::{Error, handle::Shared, timing::Timing, wire};
 use commonware_codec::Decode;
@@ -23,11 +24,11 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration, channel::oneshot};
 use desk::{Desk, Note};
 use lattice_host::{Inbox, Runtime};
 use lattice_protocol::{Digest, EngineDigest, Finalization, Roster, ValidatorKeys};
-use lattice_store::disk::{SimDisk, WithDisk};
 use ports::{Channel, Inlet, Outlet, Port};
 use record::{Record, RecordFile};
 use scheme::Voice;
 use std::{sync::Arc, time::Duration};
+use surroundings::{EngineTime, Surroundings};
 use tokio::sync::mpsc;
 
 const JOURNAL: &str = "engine";
@@ -110,7 +111,8 @@ pub async fn start(
     let voice = Voice::new(&shared.roster, shared.me, keys).ok_or(Error::Keys)?;
     let file = RecordFile::open(context.child("record")).await?;
     let record = file.read().await?;
-    let memory = WithDisk::new(context.child("simplex"), SimDisk::new(0));
+    let time = EngineTime::new(context.current());
+    let memory = Surroundings::new(context.child("simplex"), time.clone());
     let floor = replay(memory.child("replay"), &shared.roster, &record).await?;
 
     let (desk, notes) = mpsc::unbounded_channel();
@@ -127,7 +129,7 @@ pub async fn start(
 
     let Port { desk, follower, .. } = port;
     context.child("desk").spawn(move |context| async move {
-        let desk = Desk::new(context, shared, voice, record, [a, b, c], follower.clone());
+        let desk = Desk::new(context, shared, voice, time, record, [a, b, c], follower.clone());
         let why = tokio::select! {
             biased;
             ended = desk.run(file, notes, inbox) => {

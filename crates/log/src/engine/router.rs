@@ -21,6 +21,8 @@ const ECHOES: u64 = 24;
 /// Votes further than this from our view are not counted.
 const NEAR_VIEWS: u64 = 8;
 const RETRY_LEAST_MS: u64 = 100;
+/// Failed views lengthen the time-outs by half, at most this many times over.
+const MAX_RISES: u32 = 8;
 
 pub type Sends = Vec<(To, EngineMessage)>;
 
@@ -42,7 +44,10 @@ pub struct Router {
     certified: BTreeSet<(u64, Kind)>,
     /// The newest certificate of each kind.
     newest: BTreeMap<Kind, (u64, Bytes)>,
+    /// From our vote to its certificate.
     usual: Usual,
+    /// Views in a row that timed out although their leaders seemed live.
+    failures: u32,
 }
 
 impl Router {
@@ -50,7 +55,7 @@ impl Router {
         let (waiting, collected, certified, newest) = Default::default();
         let mut usual = Usual::default();
         usual.observe(timing.patience_ms * 2);
-        Self { committee, me, timing, waiting, collected, certified, newest, usual }
+        Self { committee, me, timing, waiting, collected, certified, newest, usual, failures: 0 }
     }
 
     fn others(&self, mut peers: Vec<ValidatorIndex>) -> To {
@@ -83,6 +88,16 @@ impl Router {
     fn wait_ms(&self, attempt: u32) -> u64 {
         let first_ms = self.usual.overdue_ms(RETRY_LEAST_MS, self.timing.patience_ms * 2 / 3);
         (first_ms << attempt.min(8)).min(self.timing.patience_ms.max(first_ms))
+    }
+
+    /// How much longer than usual the engine should wait. Slow votes show a slow network, but so
+    /// slow that nothing is notarized shows only as failed views. The first few are put down to
+    /// their leaders.
+    pub fn stretch_percent(&self) -> u32 {
+        let slow = self.usual.overdue_ms(0, 2 * self.timing.patience_ms) * 200;
+        let slow = (slow / self.timing.patience_ms).max(100) as u32;
+        let rises = self.failures.saturating_sub(2).min(MAX_RISES);
+        (0..rises).fold(slow, |percent, _| percent * 3 / 2)
     }
 
     /// Our own vote, now on disk.
@@ -119,6 +134,11 @@ impl Router {
         }
         if is_newest {
             self.newest.insert(about.kind, (about.view, certificate.clone()));
+            match about.kind {
+                Kind::Nullify => self.failures += u32::from(schedule.was_awaited(about.view)),
+                Kind::Finalize => self.failures = 0,
+                Kind::Notarize => {}
+            }
         }
         if let Some(waited) = self.waiting.remove(&slot).filter(|_| about.kind != Kind::Nullify) {
             // A wait that includes a retry measures our own timer. Counting it in full would let a

@@ -235,3 +235,7 @@ impl Scheme for Voice {
         true
     }
 }
+
+#[cfg(test)]
+#[path = "scheme_tests.rs"]
+mod tests;

@@ -51,6 +51,8 @@ pub struct World {
     /// For each height its digest, and when it was first delivered.
     pub finals: BTreeMap<u64, (Digest, u64)>,
     pub messages: u64,
+    /// On top of [`LATENCY_MS`].
+    pub delay_ms: u64,
 }
 
 impl World {
@@ -126,7 +128,7 @@ impl Links for Wire {
                 None => Some(message.clone()),
             };
             if let Some(message) = message {
-                let due_ms = now_ms(&self.context) + LATENCY_MS;
+                let due_ms = now_ms(&self.context) + LATENCY_MS + world.delay_ms;
                 self.flights.send((due_ms, self.me, peer, lane, message)).unwrap();
             }
         }

@@ -197,6 +197,24 @@ fn a_stalled_network_stays_quiet_and_moves_on_when_it_heals() {
 }
 
 #[test]
+fn a_network_far_slower_than_the_time_outs_still_moves_and_then_recovers_its_speed() {
+    for size in [4, 13] {
+        run(size, 24, async |net| {
+            net.advance(1, 3000).await;
+            net.world().delay_ms = 2 * LEADER_MS;
+            net.time_an_entry(0, 150 * LEADER_MS).await;
+            worst_entry_ms(net, 0, 3, 60 * LEADER_MS).await;
+            net.world().delay_ms = 0;
+            worst_entry_ms(net, 0, 25, 30 * LEADER_MS).await;
+            // A leader that freezes costs one ordinary time-out again.
+            let next = net.log(0).leaders(3).into_iter().find(|&leader| leader != 0).unwrap();
+            net.world().frozen.insert(next);
+            assert!(worst_entry_ms(net, 0, 3, 3 * LEADER_MS).await < LEADER_MS + 300);
+        });
+    }
+}
+
+#[test]
 fn junk_from_a_peer_stops_nothing() {
     run(4, 9, async |net| {
         net.advance(1, 3000).await;
