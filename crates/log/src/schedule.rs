@@ -36,6 +36,8 @@ impl Rotation {
 struct Peer {
     /// The newest view for which it has announced itself.
     ready: u64,
+    /// Our view when it did.
+    announced_in: u64,
     /// Our view when it last sent anything.
     heard: Option<u64>,
     /// It was passed over, and has sent nothing since.
@@ -128,9 +130,16 @@ impl Schedule {
 
     pub fn note_ready(&mut self, peer: ValidatorIndex, view: u64) {
         if self.leader(view) == peer {
-            let ready = &mut self.peers[usize::from(peer)].ready;
-            *ready = view.max(*ready);
+            let peer = &mut self.peers[usize::from(peer)];
+            (peer.ready, peer.announced_in) = (view.max(peer.ready), self.view);
         }
+    }
+
+    /// The present view has timed out. Whatever stopped its leader may have stopped the next ones
+    /// too, so only those count that have announced themselves again during it.
+    pub fn doubt_announcements(&mut self) {
+        let stale = self.peers.iter_mut().filter(|peer| peer.announced_in < self.view);
+        stale.for_each(|peer| peer.ready = 0);
     }
 
     pub fn note_disabled(&mut self, is_disabled: impl Fn(ValidatorIndex) -> bool) {

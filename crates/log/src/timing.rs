@@ -22,6 +22,16 @@ impl Timing {
         (self.pace_ms + self.patience_ms / 2).min(1000).max(self.pace_ms)
     }
 
+    /// A view that lasts this long is late, even for an idle log.
+    pub fn late_ms(self) -> u64 {
+        self.heartbeat_ms() + self.patience_ms / 8
+    }
+
+    /// A view that we give up after this long has timed out, and was not cut short.
+    pub fn timed_out_ms(self) -> u64 {
+        self.leader_ms() - self.patience_ms / 16
+    }
+
     pub fn leader_ms(self) -> u64 {
         self.pace_ms + self.patience_ms
     }

@@ -78,6 +78,8 @@ pub struct Desk<E> {
     blocked_until_ms: Vec<u64>,
     /// The turn that was last announced, and when to repeat that if it has not come by then.
     announced: (u64, u64),
+    /// The present view, and since when.
+    entered: (u64, u64),
 }
 
 impl<E: Runtime> Desk<E> {
@@ -101,6 +103,7 @@ impl<E: Runtime> Desk<E> {
             blocked_until_ms: vec![0; size],
             held: VecDeque::new(),
             announced: (0, 0),
+            entered: (0, 0),
             version: 0,
             synced: 0,
             context,
@@ -199,9 +202,7 @@ impl<E: Runtime> Desk<E> {
         let now_ms = now_ms(&self.context);
         while let Some((_, held)) = self.held.pop_front_if(|(needs, _)| *needs <= self.synced) {
             let sends = match held {
-                Held::Vote(about, vote) => {
-                    self.router.vote(&self.shared.schedule.lock(), about, vote, now_ms)
-                }
+                Held::Vote(about, vote) => self.route(about, vote, now_ms),
                 Held::Certificate(about, certificate) => self.publish(about, certificate, now_ms),
                 Held::Resolver(to, bytes) => vec![(To::Some(to), EngineMessage::Resolver(bytes))],
                 Held::Standing(standing) => {
@@ -251,24 +252,43 @@ impl<E: Runtime> Desk<E> {
         let is_vote = |send: &&(To, EngineMessage)| matches!(send.1, EngineMessage::Vote { .. });
         self.shared.counters.retries.inc_by(sends.iter().filter(is_vote).count() as u64);
         self.send(sends);
-        self.announce(now_ms);
+        let announce_ms = self.announce(now_ms);
         self.shake_hands(now_ms);
         let patience_ms = self.shared.timing.patience_ms;
-        now_ms + if self.handshake.is_some() { HANDSHAKE_TICK_MS } else { patience_ms }
+        announce_ms
+            .min(now_ms + if self.handshake.is_some() { HANDSHAKE_TICK_MS } else { patience_ms })
     }
 
-    fn announce(&mut self, now_ms: u64) {
-        let mut schedule = self.shared.schedule.lock();
-        let Some(view) = schedule.turn_to_announce() else { return };
-        let (announced, again_ms) = self.announced;
-        // A peer may have started since, if the log is stalled.
-        let stalled = now_ms >= again_ms && self.router.next_retry_ms().is_some();
-        if view != announced || stalled {
-            self.announced = (view, now_ms + 4 * self.shared.timing.leader_ms());
-            schedule.note_ready(self.shared.me, view);
-            drop(schedule);
-            self.shared.send_engine(To::Others, &EngineMessage::Ready { view });
+    /// Announces our coming turn, and again whenever a view is late. Says when that will be.
+    fn announce(&mut self, now_ms: u64) -> u64 {
+        let (mut schedule, timing) = (self.shared.schedule.lock(), self.shared.timing);
+        if self.entered.0 != schedule.view() {
+            self.entered = (schedule.view(), now_ms);
+            self.announced.1 = now_ms + timing.late_ms();
         }
+        let Some(turn) = schedule.turn_to_announce() else { return u64::MAX };
+        let late = now_ms >= self.announced.1;
+        if late {
+            // If the log is stalled, peers may start meanwhile.
+            self.announced.1 = now_ms + 4 * timing.leader_ms();
+        }
+        if std::mem::replace(&mut self.announced.0, turn) != turn || late {
+            schedule.note_ready(self.shared.me, turn);
+            drop(schedule);
+            self.shared.send_engine(To::Others, &EngineMessage::Ready { view: turn });
+        }
+        self.announced.1
+    }
+
+    fn route(&mut self, about: About, vote: Bytes, now_ms: u64) -> Sends {
+        let mut schedule = self.shared.schedule.lock();
+        let (view, entered_ms) = self.entered;
+        let timed_out = now_ms.saturating_sub(entered_ms) > self.shared.timing.timed_out_ms();
+        if timed_out && (about.view, about.kind) == (view, Kind::Nullify) && view == schedule.view()
+        {
+            schedule.doubt_announcements();
+        }
+        self.router.vote(&schedule, about, vote, now_ms)
     }
 
     fn shake_hands(&mut self, now_ms: u64) {

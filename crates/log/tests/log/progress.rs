@@ -59,7 +59,7 @@ fn dead_and_frozen_leaders_are_passed_over_without_a_time_out() {
         net.advance(1, 3000).await;
         [3, 9].into_iter().for_each(|dead| net.crash(dead));
         net.world().frozen.extend([5, 12]);
-        // Those that had announced themselves cost one time-out each.
+        // Those that had announced themselves cost a time-out.
         worst_entry_ms(net, 0, 8, 4 * LEADER_MS).await;
         assert!(worst_entry_ms(net, 0, 26, LEADER_MS).await < 250);
         assert!(net.counted("skipped") > 0);
@@ -67,6 +67,18 @@ fn dead_and_frozen_leaders_are_passed_over_without_a_time_out() {
         assert!(net.log(0).leaders(5).iter().all(|&leader| net.log(0).seems_live(leader)));
         net.world().frozen.clear();
         net.advance(2, 3000).await;
+    });
+}
+
+#[test]
+fn coming_leaders_that_freeze_together_cost_one_time_out_in_all() {
+    run(16, 25, async |net| {
+        net.advance(1, 3000).await;
+        worst_entry_ms(net, 0, 8, 1000).await;
+        let coming = net.log(0).leaders(4);
+        net.world().frozen.extend(&coming);
+        let submitter = (0..16).find(|validator| !coming.contains(validator)).unwrap();
+        assert!(worst_entry_ms(net, submitter, 3, 6 * LEADER_MS).await < LEADER_MS + 300);
     });
 }
 
