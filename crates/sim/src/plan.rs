@@ -76,7 +76,8 @@ pub struct Plan {
 impl Plan {
     pub fn new(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10].choose(rng).expect("sizes");
+        // Above ten validators the log routes its votes through collectors.
+        let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10, 11, 12, 13].choose(rng).expect("sizes");
         let committee = Committee::new(size);
         let mut everyone: Vec<_> = committee.indices().collect();
         everyone.shuffle(rng);
@@ -100,9 +101,16 @@ impl Plan {
         let others = [Conduct::Equivocate, Conduct::Oversize, Conduct::ForgeParent, Conduct::Flood];
         chains.extend(others.choose(rng).filter(|_| rng.random_bool(0.5)));
 
-        let storm_ms = rng.random_range(6_000..16_000);
+        // A few storms are so long that a validator comes back by snapshot.
+        let long = size < 8 && rng.random_bool(0.03);
+        let storm_ms = if long { 300_000 } else { rng.random_range(6_000..30_000) };
         let mut storm = Storm { rng, everyone, frail, storm_ms };
-        let episodes = (0..storm.rng.random_range(0..8)).map(|_| storm.episode()).collect();
+        let count = storm.rng.random_range(0..20);
+        let mut episodes: Vec<_> = (0..count).map(|_| storm.episode()).collect();
+        if long {
+            let (at_ms, fault) = (storm.rng.random_range(0..20_000), storm.absence());
+            episodes.push(Episode { at_ms, for_ms: storm_ms - at_ms, fault });
+        }
         let (lies_from_ms, liars_repent) = (rng.random_range(0..3000), liars.len() > spare);
         let setup = Setup {
             liars,
@@ -113,6 +121,22 @@ impl Plan {
             ..Setup::new(seed, size as ValidatorIndex)
         };
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
+    }
+
+    /// A liar that signs votes behind its validator's back is fenced at its next start (R12), and
+    /// repenting does not undo that. If that leaves no quorum, only safety is promised.
+    pub fn promises_progress(&self) -> bool {
+        let forges = |lie: &_| matches!(lie, Behaviour::DoubleVote | Behaviour::Garbage);
+        let restarts = |liar, episode: &Episode| match &episode.fault {
+            Fault::Machines(_, Mishap::Pause | Mishap::Skew { .. } | Mishap::Slow { .. }) => false,
+            Fault::Machines(victims, _) => victims.contains(liar),
+            _ => false,
+        };
+        let fenced = self.setup.liars.iter().filter(|(liar, lies)| {
+            lies.iter().any(forges) && self.episodes.iter().any(|episode| restarts(liar, episode))
+        });
+        let committee = Committee::new(self.setup.validators.into());
+        fenced.count() <= committee.size() - committee.quorum()
     }
 }
 
@@ -141,6 +165,16 @@ impl Storm<'_> {
         let longest_ms = *[300, 3000, 10_000].choose(self.rng).expect("lengths");
         let for_ms = self.rng.random_range(0..longest_ms).min(self.storm_ms - at_ms);
         Episode { at_ms, for_ms, fault: self.fault() }
+    }
+
+    fn absence(&mut self) -> Fault {
+        match self.frail.first() {
+            Some(&frail) => Fault::Machines(vec![frail], Mishap::Wipe),
+            None => Fault::Partition {
+                side: self.everyone[self.everyone.len() - 1..].to_vec(),
+                one_way: false,
+            },
+        }
     }
 
     fn fault(&mut self) -> Fault {

@@ -1,5 +1,6 @@
 //! Crashes, old disks and empty disks (R10 to R12).
 
+use lattice_adversary::Behaviour::WithholdChunks;
 use lattice_host::Lane;
 use lattice_log::{
     Mode, Rotation,
@@ -146,6 +147,30 @@ fn wiping_every_validator_in_turn_loses_no_block() {
             world.require((0..5).all(|one| world.holds(one, &truth)), "all have their chunks");
             world.expect_intact(0, &truth).await;
         }
+    })
+    .unwrap();
+}
+
+/// Found by random plans: a few chunks of blocks that were never saved kept repair busy for ever.
+#[test]
+fn repair_ends_although_a_silent_holder_might_have_what_it_seeks() {
+    let setup = Setup { liars: vec![(0, vec![WithholdChunks])], ..Setup::new(7, 4) };
+    simulate(&setup, async |world| {
+        world.run_heights(1).await;
+        world.net().surrender(|packet| {
+            if packet.lane == Lane::Bulk && packet.to > 1 { Fate::Lose } else { Fate::Deliver }
+        });
+        let producer = world.producers[0].clone();
+        let unsaved: Vec<_> = (0..12).map(|_| producer.make(producer.tip(), None)).collect();
+        for truth in &unsaved {
+            producer.hand_in_to(truth, vec![0]);
+            world.run_for(200).await;
+        }
+        world.require(unsaved.iter().all(|one| world.holds(1, one)), "one honest holder has each");
+        world.machines.iter_mut().for_each(Machine::crash);
+        world.net().release();
+        world.machines.iter_mut().for_each(Machine::start);
+        world.expect_health(50_000).await;
     })
     .unwrap();
 }

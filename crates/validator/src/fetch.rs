@@ -73,6 +73,11 @@ impl Fetch {
         self.given.len()
     }
 
+    /// Whether two thirds have answered, and still there are too few chunks.
+    pub fn doubtful(&self, desk: &Desk) -> bool {
+        self.given.len() + self.lacking.len() >= desk.committee().two_thirds()
+    }
+
     /// Whether so many holders said that they have nothing that it cannot succeed.
     pub fn hopeless(&self, desk: &Desk) -> bool {
         let committee = desk.committee();

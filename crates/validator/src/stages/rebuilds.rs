@@ -18,6 +18,8 @@ const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
 /// Repair tries again by itself, so it does not wait long for holders who keep silent.
 const REPAIR_STALL_MS: u64 = 5000;
+/// Still less once those could all be liars, for then the block was probably never saved.
+const DOUBTFUL_STALL_MS: u64 = 1000;
 
 pub type Reply = oneshot::Sender<Result<Bytes, Missing>>;
 
@@ -92,8 +94,9 @@ impl Rebuilds {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.0 {
             let Some(fetch) = &mut rebuild.fetch else { continue };
+            let stall_ms = if fetch.doubtful(desk) { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
             let stalled =
-                rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + REPAIR_STALL_MS;
+                rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + stall_ms;
             if stalled || fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
                 failed.push(block);
             } else {
