@@ -53,12 +53,15 @@ function place(mark, block, peers) {
 function drawLane(lane, chain, chosen) {
   lane.number.textContent = count(chain.final);
   const gone = new Set(lane.marks.keys());
+  const firstSight = gone.size === 0;
   for (const block of chain.blocks) {
     gone.delete(block.id);
     let mark = lane.marks.get(block.id);
     if (!mark) {
       mark = lane.track.appendChild(html("a", { href: `#${block.id}` }));
       lane.marks.set(block.id, mark);
+      // A block may pass every stage between two polls. It still comes in from the left.
+      if (!firstSight) mark.dataset.arriving = "";
     }
     mark.className = `mark ${block.stage}${block.id === chosen ? " chosen" : ""}`;
     mark.title = describe(chain, block);

@@ -14,7 +14,7 @@ export function drawValidators({ validators }) {
   byId("validators").style.setProperty("--cell", numbered ? "26px" : "9px");
   const cell = (standing, index) => {
     const title = `Validator ${index} ${MEANINGS[standing]}`;
-    return html("i", { className: standing, title }, numbered && standing !== "disabled" ? index : "");
+    return html("i", { className: standing, title }, numbered ? index : "");
   };
   fill(byId("validators"), validators.map(cell));
   const key = ([standing, title]) => {

@@ -2,10 +2,15 @@
 
 mod common;
 
-use common::{Network, eventually};
-use lattice_node::keyfile;
+use common::{Network, Running, eventually};
+use lattice_node::{Config, Seams, keyfile};
 use lattice_protocol::ValidatorKeys;
-use std::{fs, net::TcpListener, process::Command};
+use lattice_validator::Handle;
+use std::{
+    env, fs,
+    net::TcpListener,
+    process::{Command, Stdio},
+};
 
 #[track_caller]
 fn refuses(command: &mut Command, words: &str) {
@@ -65,4 +70,28 @@ fn a_lost_disk_is_never_founded_again_and_no_secret_leaves_the_key_file() {
         let hex = serde_json::to_vec(&secret).unwrap();
         assert!(!written.windows(32).any(|bytes| bytes == secret.0 || bytes == &hex[1..33]));
     }
+}
+
+/// Tokio would swallow this panic, and leave the validator running without the task.
+struct Bug;
+
+impl Seams for Bug {
+    fn started(&mut self, _: Handle) {
+        tokio::spawn(async { panic!("a broken invariant") });
+    }
+}
+
+/// It runs itself a second time, as the validator.
+#[test]
+fn a_panic_in_any_task_ends_the_process() {
+    if let Some(config) = env::var_os("BUGGY_VALIDATOR") {
+        return lattice_node::run(Config::load(config.as_ref()).unwrap(), Bug).unwrap();
+    }
+    let network = Network::found();
+    let config = network.dir.path().join("buggy.toml");
+    network.configs[0].save(&config).unwrap();
+    let mut test = Command::new(env::current_exe().unwrap());
+    test.arg("a_panic_in_any_task").env("BUGGY_VALIDATOR", config);
+    let mut buggy = Running(test.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    assert_eq!(eventually("it ends", || buggy.0.try_wait().unwrap()).code(), Some(70));
 }

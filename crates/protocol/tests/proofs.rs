@@ -85,7 +85,7 @@ fn a_proof_with_a_part_cut_out_is_rejected() {
     };
     assert_eq!(verdict(|p| p.path.truncate(2)), Err(ProofError::NotRuled));
     assert_eq!(verdict(|p| p.seal.headers.truncate(1)), Err(ProofError::NotFinalized));
-    assert_eq!(verdict(|p| drop(p.seal.headers.remove(0))), Err(ProofError::NotRuled));
+    assert_eq!(verdict(|p| _ = p.seal.headers.remove(0)), Err(ProofError::NotRuled));
     assert_eq!(verdict(|p| p.seal.headers.clear()), Err(ProofError::BrokenChain));
 }
 

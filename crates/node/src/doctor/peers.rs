@@ -52,7 +52,10 @@ async fn clock(roster: &Roster, http: &Http) -> Finding {
         return Finding::new("clock", Grade::Warn, found, advice);
     };
     let (ms, side) = (offset.unsigned_abs(), if offset < 0 { "behind" } else { "ahead of" });
-    let found = format!("at least {ms} ms {side} the median of {answers} validators");
+    let found = match ms {
+        0 => format!("it agrees with the median of {answers} validators"),
+        _ => format!("it is at least {ms} ms {side} the median of {answers} validators"),
+    };
     Finding::new("clock", Grade::of(ms > CLOCK_LIMIT_MS / 4, ms > CLOCK_LIMIT_MS), found, advice)
 }
 
