@@ -23,6 +23,7 @@ pub const RUN_BYTES: usize = 2 << 20;
 pub const PIECE_BYTES: usize = 1 << 20;
 /// A state's modules are capped, and the rest is a few MB.
 const MAX_PIECES: u32 = (lattice_relay::MAX_TOTAL_MODULE_BYTES / PIECE_BYTES) as u32 + 64;
+const USUAL_PIECES: u32 = 8;
 /// Heights that may wait to be mended. More are forgotten until they are asked for again.
 const MAX_MENDS: usize = 16;
 const RETRY_MS: u64 = 20;
@@ -194,6 +195,9 @@ impl<E: Runtime> Follower<E> {
 
     pub(super) fn on_piece(&mut self, sender: u16, place: (u64, u32), pieces: u32, piece: &[u8]) {
         let (now_ms, tip) = (self.now_ms(), self.tree.tip.height());
+        // A large snapshot is believed only after smaller claims have come to nothing, so that a
+        // hostile peer cannot keep us fetching junk for long.
+        let most = MAX_PIECES.min(USUAL_PIECES << self.catch_up.failures.min(8));
         let Phase::Asking { peer, asked: Asked::Snapshot { height, piece: index, bytes }, .. } =
             &mut self.catch_up.phase
         else {
@@ -204,7 +208,7 @@ impl<E: Runtime> Follower<E> {
         }
         let last = *index + 1 == pieces;
         // Full pieces only, so that a hostile peer pays for the time that it wastes.
-        let sound = (*index < pieces && pieces <= MAX_PIECES)
+        let sound = (*index < pieces && pieces <= most)
             && (place.0 > tip && (*index == 0 || place.0 == *height))
             && (piece.len() == PIECE_BYTES || (last && piece.len() < PIECE_BYTES));
         if !sound {

@@ -110,7 +110,10 @@ impl<E: Runtime> Follower<E> {
     }
 
     pub(super) fn admit(&mut self, bytes: Bytes) -> bool {
-        let Some(block) = Block::read(bytes) else { return false };
+        // A block that claims a far-off view would never be cleared away.
+        let last_view = self.shared.schedule.lock().view().max(self.final_view) + NEAR_VIEWS;
+        let block = Block::read(bytes).filter(|block| block.header.view <= last_view);
+        let Some(block) = block else { return false };
         match self.spread.pulls.remove(&block.digest) {
             Some(pull) if pull.tries > 0 => {
                 self.spread.pulled = Some((block.digest, pull.since_ms))

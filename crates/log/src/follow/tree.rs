@@ -8,7 +8,7 @@ use lattice_relay::State;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Beyond this many bytes of blocks, the unsealed of the oldest views make room.
-const MAX_BYTES: usize = 128 << 20;
+const MAX_BYTES: usize = 64 << 20;
 const MAX_BLOCKS: usize = 1024;
 
 pub enum Check {
@@ -79,8 +79,9 @@ impl Tree {
     fn make_room(&mut self) {
         while self.nodes.len() >= MAX_BLOCKS || self.bytes() > MAX_BYTES {
             // Those just above the tip are needed first, and the newest are being voted on.
+            let sealed_to = self.sealed_to();
             let spare = self.nodes.values().min_by_key(|node| {
-                let needed = node.seal.is_some() && node.block.header.height <= self.sealed_to();
+                let needed = node.seal.is_some() && node.block.header.height <= sealed_to;
                 (needed || matches!(node.check, Check::Valid(_)), node.block.header.view)
             });
             let Some(digest) = spare.map(|node| node.block.digest) else { return };
