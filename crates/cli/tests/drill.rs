@@ -3,8 +3,9 @@
 use serde_json::Value;
 use std::{
     fs,
+    net::TcpListener,
     path::Path,
-    process::{Command, Output},
+    process::{Command, Output, Stdio},
 };
 
 const NETWORK: &str = r#"
@@ -98,6 +99,28 @@ fn a_drill_with_liars_and_faults_passes() {
     assert!(report["blocks"]["invalid_included"].as_u64() >= Some(1), "{report:#}");
     assert_eq!(report["punished"]["malicious"], 2, "{report:#}");
     assert!(report["witnessed"]["statements"].as_u64() > Some(100), "{report:#}");
+}
+
+#[test]
+fn two_hosts_play_one_drill() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::write(dir.join("s.toml"), NETWORK).unwrap();
+    let is_free = |port| TcpListener::bind(("0.0.0.0", port)).is_ok();
+    let mut firsts = (10_000 + std::process::id() as u16 % 300 * 16..).step_by(16);
+    let first = firsts.find(|&first| (first..first + 16).all(is_free)).unwrap();
+    let hosts = [0, 1].map(|place| {
+        let shared = format!("--hosts 127.0.0.1,127.0.0.1 --start-at 1 --first-port {first}");
+        let args = format!("drill s.toml {shared} --place {place} --record {place}.json");
+        lattice(dir, &args).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    for output in hosts.map(|host| host.wait_with_output().unwrap()) {
+        expect(output, true);
+    }
+    let both = expect(lattice(dir, "audit 1.json 0.json").output().unwrap(), true);
+    assert!(both.contains("6 of 6 final") && both.contains("6 blocks rebuilt"), "{both}");
+    let one = expect(lattice(dir, "audit 0.json").output().unwrap(), false);
+    assert!(one.contains("0 records of host 1"), "{one}");
 }
 
 #[test]

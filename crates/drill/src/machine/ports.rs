@@ -4,7 +4,7 @@
 //! listens on a block's first port owns the block, so devnets and drills never collide.
 
 use anyhow::{Result, bail};
-use std::{collections::BTreeSet, net::TcpListener};
+use std::{collections::BTreeSet, net::TcpListener, thread, time::Duration};
 
 const FIRST: u16 = 16_384;
 const BLOCK: u16 = 32;
@@ -36,8 +36,16 @@ impl Ports {
         Ok(Self { numbers, _owned: owned })
     }
 
-    /// The ports of an earlier reservation, if all are free.
+    /// The ports of an earlier reservation, if all are free within two seconds: the validators of
+    /// a devnet that was killed take a moment to go.
     pub fn reclaim(numbers: &[u16]) -> Option<Self> {
+        (0..20).find_map(|attempt| {
+            thread::sleep(Duration::from_millis(if attempt == 0 { 0 } else { 100 }));
+            Self::try_reclaim(numbers)
+        })
+    }
+
+    fn try_reclaim(numbers: &[u16]) -> Option<Self> {
         let blocks: BTreeSet<_> = numbers.iter().map(|port| port - port % BLOCK).collect();
         let owned = blocks.into_iter().map(listen).collect::<Option<_>>()?;
         let free = numbers.iter().all(|&port| listen(port).is_some());

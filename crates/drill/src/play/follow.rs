@@ -1,6 +1,6 @@
 //! Feeds the ledger with the log as it grows, and finds out when the network is ready.
 
-use super::{blocking, clock::unix_ms, network::Network};
+use super::{LEAD_MS, blocking, clock::unix_ms, network::Network};
 use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use std::{sync::Arc, time::Duration};
@@ -56,7 +56,12 @@ pub async fn ready(net: &Network) -> Result<u64> {
             let unready = async |v| (!net.probe.is_ready(v).await).then_some(v);
             let unready = stream::iter(waiting).map(unready).buffer_unordered(32);
             waiting = unready.filter_map(std::future::ready).collect().await;
-            if waiting.is_empty() {
+            // The other hosts will not wait for this one.
+            let start_ms = net.layout.shared_start_ms(booked_ms);
+            if waiting.is_empty() || start_ms.is_some_and(|at_ms| unix_ms() + LEAD_MS > at_ms) {
+                if !waiting.is_empty() {
+                    tracing::warn!("starting although validators {waiting:?} are not ready");
+                }
                 return Ok(booked_ms);
             }
         }

@@ -41,6 +41,9 @@ use tokio::{
 /// How long after the last block falls due the drill waits for blocks and disputes to end.
 const DRAIN_MS: u64 = 90_000;
 
+/// Between the network's being ready and the start, producers find their backers.
+const LEAD_MS: u64 = 1500;
+
 const TICK: Duration = Duration::from_millis(100);
 
 /// A running network with a scenario to play. Dropping it kills this host's validators.
@@ -151,12 +154,8 @@ impl Run {
     }
 
     fn start_clock(&self) -> Result<Clock> {
-        // Several hosts must agree, so they go by the log, and allow for the mesh to complete.
-        let ready_ms = match self.net.layout.count() {
-            1 => unix_ms() + 1500,
-            _ => self.booked_ms + 5000 + 20 * self.net.plan.committee.size() as u64,
-        };
-        let started_ms = ready_ms.max(self.net.layout.hosts.start_at_ms);
+        let alone_ms = || (unix_ms() + LEAD_MS).max(self.net.layout.hosts.start_at_ms);
+        let started_ms = self.net.layout.shared_start_ms(self.booked_ms).unwrap_or_else(alone_ms);
         if started_ms < unix_ms() {
             tracing::warn!("this host is {} ms late for the start", unix_ms() - started_ms);
         }

@@ -42,7 +42,7 @@ pub async fn run(producer: Producer) {
             }
         }));
     }
-    let _ = timeout_at(clock.instant(producer.stage.net.plan.duration_ms), turns.join_all()).await;
+    turns.join_all().await;
 }
 
 impl Producer {
@@ -178,6 +178,7 @@ impl Producer {
             }
         };
         let next_ms = turn.due_ms + u64::from(self.plan().kind.interval_ms);
-        let _ = timeout_at(self.stage.clock.instant(next_ms), join_all([press(), press()])).await;
+        let end = self.stage.clock.instant(next_ms.min(self.stage.net.plan.duration_ms));
+        let _ = timeout_at(end, join_all([press(), press()])).await;
     }
 }
