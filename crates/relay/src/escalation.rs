@@ -107,6 +107,13 @@ impl State {
         lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap))
     }
 
+    /// Whether answers to some block have stopped coming. While they flow they bring relay blocks
+    /// of their own, and an empty one would only make them wait a whole pace.
+    pub(crate) fn awaits_a_timer(&self) -> bool {
+        let stalled = |b: &Pending| b.heard_height.max(b.step.opened_at.height) < self.height();
+        self.pending().any(|block| block.is_being_checked() && stalled(block))
+    }
+
     fn doubt(&self, roster: &Roster, answerers: usize) -> usize {
         let size = roster.committee().size();
         self.tuning.doubt_margin * size.saturating_sub(answerers) / size

@@ -174,7 +174,7 @@ impl Pool {
             !self.is_shunned(state, from, kind)
                 && matches!(state.vet(&self.roster, entry), Ok(()) | Err(Rejection::TooFast))
         };
-        state.pending().any(|block| block.is_being_checked())
+        state.awaits_a_timer()
             || (0..KINDS).any(|kind| self.waiting(kind).any(|(from, e)| has_use(kind, from, e)))
     }
 

@@ -128,3 +128,14 @@ fn a_nonce_goes_on_the_log_once() {
     assert_eq!(net.state.nonce(2), Some(Digest([9; 32])));
     assert_eq!(crate::rejection(&net, signed), Rejection::Duplicate);
 }
+
+#[test]
+fn a_block_whose_answers_have_stopped_keeps_the_log_ticking() {
+    let mut net = Net::new(4, 1);
+    let pool = Pool::new(net.roster.clone());
+    net.include(&chain(0));
+    net.draw(0);
+    assert!(!pool.has_work(&net.state));
+    net.step(&[]);
+    assert!(pool.has_work(&net.state));
+}
