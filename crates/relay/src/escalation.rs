@@ -28,7 +28,8 @@ pub struct Tuning {
     /// Both margins grow by this times the share of validators that is missing, because the answer
     /// rate is then only an estimate.
     pub doubt_margin: usize,
-    /// Up to this many checks are spent on a first level that hardly ever needs a raise.
+    /// Up to this many checks are spent on making a raise less likely. In small networks that
+    /// nearly rules one out.
     pub cheap_checks: usize,
     /// After this long a step is judged although its claims are still coming in.
     pub settle_ms: u64,
@@ -45,10 +46,10 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            first_margin: 4,
+            first_margin: 0,
             raise_margin: 16,
-            doubt_margin: 24,
-            cheap_checks: 60,
+            doubt_margin: 36,
+            cheap_checks: 54,
             settle_ms: 900,
             quiet_ms: 2000,
             creep_quiets: 3,

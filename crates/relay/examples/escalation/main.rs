@@ -51,7 +51,8 @@ fn tunings(compare: bool) -> Vec<(&'static str, Tuning)> {
     let mut tunings = vec![
         ("chosen", chosen()),
         ("no doubt", Tuning { doubt_margin: 0, ..chosen() }),
-        ("first margin 0", Tuning { first_margin: 0, cheap_checks: 0, ..chosen() }),
+        ("first level 8", Tuning { cheap_checks: 48, ..chosen() }),
+        ("first level 10", Tuning { cheap_checks: 60, ..chosen() }),
         ("first margin 1.5", Tuning { first_margin: 15, ..chosen() }),
         ("first margin 3", Tuning { first_margin: 30, ..chosen() }),
         ("raise margin 1", Tuning { raise_margin: 10, ..chosen() }),
