@@ -3,7 +3,7 @@
 use clap::Parser;
 use lattice_sim::{Failure, Plan, Summary, Tally, fuzz, play};
 use parking_lot::Mutex;
-use std::{num::NonZeroUsize, process::ExitCode, thread, time::Instant};
+use std::{collections::BTreeMap, num::NonZeroUsize, process::ExitCode, thread, time::Instant};
 use tracing_subscriber::EnvFilter;
 
 /// Plays the random plan of each seed on a simulated network, and checks every promise.
@@ -24,6 +24,9 @@ struct Args {
     /// Instead of a storm, send this many mutated messages to each seed's validators.
     #[arg(long, value_name = "INPUTS")]
     fuzz: Option<u64>,
+    /// With --fuzz: send mutated HTTP requests over loopback instead.
+    #[arg(long, requires = "fuzz")]
+    http: bool,
 }
 
 fn main() -> ExitCode {
@@ -41,13 +44,16 @@ fn main() -> ExitCode {
     let started = Instant::now();
     let results = run_all(&args);
     let (mut tally, mut simulated_ms) = (Tally::default(), 0);
+    let mut inputs = BTreeMap::<_, u64>::new();
     for summary in results.iter().flatten() {
         tally += summary.tally;
         simulated_ms += summary.simulated_ms;
+        summary.inputs.iter().for_each(|(&kind, count)| *inputs.entry(kind).or_default() += count);
     }
     let failures = results.iter().filter_map(|result| result.as_ref().err());
     let mut failed: Vec<_> = failures.map(|failure| failure.seed).collect();
     failed.sort_unstable();
+    inputs.iter().for_each(|(kind, count)| println!("{count:>12} {kind}"));
     println!("{tally:?}");
     println!(
         "{} seeds from {}, {} simulated s in {:.1} s, {} failed {failed:?}",
@@ -67,6 +73,9 @@ fn run_all(args: &Args) -> Vec<Result<Summary, Failure>> {
     let work = || {
         while let Some(seed) = next() {
             let (result, option) = match args.fuzz {
+                Some(inputs) if args.http => {
+                    (fuzz::over_http(seed, inputs), format!(" --fuzz {inputs} --http"))
+                }
                 Some(inputs) => (fuzz::run(seed, inputs), format!(" --fuzz {inputs}")),
                 None => (play(&Plan::new(seed)), String::new()),
             };

@@ -5,9 +5,12 @@ use lattice_store::disk::Overseer;
 use lattice_validator::Handle;
 use parking_lot::Mutex;
 use std::{
-    cell::RefCell,
+    cell::{OnceCell, RefCell},
     panic::{self, AssertUnwindSafe},
-    sync::Once,
+    sync::{
+        Arc, Once,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::Waker,
 };
 
@@ -36,6 +39,12 @@ pub struct Process {
 thread_local! {
     /// Present while a validator's task runs on this thread: what it said if it panicked.
     static LAST_WORDS: RefCell<Option<String>> = const { RefCell::new(None) };
+    static PANICKED: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
+}
+
+/// Sets `flag` if this thread panics, even where something else catches the panic.
+pub fn note_panics(flag: Arc<AtomicBool>) {
+    PANICKED.with(|slot| _ = slot.set(flag));
 }
 
 impl Process {
@@ -45,6 +54,8 @@ impl Process {
         HOOK.call_once(|| {
             let usual = panic::take_hook();
             panic::set_hook(Box::new(move |info| {
+                PANICKED
+                    .with(|flag| flag.get().into_iter().for_each(|flag| flag.store(true, Relaxed)));
                 LAST_WORDS.with_borrow_mut(|words| match words {
                     Some(words) => *words = info.to_string(),
                     None => usual(info),

@@ -8,7 +8,8 @@ use lattice_adversary::{Behaviour, producer};
 use lattice_erasure::Code;
 use lattice_executor::toy;
 use lattice_protocol::{
-    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SigningKey, Tip, ValidatorIndex,
+    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SignedHeader, SigningKey, Tip,
+    ValidatorIndex,
 };
 use lattice_relay::State;
 use lattice_validator::HandIn;
@@ -106,6 +107,10 @@ impl Producer {
         self.state().and_then(included).unwrap_or(self.chain.origin())
     }
 
+    pub(crate) fn sign(&self, header: Header) -> SignedHeader {
+        KeySigned::new(&self.site.roster, &self.key, header)
+    }
+
     /// Makes a block, and tells the checker the truth about it.
     pub fn make(&self, parent: Tip, flaw: Option<Flaw>) -> Arc<Truth> {
         let (roster, rng) = (&self.site.roster, &mut *self.rng.lock());
@@ -134,7 +139,7 @@ impl Producer {
                 chunks = producer::spoiled(roster, &bundle);
                 producer::bad_encoding(roster, &self.key, header, &bundle)
             }
-            _ => KeySigned::new(roster, &self.key, header),
+            _ => self.sign(header),
         };
         let truth = Arc::new(Truth { header, bundle: Bytes::from(bundle), chunks, flaw });
         self.site.checker.made(truth.clone());

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
+    collections::BTreeMap,
     fmt,
     panic::{AssertUnwindSafe, catch_unwind},
     pin::pin,
@@ -30,7 +31,7 @@ pub(crate) const START_MS: u64 = 1_800_000_000_000;
 /// How often the world looks after its machines and lets the checker catch up.
 const TICK_MS: u64 = 50;
 
-static EXECUTOR: LazyLock<Executor> = LazyLock::new(Executor::new);
+pub(crate) static EXECUTOR: LazyLock<Executor> = LazyLock::new(Executor::new);
 
 /// What a network is founded with.
 #[derive(Clone, Debug)]
@@ -59,6 +60,8 @@ impl Setup {
 pub struct Summary {
     pub tally: Tally,
     pub simulated_ms: u64,
+    /// Fuzzing inputs, by kind.
+    pub inputs: BTreeMap<&'static str, u64>,
     /// A hash of every message sent, with its time. Runs of one seed have the same.
     pub fingerprint: Digest,
 }
@@ -89,7 +92,7 @@ pub fn simulate(setup: &Setup, script: impl AsyncFnOnce(&mut World)) -> Result<S
         world.follow_log().await;
         let (simulated_ms, checker) = (world.elapsed_ms(), world.checker());
         let (tally, fingerprint) = checker.close()?;
-        Ok(Summary { tally, simulated_ms, fingerprint })
+        Ok(Summary { tally, simulated_ms, inputs: world.inputs.clone(), fingerprint })
     };
     let ended = catch_unwind(AssertUnwindSafe(|| deterministic::Runner::new(config).start(run)));
     let ended = ended.unwrap_or_else(|_| Err(vec![Violation::Panicked]));
@@ -102,6 +105,7 @@ pub struct World {
     pub producers: Vec<Producer>,
     pub registrar: Seed,
     site: Arc<Site>,
+    inputs: BTreeMap<&'static str, u64>,
 }
 
 impl World {
@@ -146,7 +150,7 @@ impl World {
         machines.iter_mut().for_each(Machine::start);
         let producer = |(i, key)| Producer::new(site.clone(), setup, i, key, rng.random());
         let producers = keys.into_iter().enumerate().map(producer).collect();
-        Self { machines, producers, registrar, site }
+        Self { machines, producers, registrar, site, inputs: BTreeMap::new() }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -177,6 +181,10 @@ impl World {
 
     pub fn elapsed_ms(&self) -> u64 {
         self.now_ms() - START_MS
+    }
+
+    pub(crate) fn count(&mut self, kind: &'static str, inputs: u64) {
+        *self.inputs.entry(kind).or_default() += inputs;
     }
 
     /// Sets every producer to work by itself.
@@ -301,7 +309,7 @@ impl World {
         }
     }
 
-    async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
         match select(pin!(work), pin!(self.site.context.sleep(Duration::from_millis(ms)))).await {
             Either::Left((output, _)) => Some(output),
             Either::Right(_) => None,

@@ -31,5 +31,11 @@ fn a_seed_replays_message_for_message() {
 
 #[test]
 fn mutated_messages_break_no_promise() {
-    assert!(fuzz::run(0, 15_000).unwrap().tally.finalized > 0);
+    let run = fuzz::run(0, 10_000).unwrap();
+    assert!(run.tally.finalized > 0 && run.inputs["messages that decode"] > 5000, "{run:?}");
+}
+
+#[test]
+fn mutated_http_requests_break_no_promise() {
+    fuzz::over_http(0, 2000).unwrap();
 }

@@ -38,6 +38,8 @@ pub enum Violation {
     Died(ValidatorIndex, String),
     #[error("it never came about that {0}: {1}")]
     Stuck(String, String),
+    #[error("{0}: {1}")]
+    Fooled(String, String),
     #[error("the run panicked; its message is above")]
     Panicked,
 }
