@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// The most requests in flight for one question.
 const IN_FLIGHT: usize = 48;
 /// The most validators asked for something that any one of them can prove.
-const MAX_ASKED: usize = 24;
+pub(crate) const MAX_ASKED: usize = 24;
 /// Answers that make an unprovable, but harmless, claim worth repeating.
 const WITNESSES: usize = 4;
 
@@ -23,17 +23,23 @@ impl Client {
         self.certain().min(WITNESSES)
     }
 
-    /// Asks `width` validators at once, another for each answer that settles nothing, and more
+    /// Up to `most` validators, best records first.
+    pub(crate) fn some(&self, most: usize) -> Vec<ValidatorIndex> {
+        let mut order = self.0.peers.lock().order();
+        order.truncate(most);
+        order
+    }
+
+    /// Asks `width` of `order` at once, another for each answer that settles nothing, and more
     /// whenever `patience` passes without one. `judge` sees each answer, and ends the canvass.
     pub(crate) async fn canvass<T, R, F: Future<Output = Result<T, Error>>>(
         &self,
-        (width, most): (usize, usize),
+        (width, order): (usize, Vec<ValidatorIndex>),
         patience: Duration,
         ask: impl Fn(ValidatorIndex) -> F,
         mut judge: impl FnMut(Result<T, Error>) -> Option<R>,
     ) -> Option<R> {
-        let order = self.0.peers.lock().order();
-        let mut waiting = order.into_iter().take(most);
+        let mut waiting = order.into_iter();
         let mut open = FuturesUnordered::new();
         let (mut more, mut answered) = (width, 0);
         loop {
@@ -63,15 +69,23 @@ impl Client {
     /// The first answer that `ask`, which must verify it, accepts. A denial needs witnesses.
     pub(crate) async fn first<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        self.first_among(self.some(MAX_ASKED), self.silence(), ask).await
+    }
+
+    pub(crate) async fn first_among<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        order: Vec<ValidatorIndex>,
         patience: Duration,
         ask: impl Fn(ValidatorIndex) -> F,
     ) -> Result<T, Error> {
-        let mut denials = Denials::new(self.certain().min(MAX_ASKED / 2));
+        let mut denials = self.denials();
         let judge = |answer| match answer {
             Ok(value) => Some(Ok(value)),
             Err(error) => denials.add(error).map(Err),
         };
-        let found = self.canvass((1, MAX_ASKED), patience, ask, judge).await;
+        let found = self.canvass((1, order), patience, ask, judge).await;
         found.unwrap_or_else(|| Err(denials.undecided()))
     }
 
@@ -95,9 +109,14 @@ impl Client {
             }
             Err(error) => denials.add(error).map(Err),
         };
-        let reach = (count, MAX_ASKED.max(count * 4));
+        let reach = (count, self.some(MAX_ASKED.max(count * 4)));
         let found = self.canvass(reach, self.silence(), ask, judge).await;
         found.unwrap_or_else(|| Err(denials.undecided()))
+    }
+
+    /// A denial cannot be proven, and to ask hundreds for each would invite floods.
+    pub(crate) fn denials(&self) -> Denials {
+        Denials::new(self.certain().min(MAX_ASKED / 2))
     }
 
     pub(crate) fn silence(&self) -> Duration {

@@ -2,7 +2,7 @@
 
 use crate::{
     Client, Code, Error, blocking,
-    canvass::Denials,
+    canvass::{Denials, MAX_ASKED},
     draft::describes,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
@@ -30,7 +30,8 @@ impl Client {
             }
             (all.iter().filter(|status| status.synced).count() >= wanted).then_some(())
         };
-        self.canvass((wanted, wanted * 4), self.silence(), |at| self.status(at), judge).await;
+        self.canvass((wanted, self.some(wanted * 4)), self.silence(), |at| self.status(at), judge)
+            .await;
         let synced = all.iter().filter(|status| status.synced).count() >= self.witnesses();
         all.retain(|status| status.synced || !synced);
         all.sort_by_key(|status| status.height);
@@ -81,17 +82,10 @@ impl Client {
             return Ok(rules.clone());
         }
         let path = &format!("/v1/chains/{chain}/rules?number={number}");
-        self.first(self.silence(), |at| async move {
+        self.first(|at| async move {
             let rules: Rules = self.get(at, path).await?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
-        })
-        .await
-    }
-
-    async fn header(&self, id: BlockId) -> Result<Header, Error> {
-        self.first(self.silence(), |at| async move {
-            Ok(self.claimed_status(at, id, None).await?.header)
         })
         .await
     }
@@ -127,7 +121,7 @@ impl Client {
             }
             Ok(status)
         };
-        let mut denials = Denials::new(self.certain().min(12));
+        let mut denials = self.denials();
         let mut open: Vec<BlockStatus> = Vec::new();
         let judge = |answer: Result<BlockStatus, Error>| match answer {
             Ok(status) if status.stage.is_end() => Some(Ok(Some(status))),
@@ -137,7 +131,9 @@ impl Client {
             }
             Err(error) => denials.add(error).map(Err),
         };
-        let settled = self.canvass((self.witnesses(), 24), self.silence(), ask, judge).await;
+        let settled = self
+            .canvass((self.witnesses(), self.some(MAX_ASKED)), self.silence(), ask, judge)
+            .await;
         match (settled, open.into_iter().min_by_key(|status| status.stage)) {
             (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
             // The header is genuine, but too few vouch for its stage.
@@ -149,10 +145,15 @@ impl Client {
 
     /// A saved block's bundle, verified against its id.
     pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
-        let header = &self.header(id).await?;
+        let ask = |at| async move { Ok((at, self.claimed_status(at, id, None).await?.header)) };
+        let (awake, header) = self.first(ask).await?;
+        // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
+        let mut order = self.some(MAX_ASKED);
+        order.retain(|&other| other != awake);
+        order.insert(0, awake);
         let transfer = u64::from(header.bundle_bytes) / BUNDLE_BYTES_PER_MS;
         let patience = BUNDLE_PATIENCE + Duration::from_millis(transfer);
-        self.first(patience, |at| self.bundle_at(at, header)).await
+        self.first_among(order, patience, |at| self.bundle_at(at, &header)).await
     }
 
     /// The bundle of `header` from one validator, verified.
@@ -185,7 +186,7 @@ impl Client {
 
     /// The verified proof that a block is final, invalid or orphaned.
     pub async fn ruling(&self, id: BlockId) -> Result<Proof, Error> {
-        self.first(self.silence(), |at| self.ruling_at(at, id, Duration::ZERO)).await
+        self.first(|at| self.ruling_at(at, id, Duration::ZERO)).await
     }
 
     /// A block's verified finality proof.
@@ -222,7 +223,7 @@ impl Client {
     /// The verified finality proof of a chain's block with this number.
     pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
         let ask = |at| self.final_block_at(at, chain, number, Duration::ZERO);
-        self.first(self.silence(), ask).await
+        self.first(ask).await
     }
 
     /// Waits, through any outage, for [`Client::final_block`].

@@ -18,7 +18,7 @@ use lattice_protocol::{
     BlockId, Candidate, MAX_BUNDLE_BYTES, Proof, Roster, RulingKind, ValidatorIndex,
 };
 use lineage::{Fate, Own};
-use plan::{Patience, Plan, Step};
+use plan::{NUDGED, Patience, Plan, Step};
 use std::time::Duration;
 use tokio::{sync::mpsc, time::Instant};
 
@@ -26,8 +26,6 @@ use tokio::{sync::mpsc, time::Instant};
 const TICKS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 /// Saving a bundle of this size is expected to take twice as long as saving a tiny one.
 const DOUBLING_BYTES: f64 = 3e6;
-/// Validators that are offered a saved block at each nudge.
-const NUDGED: usize = 3;
 /// Slowness cannot be checked here. It takes this many backers (at a third liars, under 2^-30),
 /// or two thirds of a small network, and long enough for a passing overload to end.
 const SLOW_WITNESSES: usize = 19;
@@ -206,6 +204,7 @@ impl<'a> Delivery<'a> {
                 Step::HandIn { to, team } => to.iter().for_each(|&to| self.hand_in(to, &team)),
                 Step::Frozen(backer) => self.client.0.peers.lock().down(backer),
                 Step::Nudge => self.nudge(),
+                Step::Neglected => self.blame(),
                 Step::Inquire => self.inquire(parent),
             }
         }
@@ -313,10 +312,17 @@ impl<'a> Delivery<'a> {
         self.tasks.push(attempt.map(move |answer| Event::Answer(to, answer)).boxed());
     }
 
+    /// Takes back the credit that the block's signers got for saving it, and as much again.
+    fn blame(&self) {
+        let mut peers = self.client.0.peers.lock();
+        for backing in self.candidate.iter().flat_map(|candidate| &candidate.backings) {
+            (0..2).for_each(|_| peers.strike(backing.body.validator));
+        }
+    }
+
     fn nudge(&mut self) {
         let (client, Some(candidate)) = (self.client, &self.candidate) else { return };
-        let order = client.0.peers.lock().order();
-        for to in order.into_iter().take(NUDGED) {
+        for to in client.some(NUDGED) {
             let candidate = candidate.clone();
             let offer = async move { client.post(to, "/v1/candidates", &candidate).await };
             self.tasks.push(offer.map(|_| Event::Nothing).boxed());

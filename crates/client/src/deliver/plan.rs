@@ -16,6 +16,8 @@ const WIDEN_BY: usize = 2;
 /// the pace slackens.
 const BRISK_STEPS: u32 = 3;
 const LONGEST_STEP: Duration = Duration::from_secs(8);
+/// Validators that are offered a saved block at each nudge.
+pub(super) const NUDGED: usize = 3;
 /// A saved block is offered to the log this often before it is handed in again.
 const NUDGES_PER_ROUND: u32 = 4;
 
@@ -40,6 +42,8 @@ pub(crate) enum Step {
     HandIn { to: Vec<ValidatorIndex>, team: Vec<ValidatorIndex> },
     /// Offer the saved block to the log through validators that did not back it.
     Nudge,
+    /// Its backers have not got it onto the log in time.
+    Neglected,
     /// It answers no more.
     Frozen(ValidatorIndex),
     /// Find out whether the block can still become final, and whether the group has changed.
@@ -74,6 +78,9 @@ pub(crate) struct Plan {
     backers: BTreeMap<ValidatorIndex, Backer>,
     /// Those who say that the block is included. It cannot be proven, so it only slows retries.
     witnesses: BTreeSet<ValidatorIndex>,
+    /// Backers that have given a certificate, and so should be seeing it onto the log.
+    sponsors: usize,
+    saved_at: Duration,
     phase: Phase,
     /// When the phase began or last took a step, and how many it has taken.
     stepped_at: Duration,
@@ -89,6 +96,8 @@ impl Plan {
             patience,
             backers: BTreeMap::new(),
             witnesses: BTreeSet::new(),
+            sponsors: 0,
+            saved_at: Duration::ZERO,
             phase: Phase::Handing,
             stepped_at: Duration::ZERO,
             steps: 0,
@@ -112,6 +121,7 @@ impl Plan {
         if let Some(backer) = self.backers.get_mut(&backer) {
             (backer.doing, backer.declined) = (Doing::Resting(now), None);
         }
+        (self.sponsors, self.saved_at) = (self.sponsors + 1, now);
         self.enter(Phase::Waiting, now);
     }
 
@@ -241,7 +251,14 @@ impl Plan {
         (!to.is_empty()).then_some(Step::HandIn { to, team })
     }
 
-    fn wait(&mut self, parent: Fate, now: Duration) -> Option<Step> {
+    fn wait(&mut self, parent: Fate, now: Duration) -> Vec<Step> {
+        // Two censors can save a block between them and then sit on it. The sign is that the third
+        // backer, who lacks their signatures, does not finish with them.
+        let lonely = (1..AT_WORK).contains(&self.sponsors) && !self.seems_included();
+        if lonely && now >= self.saved_at + self.patience.silence / 4 {
+            self.sponsors += NUDGED;
+            return vec![Step::Nudge];
+        }
         if parent < Fate::Included {
             // Its turn has not come.
             self.stepped_at = now;
@@ -251,16 +268,17 @@ impl Plan {
             false => doubled(self.patience.including, self.steps / 2).min(LONGEST_STEP / 2),
         };
         if now < self.stepped_at + span {
-            return None;
+            return Vec::new();
         }
         (self.stepped_at, self.steps) = (now, self.steps + 1);
         if self.steps <= NUDGES_PER_ROUND {
-            return Some(Step::Nudge);
+            let neglected = self.steps == 1 && !self.seems_included();
+            return neglected.then_some(Step::Neglected).into_iter().chain([Step::Nudge]).collect();
         }
         // Its certificate or its backers may have lapsed, and its witnesses may have lied.
         self.witnesses.clear();
         self.enter(Phase::Handing, now);
-        None
+        Vec::new()
     }
 
     fn working(&self) -> Vec<ValidatorIndex> {

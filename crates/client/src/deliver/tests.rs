@@ -130,3 +130,13 @@ fn false_witnesses_do_not_stop_the_hand_ins() {
     let asked = play.until(3000);
     assert_eq!(asked.first().map(|(_, to)| &to[..]), Some(&[13, 14, 15][..]));
 }
+
+#[test]
+fn a_block_that_two_backers_saved_without_the_third_is_nudged_at_once() {
+    let mut play = Play::new();
+    play.until(100);
+    [10, 11].into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
+    play.until(1000);
+    assert_eq!(play.times(&Step::Nudge), [150, 900]);
+    assert_eq!(play.times(&Step::Neglected), [900]);
+}
