@@ -11,8 +11,8 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-/// More than the kernel buffers for a client that does not read.
-const BYTES: usize = 32 << 20;
+/// A quarter of it is more than the kernel buffers for a peer that does not read.
+const BYTES: usize = 64 << 20;
 
 /// An echo server with room for one body each way.
 async fn echo(fair_time: Duration) -> SocketAddr {
@@ -50,15 +50,27 @@ async fn ping(server: SocketAddr) -> reqwest::Response {
 }
 
 #[tokio::test]
-async fn a_stalled_upload_keeps_its_seat_only_for_its_fair_time() {
+async fn bodies_that_are_only_promised_shut_nobody_out() {
     let server = echo(Duration::MAX).await;
-    let _stalled = begin(server, BYTES).await;
+    let _promised = (begin(server, BYTES).await, begin(server, BYTES).await);
+    assert_eq!(ping(server).await.text().await.unwrap(), "ping");
+}
+
+#[tokio::test]
+async fn a_stalled_upload_keeps_its_seat_only_for_its_fair_time() {
+    let stall = async |server| {
+        let (mut stream, _) = begin(server, BYTES).await;
+        stream.write_all(&vec![0; BYTES - 1]).await.unwrap();
+        stream
+    };
+    let server = echo(Duration::MAX).await;
+    let _stalled = stall(server).await;
     let turned_away = ping(server).await;
     assert_eq!(turned_away.headers()["retry-after"], "1");
     assert_eq!(turned_away.json::<Problem>().await.unwrap().code, Code::Busy);
 
     let server = echo(Duration::ZERO).await;
-    let (mut stalled, _) = begin(server, BYTES).await;
+    let mut stalled = stall(server).await;
     assert_eq!(ping(server).await.text().await.unwrap(), "ping");
     assert_eq!(status(&mut stalled).await, "429");
 }

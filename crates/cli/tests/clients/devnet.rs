@@ -1,4 +1,4 @@
-//! A devnet of four validators, and other processes beside it.
+//! A small devnet, and other processes beside it.
 
 use crate::web;
 use serde_json::Value;
@@ -91,13 +91,21 @@ pub struct Devnet {
 impl Devnet {
     /// Each of `chains` runs `examples/checksum.wat`, and has a gateway.
     pub fn start<'a>(chains: impl IntoIterator<Item = &'a str>) -> Self {
+        let chain = |name| format!("--chain={name}={}", example("checksum.wat"));
+        let size = ["--validators=4", "--toy-chains=0"].map(String::from);
+        Self::with(tempfile::tempdir().unwrap(), chains.into_iter().map(chain).chain(size))
+    }
+
+    pub fn playing(scenario: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("scenario.toml");
+        std::fs::write(&file, scenario).unwrap();
+        Self::with(folder, [format!("--scenario={}", file.display())])
+    }
+
+    fn with(folder: tempfile::TempDir, arguments: impl IntoIterator<Item = String>) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
-        command.args(["devnet", "--validators", "4", "--toy-chains", "0", "--dir"]);
-        command.arg(folder.path().join("net"));
-        for chain in chains {
-            command.args(["--chain", &format!("{chain}={}", example("checksum.wat"))]);
-        }
+        command.args(["devnet", "--dir"]).arg(folder.path().join("net")).args(arguments);
         let log = folder.path().join("devnet.log");
         let mut process = Running::start(&mut command, &log);
         let notice = until("the devnet is up", || {

@@ -8,6 +8,7 @@ mod commands;
 mod crashes;
 mod devnet;
 mod liars;
+mod offences;
 mod schema;
 mod web;
 

@@ -133,7 +133,10 @@ impl Reads for Gateway {
         wait: Duration,
     ) -> Result<Proof, Problem> {
         if *name == self.chain {
-            self.until(wait, |ledger| ledger.final_number() >= number).await;
+            if !wait.is_zero() && !self.until(wait, |ledger| ledger.final_number() >= number).await
+            {
+                return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
+            }
             return self.final_proof(name, number).await;
         }
         match self.final_proof(name, number).await {

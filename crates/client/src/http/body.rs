@@ -7,7 +7,7 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::StreamExt;
 use std::{convert::Infallible, time::Duration};
 use tokio::{sync::mpsc, time::timeout};
@@ -27,18 +27,24 @@ pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes
     if size > limit as u64 {
         return Err(too_large());
     }
-    let seat = limits.uploads.take(size as usize)?;
+    // The seat grows with what arrives, so that promising a large body costs the server nothing.
+    let (size, seat) = (size as usize, limits.uploads.take(0)?);
     let read = async {
-        let (mut pieces, mut all) = (body.into_data_stream(), BytesMut::new());
+        let (mut pieces, mut all) = (body.into_data_stream(), Vec::new());
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|error| Code::BadRequest.because(error))?;
-            if all.len() + piece.len() > size as usize {
+            let needed = all.len() + piece.len();
+            if needed > size {
                 return Err(too_large());
             }
-            all.reserve(size as usize - all.len());
+            if needed > all.capacity() {
+                let capacity = size.min(needed * 2);
+                limits.uploads.grow(&seat, capacity - all.capacity())?;
+                all.reserve_exact(capacity - all.len());
+            }
             all.extend_from_slice(&piece);
         }
-        Ok(all.freeze())
+        Ok(Bytes::from(all))
     };
     let read = seat.hold(timeout(TRANSFER_TIME, read)).await?;
     Ok((read.map_err(|_| Code::SlowRequest.because("the body took too long"))??, seat))

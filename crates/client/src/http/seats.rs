@@ -25,8 +25,8 @@ impl Default for Limits {
         Self {
             uploads: Seats::new("upload_bytes", 128 << 20, Duration::from_secs(2)),
             downloads: Seats::new("download_bytes", 128 << 20, Duration::from_secs(2)),
-            waits: Seats::new("waits", 1024, Duration::from_secs(1)),
-            streams: Seats::new("streams", 256, Duration::from_secs(1)),
+            waits: Seats::new("waits", 1024, Duration::from_millis(100)),
+            streams: Seats::new("streams", 256, Duration::from_millis(100)),
         }
     }
 }
@@ -94,8 +94,16 @@ impl Seats {
         Self { name, capacity, fair_time, room: Arc::default() }
     }
 
-    pub fn take(&self, size: usize) -> Result<Seat, Problem> {
-        let mut room = self.room.lock();
+    /// Makes `seat`, which must be one of these, larger.
+    pub fn grow(&self, seat: &Seat, by: usize) -> Result<(), Problem> {
+        let (number, room) = (seat.number.lock(), &mut *self.room.lock());
+        self.make_room(room, by)?;
+        room.seated.get_mut(&number).ok_or_else(evicted)?.size += by;
+        room.taken += by;
+        Ok(())
+    }
+
+    fn make_room(&self, room: &mut Room, size: usize) -> Result<(), Problem> {
         while room.taken + size > self.capacity {
             match room.seated.first_key_value() {
                 Some((&number, sitter)) if sitter.since.elapsed() >= self.fair_time => {
@@ -108,10 +116,20 @@ impl Seats {
                 }
             }
         }
+        Ok(())
+    }
+
+    pub fn take(&self, size: usize) -> Result<Seat, Problem> {
+        let mut room = self.room.lock();
+        self.make_room(&mut room, size)?;
         let (stay, leave) = watch::channel(());
         let number = room.seat(Sitter { since: Instant::now(), size, _stay: stay });
         Ok(Seat { room: self.room.clone(), number: Mutex::new(number), leave })
     }
+}
+
+fn evicted() -> Problem {
+    Code::Busy.because("the request had to make room for others")
 }
 
 /// Dropping it frees the seat.
@@ -135,7 +153,7 @@ impl Seat {
         let mut leave = self.leave.clone();
         tokio::select! {
             biased;
-            _ = leave.changed() => Err(Code::Busy.because("the request had to make room for others")),
+            _ = leave.changed() => Err(evicted()),
             value = work => Ok(value),
         }
     }
