@@ -44,8 +44,10 @@ impl DataDir {
         Ok(Self { path: path.into(), lock })
     }
 
+    /// A new file system, mounted here, counts as empty.
     pub fn is_empty(&self) -> anyhow::Result<bool> {
-        Ok(fs::read_dir(&self.path)?.next().is_none())
+        let mut entries = fs::read_dir(&self.path)?;
+        Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
     }
 
     /// Marks the directory as this validator's, unless it is another's.
