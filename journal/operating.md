@@ -16,7 +16,8 @@ tokio tasks, whose panics are swallowed. A panic hook ends the process instead, 
 
 **The runtime syncs the whole file system when it starts** (`syncfs`). On a disk that others are
 writing to, that may be most of a start. It is what makes an earlier run's unsynced writes durable
-before we trust them, so it stays.
+before we trust them, so it stays, and a start that it holds up for 2 s says so. Five such syncs
+beside running compilers took 0.04 to 0.41 s.
 
 **The doctor measures the dispute sum** with every checker busy at once, since cores that share a
 cache or a neighbour do not add up. On the same 32-core machine a 5 MiB check took 13 ms with 2

@@ -9,7 +9,14 @@ use commonware_runtime::{
 use lattice_executor::Executor;
 use lattice_host::{Network, Threads, mesh};
 use lattice_validator::{Handle, Referee};
-use std::{panic, path::Path, process, sync::Arc, thread, time::Duration};
+use std::{
+    panic,
+    path::Path,
+    process,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -20,6 +27,8 @@ const DISK_THREADS: usize = 16;
 
 /// How long a stop may wait for the disk. Being cut short is as safe as a power cut.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+const SLOW_START: Duration = Duration::from_secs(2);
 
 /// EX_SOFTWARE.
 const PANIC_EXIT_CODE: i32 = 70;
@@ -52,7 +61,12 @@ pub fn run(config: Config, seams: impl Seams) -> anyhow::Result<()> {
         tracing::warn!("the data directory is empty; this validator starts fenced (R12)");
     }
     directory.claim(identity.roster.hash(), identity.keys.seed.identity().public())?;
+    let began = Instant::now();
     runner(&config.data, config.thread_count()).start(|context| async move {
+        // The runtime has just synced the whole file system, with everybody's writes to it.
+        if began.elapsed() > SLOW_START {
+            tracing::warn!("the disk held up the start for {:.1?}; is it shared?", began.elapsed());
+        }
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let result = tokio::select! {
