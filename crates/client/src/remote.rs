@@ -5,14 +5,12 @@ use crate::{
     wire::{HandInStep, NodeStatus, SIGNED_HEADER},
 };
 use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream};
 use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{
-    io,
-    sync::{Arc, Weak},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
 
 /// For an answer that takes the validator no work.
 pub(crate) const QUICK: Duration = Duration::from_secs(5);
@@ -166,7 +164,7 @@ impl Client {
         backers: &[ValidatorIndex],
         bundle: Bytes,
     ) -> Result<Candidate, Error> {
-        self.hand_in_watched(to, header, backers, bundle, || ()).await
+        self.hand_in_watched(to, header, backers, Upload { bundle, wary: false }, || ()).await
     }
 
     /// Calls `heard` at each sign of life.
@@ -175,18 +173,19 @@ impl Client {
         to: ValidatorIndex,
         header: &SignedHeader,
         backers: &[ValidatorIndex],
-        bundle: Bytes,
+        upload: Upload,
         heard: impl Fn(),
     ) -> Result<Candidate, Error> {
         let backers: Vec<_> = backers.iter().map(ToString::to_string).collect();
-        let wanted = Arc::new(());
+        let accepted = watch::Sender::new(false);
         let request = self
             .request(Method::POST, to, &format!("/v1/hand-in?backers={}", backers.join(",")))
             .header(SIGNED_HEADER, hex::encode(encode(header)))
-            .header(header::CONTENT_LENGTH, bundle.len())
-            .body(upload(bundle, Arc::downgrade(&wanted)))
+            .header(header::CONTENT_LENGTH, upload.bundle.len())
+            .body(upload.body(accepted.subscribe()))
             .timeout(HAND_IN_TIME);
         let mut response = unless_silent(self.send(to, request)).await??;
+        accepted.send_replace(true);
         let mut buffer = BytesMut::new();
         loop {
             heard();
@@ -213,14 +212,29 @@ async fn unless_silent<T>(answer: impl Future<Output = T>) -> Result<T, Error> {
     answer.map_err(|_| Error::Unreachable("the backer fell silent".into()))
 }
 
-/// A body that stops once it is no longer `wanted`, so that a refusal saves most of the upload.
-fn upload(bundle: Bytes, wanted: Weak<()>) -> reqwest::Body {
-    let starts = (0..bundle.len()).step_by(UPLOAD_PIECE);
-    let piece = move |start: usize| match wanted.strong_count() {
-        0 => Err(io::Error::from(io::ErrorKind::ConnectionAborted)),
-        _ => Ok(bundle.slice(start..bundle.len().min(start + UPLOAD_PIECE))),
-    };
-    reqwest::Body::wrap_stream(futures::stream::iter(starts.map(piece)))
+/// A bundle on its way to a backer.
+pub(crate) struct Upload {
+    pub bundle: Bytes,
+    /// A refusal is likely, so spend a round trip to hear it before sending anything.
+    pub wary: bool,
+}
+
+impl Upload {
+    /// The body stops when `accepted`'s sender is dropped, so a refusal saves most of it.
+    fn body(self, accepted: watch::Receiver<bool>) -> reqwest::Body {
+        let Self { bundle, wary } = self;
+        let starts = stream::iter((0..bundle.len()).step_by(UPLOAD_PIECE));
+        reqwest::Body::wrap_stream(starts.then(move |start| {
+            let piece = bundle.slice(start..bundle.len().min(start + UPLOAD_PIECE));
+            let mut accepted = accepted.clone();
+            async move {
+                if wary && start == 0 {
+                    let _ = tokio::time::timeout(QUICK, accepted.wait_for(|&yes| yes)).await;
+                }
+                accepted.has_changed().map(|_| piece)
+            }
+        }))
+    }
 }
 
 async fn read(mut response: Response, limit: usize) -> Result<Bytes, Error> {

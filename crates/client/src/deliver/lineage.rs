@@ -10,6 +10,8 @@ const REMEMBERED: usize = 4096;
 /// How far a block has come, as its child needs to know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fate {
+    /// No backers will take it now, so none would take its child.
+    Blocked,
     Unsaved,
     Saved,
     Included,
@@ -51,6 +53,14 @@ impl Own {
     pub fn new(fate: watch::Sender<Fate>) -> Self {
         fate.send_replace(Fate::Unsaved);
         Self(fate)
+    }
+
+    /// Only an unsaved block can be blocked.
+    pub fn set_blocked(&self, blocked: bool) {
+        let fate = if blocked { Fate::Blocked } else { Fate::Unsaved };
+        self.0.send_if_modified(|known| {
+            *known < Fate::Saved && fate != std::mem::replace(known, fate)
+        });
     }
 
     pub fn reach(&self, fate: Fate) {

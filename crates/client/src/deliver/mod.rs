@@ -10,6 +10,7 @@ pub(crate) use lineage::Lineage;
 
 use crate::{
     Client, Code, Draft, Error, blocking,
+    remote::Upload,
     wire::{HEARTBEAT, Stage},
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -208,6 +209,7 @@ impl<'a> Delivery<'a> {
                 Step::Inquire => self.inquire(parent),
             }
         }
+        self.own.set_blocked(parent == Fate::Blocked || self.plan.is_blocked());
         let saved = self.candidate.is_some();
         if saved && parent >= Fate::Included {
             self.includable_at.get_or_insert_with(Instant::now);
@@ -300,11 +302,11 @@ impl<'a> Delivery<'a> {
     fn hand_in(&mut self, to: ValidatorIndex, team: &[ValidatorIndex]) {
         self.handed_at.get_or_insert_with(Instant::now);
         let (client, draft) = (self.client, self.draft);
-        let (team, hints) = (team.to_vec(), self.hints.clone());
+        let (team, hints, wary) = (team.to_vec(), self.hints.clone(), self.plan.is_blocked());
         let attempt = async move {
             let heard = || drop(hints.try_send(Hint::Heard(to)));
-            let bundle = draft.bundle.clone();
-            let candidate = client.hand_in_watched(to, &draft.header, &team, bundle, heard).await?;
+            let upload = Upload { bundle: draft.bundle.clone(), wary };
+            let candidate = client.hand_in_watched(to, &draft.header, &team, upload, heard).await?;
             let (roster, id) = (client.roster().clone(), draft.id());
             let checked = blocking(move || is_saved(&roster, id, &candidate).then_some(candidate));
             checked.await.map(Box::new).ok_or_else(|| Error::lie("a false certificate"))

@@ -64,6 +64,8 @@ struct Backer {
     doing: Doing,
     asked: u32,
     asked_at: Duration,
+    /// It has acknowledged the hand-in that is under way.
+    accepted: bool,
     declined: Option<Code>,
 }
 
@@ -80,6 +82,7 @@ pub(crate) struct Plan {
     witnesses: BTreeSet<ValidatorIndex>,
     /// Backers that have given a certificate, and so should be seeing it onto the log.
     sponsors: usize,
+    failures: usize,
     saved_at: Duration,
     phase: Phase,
     /// When the phase began or last took a step, and how many it has taken.
@@ -97,6 +100,7 @@ impl Plan {
             backers: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             sponsors: 0,
+            failures: 0,
             saved_at: Duration::ZERO,
             phase: Phase::Handing,
             stepped_at: Duration::ZERO,
@@ -112,7 +116,7 @@ impl Plan {
         if let Some(backer) = self.backers.get_mut(&backer)
             && !matches!(backer.doing, Doing::Resting(_))
         {
-            backer.doing = Doing::Working(until);
+            (backer.doing, backer.accepted) = (Doing::Working(until), true);
         }
     }
 
@@ -134,6 +138,7 @@ impl Plan {
         now: Duration,
     ) {
         let Some(backer) = self.backers.get_mut(&validator) else { return };
+        self.failures += 1;
         let rest = doubled(FIRST_REST, backer.asked - 1).min(LONGEST_REST);
         let asked_for = retry_after.unwrap_or_default().min(LONGEST_RETRY_AFTER);
         (backer.doing, backer.declined) = (Doing::Resting(now + rest.max(asked_for)), code);
@@ -155,6 +160,13 @@ impl Plan {
 
     pub fn seems_included(&self) -> bool {
         self.witnesses.len() >= 2
+    }
+
+    /// Whether it has been turned away, and has not found two backers since.
+    pub fn is_blocked(&self) -> bool {
+        let at_work =
+            |backer: &&Backer| backer.accepted && matches!(backer.doing, Doing::Working(_));
+        self.failures >= AT_WORK && self.backers.values().filter(at_work).count() < 2
     }
 
     /// Whether anything has been overdue or objected to.
@@ -213,6 +225,12 @@ impl Plan {
     }
 
     fn hand(&mut self, group: &[ValidatorIndex], parent: Fate, now: Duration) -> Option<Step> {
+        // Only a chain's oldest block knocks at a closed door, and it is first in when room is short.
+        let crowded = parent == Fate::Unsaved && self.saying(Some(Code::Busy)) >= 2;
+        if parent == Fate::Blocked || crowded {
+            self.stepped_at = now;
+            return None;
+        }
         if now < self.paused_until {
             return None;
         }
@@ -241,6 +259,7 @@ impl Plan {
                 doing: Doing::Working(now + self.patience.silence),
                 asked: old.map_or(0, |backer| backer.asked) + 1,
                 asked_at: now,
+                accepted: false,
                 declined: old.and_then(|backer| backer.declined),
             };
             self.backers.insert(index, backer);

@@ -140,3 +140,35 @@ fn a_block_that_two_backers_saved_without_the_third_is_nudged_at_once() {
     assert_eq!(play.times(&Step::Nudge), [150, 900]);
     assert_eq!(play.times(&Step::Neglected), [900]);
 }
+
+#[test]
+fn in_an_outage_only_the_oldest_block_knocks() {
+    let (mut parent, mut child) = (Play::new(), Play::new());
+    parent.frozen = GROUP.into();
+    parent.until(10);
+    assert!(!parent.plan.is_blocked());
+    [10, 11, 12]
+        .into_iter()
+        .for_each(|backer| parent.fail(backer, Some(Code::NotSynced), Some(1000)));
+    parent.until(20);
+    assert!(parent.plan.is_blocked());
+    child.parent = Fate::Blocked;
+    assert_eq!(child.until(60_000), []);
+
+    parent.frozen.clear();
+    parent.until(30);
+    assert!(!parent.plan.is_blocked());
+    child.parent = Fate::Unsaved;
+    assert_eq!(child.until(60_010), [(60_000, vec![10, 11, 12])]);
+}
+
+#[test]
+fn a_child_leaves_scarce_room_to_its_parent() {
+    let mut play = Play::new();
+    play.parent = Fate::Unsaved;
+    play.until(10);
+    [10, 11, 12].into_iter().for_each(|backer| play.fail(backer, Some(Code::Busy), Some(500)));
+    assert_eq!(play.until(9000), []);
+    play.parent = Fate::Saved;
+    assert_eq!(play.until(9010), [(9000, vec![13, 14, 15])]);
+}
