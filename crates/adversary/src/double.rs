@@ -1,6 +1,6 @@
 //! Telling the two halves of the network different things about one view.
 
-use crate::liar::Mind;
+use crate::{Mutator, liar::Mind};
 use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Nullify, Proposal, Vote};
@@ -13,6 +13,8 @@ use lattice_protocol::{
     ValidatorKeys, decode, encode,
 };
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Signs any engine vote with one validator's key.
 pub struct Forger(EngineScheme);
@@ -64,28 +66,20 @@ impl Double {
         Digest::of("halves", &(view, peer)).number().is_multiple_of(2)
     }
 
-    /// If `block` is its own proposal: its view, and another valid block for that view.
+    /// If `block` is its own proposal: its view, and another block for that view.
     pub fn twin_of(&self, mind: &Mind, block: &Bytes) -> Option<(u64, Bytes)> {
         let header = decode::<RelayBlock>(block).ok()?.header;
-        let mut twin = self.twin.lock();
-        if self.rotation.leader(header.view) != mind.me {
+        let (view, mut twin) = (header.view, self.twin.lock());
+        if self.rotation.leader(view) != mind.me {
             return None;
         }
-        if twin.as_ref().is_none_or(|twin| twin.0 < header.view) {
-            let parent = mind.state.lock().clone().filter(|s| s.height() + 1 == header.height)?;
-            let (time_ms, entries) = (header.time_ms + 1, Vec::new());
-            let applied = parent.apply(&mind.roster, time_ms, &entries).ok()?;
-            let header = RelayHeader {
-                time_ms,
-                entries: RelayBlock::entries_hash(&entries),
-                state: applied.state.root(),
-                rulings: applied.rulings_root(),
-                ..header.clone()
-            };
-            let (view, digest) = (header.view, header.digest());
-            *twin = Some((view, digest, encode(&RelayBlock { header, entries }).into()));
+        if twin.as_ref().is_none_or(|twin| twin.0 < view) {
+            let rng = &mut ChaCha8Rng::from_seed(header.digest().0);
+            let valid = rng.random_ratio(2, 3).then(|| empty_twin(mind, header)).flatten();
+            let other = valid.or_else(|| mangled_twin(rng, block))?;
+            *twin = Some((view, other.header.digest(), encode(&other).into()));
         }
-        twin.clone().filter(|twin| twin.0 == header.view).map(|twin| (twin.0, twin.2))
+        twin.clone().filter(|twin| twin.0 == view).map(|twin| (twin.0, twin.2))
     }
 
     /// If `vote` is for a proposal: its view, and messages that contradict it in every way.
@@ -106,4 +100,27 @@ impl Double {
         let [notarize, finalize, _] = self.forger.all_ways(proposal)?;
         Some([notarize, finalize])
     }
+}
+
+/// A valid block without entries, if its parent's state is at hand.
+fn empty_twin(mind: &Mind, header: RelayHeader) -> Option<RelayBlock> {
+    let parent = mind.state.lock().clone().filter(|state| state.height() + 1 == header.height)?;
+    let (time_ms, entries) = (header.time_ms + 1, Vec::new());
+    let applied = parent.apply(&mind.roster, time_ms, &entries).ok()?;
+    let header = RelayHeader {
+        time_ms,
+        entries: RelayBlock::entries_hash(&entries),
+        state: applied.state.root(),
+        rulings: applied.rulings_root(),
+        ..header
+    };
+    Some(RelayBlock { header, entries })
+}
+
+/// A block that must be looked into before it can be refused.
+fn mangled_twin(rng: &mut ChaCha8Rng, block: &Bytes) -> Option<RelayBlock> {
+    let mangle = |_| decode::<RelayBlock>(&Mutator::scramble(rng, block, &[])).ok();
+    let mut twin = (0..8).find_map(mangle)?;
+    twin.header.entries = RelayBlock::entries_hash(&twin.entries);
+    Some(twin)
 }

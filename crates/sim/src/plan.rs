@@ -46,6 +46,11 @@ pub enum Fault {
         one_way: bool,
     },
     Weather(Weather),
+    /// Each validator never hears some kinds of message, and some kinds of vote and certificate in
+    /// each view, however often they are sent. `lot` says which.
+    Deafness {
+        lot: u64,
+    },
     /// One lane's messages to these validators are held back, and all arrive at the end.
     HoldBack {
         lane: usize,
@@ -181,7 +186,8 @@ impl Storm<'_> {
         if let Some(&victim) = self.frail.choose(self.rng).filter(|_| self.rng.random_bool(0.4)) {
             return Fault::Machines(vec![victim], self.loss_of_data());
         }
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..14) {
+            5 | 6 => Fault::Deafness { lot: self.rng.random() },
             0 => Fault::Machines(self.everyone.clone(), Mishap::Crash),
             1 => Fault::Partition { side: self.some(), one_way: self.rng.random_bool(0.3) },
             2 => Fault::HoldBack { lane: self.rng.random_range(0..4), to: self.some() },

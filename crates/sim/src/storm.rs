@@ -1,10 +1,12 @@
 //! Plays a plan: the storm, and then the calm in which the network must recover.
 
 use crate::{
-    Failure, Fate, Fault, Mishap, Plan, Summary, Weather, World, machine::CHECK_MS, simulate,
+    Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, machine::CHECK_MS,
+    simulate,
 };
 use lattice_host::Lane;
-use lattice_protocol::ValidatorIndex;
+use lattice_log::wire::{About, EngineMessage};
+use lattice_protocol::{Digest, ValidatorIndex};
 use lattice_store::disk::Image;
 use std::collections::BTreeMap;
 
@@ -87,6 +89,7 @@ fn begin(world: &mut World, fault: &Fault, image: Option<&Image>) {
         }
         Fault::Partition { side, one_way } => world.net().cut_off(side, *one_way),
         Fault::Weather(weather) => world.net().set_weather(*weather),
+        &Fault::Deafness { lot } => world.net().surrender(move |packet| deafness(lot, packet)),
         Fault::HoldBack { lane, to } => {
             let (lane, to) = (Lane::ALL[*lane], to.clone());
             world.net().surrender(move |packet| {
@@ -97,6 +100,21 @@ fn begin(world: &mut World, fault: &Fault, image: Option<&Image>) {
     }
 }
 
+fn deafness(lot: u64, packet: &Packet) -> Fate {
+    let about = match EngineMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Engine) {
+        Some(EngineMessage::Vote { vote: signed, .. } | EngineMessage::Certificate(signed)) => {
+            About::read(&signed)
+        }
+        _ => None,
+    };
+    let kind = match about {
+        Some(about) => (about.view, about.kind as u8),
+        None => (packet.lane as u64, packet.bytes.first().copied().unwrap_or(0)),
+    };
+    let deaf = Digest::of("deafness", &(lot, packet.to, kind)).number() % 10 < 3 + lot % 4;
+    if deaf { Fate::Lose } else { Fate::Deliver }
+}
+
 fn undo(world: &mut World, fault: &Fault) {
     tracing::info!(?fault, "SIM undo");
     match fault {
@@ -105,7 +123,7 @@ fn undo(world: &mut World, fault: &Fault) {
         }
         Fault::Partition { .. } => world.net().heal(),
         Fault::Weather(_) => world.net().set_weather(Weather::FAIR),
-        Fault::HoldBack { .. } => drop(world.net().release()),
+        Fault::HoldBack { .. } | Fault::Deafness { .. } => drop(world.net().release()),
     }
 }
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use lattice_adversary::Mutator;
 use lattice_host::Lane;
 use lattice_log::wire::LogMessage;
-use lattice_protocol::encode;
+use lattice_protocol::{Entry, RelayBlock, decode, encode};
 use parking_lot::Mutex;
 use rand::{
     RngExt,
@@ -56,6 +56,13 @@ impl Peers {
     pub fn send(&self, world: &mut World, rng: &mut ChaCha8Rng) {
         let Some(packet) = self.mutant(rng) else { return };
         let decodes = Mutator::decodes(packet.lane, &packet.bytes);
+        // Only a leader can make validators apply entries, and its turns are few.
+        if let Some(state) = world.handle(packet.to).map(|handle| handle.state())
+            && let Some((time_ms, entries)) = proposal(&packet, state.time_ms())
+        {
+            let _ = state.apply(world.roster(), time_ms, &entries).map(|next| next.state.root());
+            world.count("relay blocks", 1);
+        }
         if world.net().inject(packet) {
             world.count(if decodes { "messages that decode" } else { "messages that do not" }, 1);
         }
@@ -67,5 +74,17 @@ impl Peers {
         let (from, to, real) = (rng.random_range(0..2), rng.random_range(2..7), kept.choose(rng)?);
         let bytes = self.mutators[usize::from(from)].mutate(rng, lane, real, kept);
         Some(Packet { from, to, lane, bytes })
+    }
+}
+
+fn proposal(packet: &Packet, now_ms: u64) -> Option<(u64, Vec<Entry>)> {
+    match LogMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Log)? {
+        LogMessage::Entries(entries) => Some((now_ms, entries)),
+        LogMessage::Block { block, .. } => {
+            let RelayBlock { header, entries } = decode(&block).ok()?;
+            // Voters apply nothing that is ahead of their clocks.
+            Some((header.time_ms.clamp(now_ms, now_ms + 1000), entries))
+        }
+        _ => None,
     }
 }
