@@ -22,6 +22,8 @@ pub enum Violation {
     FalseVerdict(ValidatorIndex, BlockId),
     #[error("honest validator {0} contradicted itself: {1} (R10 to R12)")]
     Contradiction(ValidatorIndex, String),
+    #[error("honest validator {0} sent a vote in view {1} before it was synced (R10)")]
+    UnsyncedVote(ValidatorIndex, u64),
     #[error("honest validator {0} sent a verdict on {1:?} before it was synced (R10)")]
     UnsyncedVerdict(ValidatorIndex, BlockId),
     #[error("honest validator {0} signed a receipt for {1:?} without a synced chunk (R3)")]

@@ -55,7 +55,12 @@ impl Witness {
     ) -> Result<(), Violation> {
         match lane {
             Lane::Engine => match EngineMessage::decode(message) {
-                Some(EngineMessage::Vote { vote, .. }) => self.hear_vote(from, honest, &vote),
+                Some(EngineMessage::Vote { vote, .. }) => {
+                    if honest {
+                        self.vote_on_record(from, &vote)?;
+                    }
+                    self.hear_vote(from, honest, &vote)
+                }
                 // A validator's own vote may leave it inside a certificate alone.
                 Some(EngineMessage::Certificate(bytes)) if honest => {
                     let certificate = wire::certificate(&self.roster, &bytes);
@@ -150,6 +155,15 @@ impl Witness {
 
     fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
         self.is_synced(holder, &truth.chunk_for(self.roster.committee(), holder))
+    }
+
+    /// R10, at a vote's first sending. A record may leave out the votes in views that are final.
+    fn vote_on_record(&self, signer: ValidatorIndex, vote: &Bytes) -> Result<(), Violation> {
+        let Some(About { view, kind, .. }) = About::read(vote) else { return Ok(()) };
+        let sound = view <= self.final_view
+            || self.votes.contains_key(&(signer, view, kind))
+            || self.is_synced(signer, vote);
+        sound.then_some(()).ok_or(Violation::UnsyncedVote(signer, view))
     }
 
     /// R10. The gate files a verdict under this hash.
