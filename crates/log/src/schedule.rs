@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// A leader announces itself this many views before its turn. Earlier would leave more leaders
 /// trusted after they freeze; later would leave too few collectors known to be up.
-const NOTICE_VIEWS: u64 = 6;
+const NOTICE_VIEWS: u64 = 7;
 /// Up to this size votes go to everybody, which saves a hop.
 const ALL_TO_ALL: usize = 10;
 /// How many collectors get a vote the first, the second and every later time.
@@ -178,10 +178,10 @@ impl Schedule {
         open.map(|view| (view, self.leader(view))).take(count).collect()
     }
 
-    /// Who gets a vote of `view` at its `attempt`th sending, counted from 0: the next leaders.
-    /// They have just announced themselves, and the first of them needs the certificate most.
+    /// Who gets a vote of `view` at its `attempt`th sending, counted from 0: the coming leaders,
+    /// who have just announced themselves. The very next is spared, since it has a block to build.
     pub fn collectors(&self, view: u64, attempt: u32) -> Vec<ValidatorIndex> {
-        let after = view + 1..view + 1 + self.size();
+        let after = view + 2..view + 2 + self.size();
         let leader = |view| self.leader(view);
         if self.is_all_to_all() {
             return after.map(leader).collect();
@@ -252,7 +252,7 @@ mod tests {
         let mut schedule = schedule(&[21, 23, 24, 25]);
         schedule.note_ready(21, 22);
         schedule.note_disabled(|peer| peer == 23);
-        assert_eq!(schedule.collectors(20, 0), [21, 24, 25]);
+        assert_eq!(schedule.collectors(20, 0), [24, 25, 27]);
         assert_eq!([21, 22, 23, 24].map(|view| schedule.enter(view)), [true, false, false, true]);
     }
 
