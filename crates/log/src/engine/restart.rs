@@ -21,10 +21,13 @@ const ASK_AGAIN_MS: u64 = 250;
 const ASK_AGAIN_MS_PER_PEER: u64 = 4;
 const ASK_AGAIN_MOST_MS: u64 = 4000;
 
+/// A vote or a certificate, and its view.
+type Seen = Arc<(u64, Bytes)>;
+
 /// The newest signatures of each validator that this one has seen, by [`Kind`].
 pub struct Sightings {
-    votes: Vec<[Option<Arc<(u64, Bytes)>>; 3]>,
-    certificates: Vec<[Option<Arc<(u64, Bytes)>>; 3]>,
+    votes: Vec<[Option<Seen>; 3]>,
+    certificates: Vec<[Option<Seen>; 3]>,
 }
 
 impl Sightings {
@@ -49,14 +52,14 @@ impl Sightings {
     }
 
     pub fn show(&self, peer: ValidatorIndex, newest: Option<Bytes>) -> Shown {
-        let of = |all: &[[Option<Arc<(u64, Bytes)>>; 3]]| {
+        let of = |all: &[[Option<Seen>; 3]]| {
             all[usize::from(peer)].iter().flatten().map(|seen| seen.1.clone()).collect()
         };
         Shown { votes: of(&self.votes), certificates: of(&self.certificates), newest }
     }
 }
 
-fn keep_newer(slot: &mut Option<Arc<(u64, Bytes)>>, seen: &Arc<(u64, Bytes)>) {
+fn keep_newer(slot: &mut Option<Seen>, seen: &Seen) {
     if slot.as_ref().is_none_or(|old| old.0 < seen.0) {
         *slot = Some(seen.clone());
     }

@@ -212,7 +212,7 @@ impl Scheme for Voice {
     {
         let pending: Vec<_> = pending.into_iter().collect();
         let verified: Vec<_> = verified.into_iter().collect();
-        match self.sum(subject.clone(), pending.iter().chain(verified.iter().copied())) {
+        match self.sum(subject, pending.iter().chain(verified.iter().copied())) {
             Some(certificate) => Ok(certificate),
             None => certificate::verify_then_assemble::<_, _, D, _, _>(
                 self, rng, subject, pending, verified, strategy,

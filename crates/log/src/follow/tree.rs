@@ -39,7 +39,7 @@ pub enum Step {
     /// This block, the one asked for or an ancestor, is missing. Its child tells its height.
     Fetch(Digest, Option<u64>),
     /// This block is to be applied to this state. It now counts as under way.
-    Apply(Block, Arc<State>),
+    Apply(Box<Block>, Arc<State>),
     Wait,
     Invalid,
     /// It does not descend from the tip: it is final already, or never will be.
@@ -136,7 +136,7 @@ impl Tree {
             return Step::Have(state);
         };
         node.check = Check::Running;
-        Step::Apply(node.block.clone(), state)
+        Step::Apply(Box::new(node.block.clone()), state)
     }
 
     /// Moves the tip up by one, if the next block is known to be final and has been applied.
