@@ -1,7 +1,8 @@
-//! A token bucket for each peer, so that none can use up what the others need.
+//! Limits for each peer, so that none can use up what the others need.
 
 use lattice_protocol::ValidatorIndex;
 
+/// A token bucket for each peer.
 pub struct Budgets {
     per_second: u64,
     /// Each peer's spending, in thousandths, and when it was last reduced.
@@ -33,5 +34,55 @@ impl Budgets {
         if let Some((spent, _)) = self.spent.get_mut(usize::from(peer)) {
             *spent = spent.saturating_add(cost.saturating_mul(1000));
         }
+    }
+}
+
+/// Peers that the engine does not hear for a while, because they sent it something invalid. Each
+/// forgery costs a signature check, so the while doubles.
+pub struct Blocks {
+    /// Until when, and for how long the next time.
+    peers: Vec<(u64, u64)>,
+}
+
+impl Blocks {
+    const FIRST_MS: u64 = 10_000;
+    const LONGEST_MS: u64 = 320_000;
+
+    pub fn new(peers: usize) -> Self {
+        Self { peers: vec![(0, Self::FIRST_MS); peers] }
+    }
+
+    pub fn is_blocked(&self, peer: ValidatorIndex, now_ms: u64) -> bool {
+        self.peers.get(usize::from(peer)).is_some_and(|(until_ms, _)| *until_ms > now_ms)
+    }
+
+    pub fn block(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        let free = self.peers.get_mut(usize::from(peer)).filter(|peer| peer.0 <= now_ms);
+        if let Some((until_ms, next_ms)) = free {
+            (*until_ms, *next_ms) = (now_ms + *next_ms, Self::LONGEST_MS.min(*next_ms * 2));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_peer_uses_up_only_its_own_budget() {
+        let mut budgets = Budgets::new(2, 10);
+        assert_eq!((0..100).filter(|_| budgets.allow(0, 1, 5000)).count(), 20);
+        assert!(budgets.allow(1, 1, 5000));
+        assert_eq!((0..100).filter(|_| budgets.allow(0, 1, 5500)).count(), 5);
+    }
+
+    #[test]
+    fn a_block_ends_and_the_next_is_longer() {
+        let mut blocks = Blocks::new(2);
+        blocks.block(0, 0);
+        blocks.block(0, 5);
+        assert!(blocks.is_blocked(0, 9_999) && !blocks.is_blocked(0, 10_000));
+        blocks.block(0, 10_000);
+        assert!(blocks.is_blocked(0, 29_999) && !blocks.is_blocked(1, 29_999));
     }
 }

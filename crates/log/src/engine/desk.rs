@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Error,
-    budget::Budgets,
+    budget::{Blocks, Budgets},
     handle::Shared,
     wire::{self, About, EngineMessage, Kind, Shown},
 };
@@ -29,8 +29,6 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// How long the engine does not hear a peer that sent it something invalid.
-const BLOCK_MS: u64 = 10_000;
 /// What may wait for a sync. Beyond it things are dropped, as the network might drop them.
 const MAX_HELD: usize = 4096;
 /// The engine's largest message is a certificate inside a resolver's answer.
@@ -75,7 +73,7 @@ pub struct Desk<E> {
     sightings: Sightings,
     handshake: Option<Handshake>,
     budgets: Budgets,
-    blocked_until_ms: Vec<u64>,
+    blocks: Blocks,
     /// The turn that was last announced, and when to repeat that if it has not come by then.
     announced: (u64, u64),
     /// The present view, and since when.
@@ -100,7 +98,7 @@ impl<E: Runtime> Desk<E> {
             router: Router::new(committee, me, shared.timing),
             sightings: Sightings::new(size),
             budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
-            blocked_until_ms: vec![0; size],
+            blocks: Blocks::new(size),
             held: VecDeque::new(),
             announced: (0, 0),
             entered: (0, 0),
@@ -175,9 +173,7 @@ impl<E: Runtime> Desk<E> {
             }
             Note::Certified(view) => self.record.add_certified(view),
             Note::Resolver(peers, message) => self.hold(Held::Resolver(peers, message)),
-            Note::Block(peer) => {
-                self.blocked_until_ms[usize::from(peer)] = now_ms(&self.context) + BLOCK_MS;
-            }
+            Note::Block(peer) => self.blocks.block(peer, now_ms(&self.context)),
             Note::Entered => drop(self.follower.send(News::Entered)),
             // No view after this one could begin before the nonce existed.
             Note::Unfence(view) if self.record.signs_from.is_none() => {
@@ -323,7 +319,7 @@ impl<E: Runtime> Desk<E> {
             return;
         };
         self.shared.schedule.lock().note_heard(from);
-        let blocked = self.blocked_until_ms[usize::from(from)] > now_ms;
+        let blocked = self.blocks.is_blocked(from, now_ms);
         match message {
             EngineMessage::Hello => {
                 let newest = self.router.finalization().or(self.found_finalization());

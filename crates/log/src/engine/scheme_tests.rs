@@ -93,6 +93,14 @@ fn cost_at_600_validators() {
     let quorum = &votes[..401];
     best_of_20("assemble, library", || assemble(&library, subject(7), quorum).is_ok());
     best_of_20("assemble, ours", || assemble(&voice, subject(7), quorum).is_ok());
+    for forgers in [1, 20, 199] {
+        let mut forged = quorum.to_vec();
+        for vote in forged.iter_mut().step_by(401 / forgers).take(forgers) {
+            *vote = [&vote[..vote.len() - 48], &votes[599][2..]].concat().into();
+        }
+        let name = format!("find {forgers} forged");
+        best_of_20(&name, || assemble(&voice, subject(7), &forged).is_err());
+    }
     let encoded = assemble(&voice, subject(7), quorum).ok().unwrap().encode();
     let fresh = || Certificate::decode_cfg(encoded.clone(), &600).unwrap();
     best_of_20("verify, library", || {
