@@ -71,4 +71,18 @@ bytes before it closes are missed.
 Small drills were first run beside a 600-validator one, at a load of about 1,400. `smoke` on two
 pinned cores then failed with a p99 of 14.5 s, and restarted validators answered nothing for about
 45 s, against 1.9 s a few minutes later. No promise was broken, but a drill's times mean something
-only on a machine of its own.
+only on a machine of its own. Part of the cause turned out to be the kernel, which shared the cores
+equally between terminal sessions however many processes each had.
+
+## First results
+
+One run each, on 32 cores that compilers were using too.
+
+| scenario | final | p99 wait | also | the drill's own cores |
+|---|---|---|---|---|
+| `smoke` | 24 of 24 | 0.48 s | 0.67 s on two cores that it had first call on | 0.04 |
+| `liars` | 500 of 500 | 6.6 s | 2 invalid blocks thrown out, 6 false disputes lost, 24 attackers disabled | 0.19 |
+| `crashes` | 868 of 868 | 40.0 s | 40 s of that without a quorum; recovery within 5.0 s | 0.23 |
+
+`liars` gets few invalid blocks onto the log: all 18 validators that would back one also defend the
+first, and are disabled for it.

@@ -4,8 +4,12 @@ use crate::{
     secrets,
 };
 use anyhow::{Context, ensure};
-use lattice_client::{Client, Draft, Progress, Runner, wire::BlockStatus};
-use lattice_protocol::{ChainName, Head, SigningKey};
+use futures::future::join_all;
+use lattice_client::{
+    Client, Draft, Progress, Runner,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{ChainName, Head, SigningKey, ValidatorIndex};
 use std::{cell::Cell, path::PathBuf};
 
 /// Hand in one block, without a gateway, and wait until it is final
@@ -26,6 +30,9 @@ pub struct Args {
     /// Write the finality proof here
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
+    /// Ask only these validators to back it, once, and wait only until it is saved
+    #[arg(long, value_name = "I,J", value_delimiter = ',', conflicts_with = "proof")]
+    backers: Vec<ValidatorIndex>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -33,6 +40,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bundle = network::read(&args.bundle)?;
     args.network.run(async |client, output| {
         let draft = draft(client, &args, &key, bundle).await?;
+        if !args.backers.is_empty() {
+            let ask = |&to| client.hand_in(to, &draft.header, &args.backers, draft.bundle.clone());
+            let answers = join_all(args.backers.iter().map(ask)).await;
+            let best = answers.into_iter().reduce(Result::or).expect("there is a backer");
+            best.with_context(|| format!("block {} was not saved", draft.id()))?;
+            return output.block(&BlockStatus::new(&draft.header.body, Stage::Saved));
+        }
         let state = Cell::new("with its backers");
         let delivery = client.deliver(&draft, |progress| match progress {
             Progress::Saved(_) => state.set("saved, and waits for the log"),

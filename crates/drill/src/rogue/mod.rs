@@ -59,7 +59,7 @@ struct Schedule {
 
 impl Schedule {
     fn read_clock(&self) -> Option<u64> {
-        let started_ms = fs::read_to_string(&self.orders.clock).ok()?.parse().ok()?;
+        let started_ms = fs::read_to_string(&self.orders.clock).ok()?.trim().parse().ok()?;
         Some(*self.started_ms.get_or_init(|| started_ms))
     }
 
