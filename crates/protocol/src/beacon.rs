@@ -1,15 +1,11 @@
 //! R5: the beacon, a threshold signature on a relay height. Nobody can know it early or change it.
 
 use crate::{BadSignature, BlsSignature, Digest, Roster, ValidatorIndex, ValidatorKeys, bls};
+use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Copying, DecodeExt, Encode};
-use commonware_cryptography::bls12381::primitives::{
-    group::G1,
-    ops::threshold,
-    variant::{MinSig, PartialSignature},
-};
-use commonware_parallel::Sequential;
-use commonware_utils::Participant;
+use commonware_codec::Encode;
+use commonware_cryptography::bls12381::primitives::group::Scalar;
+use commonware_math::algebra::Field;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -99,15 +95,45 @@ impl BeaconShares {
         })
     }
 
+    /// Interpolates the shares at zero. Only the result is checked: checking that each share is in
+    /// the group would take twice as long as all the rest, and every checker waits for this.
     fn join(&self, roster: &Roster) -> Option<Beacon> {
-        let parse = |(&signer, signature): (&ValidatorIndex, &BlsSignature)| {
-            let value = G1::decode(Copying(&signature.0)).ok()?;
-            Some(PartialSignature::<MinSig> { index: Participant::new(signer.into()), value })
-        };
         let quorum = roster.committee().quorum();
-        let partials: Vec<_> = self.signatures.iter().filter_map(parse).take(quorum).collect();
-        let joined = threshold::recover(roster.sharing()?, &partials, &Sequential).ok()?;
-        let signature = BlsSignature(joined.encode()[..].try_into().ok()?);
-        Some(Beacon { height: self.height, signature })
+        let parse = |(&signer, signature): (&ValidatorIndex, &BlsSignature)| {
+            Some((u64::from(signer) + 1, signature.point()?))
+        };
+        let (places, points): (Vec<_>, Vec<_>) =
+            self.signatures.iter().filter_map(parse).take(quorum).unzip();
+        (points.len() == quorum).then(|| {
+            let joined = points.mult(&lagrange_weights(&places), SCALAR_BITS).to_signature();
+            Beacon { height: self.height, signature: BlsSignature(joined.compress()) }
+        })
     }
+}
+
+const SCALAR_BITS: usize = 255;
+
+/// The weight of each of the rising `places` in a polynomial's value at zero, little-endian.
+fn lagrange_weights(places: &[u64]) -> Vec<u8> {
+    let all = product(places.iter().copied());
+    let weight = |(lower, &place): (usize, &u64)| {
+        let gaps =
+            places.iter().map(|&other| if other == place { place } else { other.abs_diff(place) });
+        let size = product(gaps).inv() * &all;
+        let weight = if lower.is_multiple_of(2) { size } else { -size };
+        weight.encode().to_vec().into_iter().rev()
+    };
+    places.iter().enumerate().flat_map(weight).collect()
+}
+
+/// Small factors are multiplied as integers for as long as they fit.
+fn product(factors: impl Iterator<Item = u64>) -> Scalar {
+    let (mut large, mut small) = (Scalar::from_u64(1), 1_u64);
+    for factor in factors {
+        small = small.checked_mul(factor).unwrap_or_else(|| {
+            large *= &Scalar::from_u64(small);
+            factor
+        });
+    }
+    large * &Scalar::from_u64(small)
 }

@@ -58,7 +58,6 @@ pub fn deal(
         registrar: SigningKey::new(&registrar).public(),
         validators: members,
         beacon_key: BlsKey(sharing.public().encode()[..].try_into().expect("a key has 96 bytes")),
-        beacon_sharing: sharing.encode(),
         chains,
     };
     Founded { genesis, validators, registrar }

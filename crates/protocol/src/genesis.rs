@@ -2,10 +2,9 @@
 
 use crate::{
     BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_VALIDATORS, PublicKey,
-    Registration, bls, chain::hex_blob,
+    Registration, bls,
 };
 use borsh::BorshSerialize;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -119,9 +118,6 @@ pub struct Genesis {
     pub validators: Vec<Member>,
     /// Verifies beacons.
     pub beacon_key: BlsKey,
-    /// The public polynomial behind `beacon_key`, as commonware encodes a `Sharing`.
-    #[serde(with = "hex_blob")]
-    pub beacon_sharing: Bytes,
     pub chains: Vec<Registration>,
 }
 

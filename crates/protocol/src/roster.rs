@@ -6,21 +6,16 @@ use crate::{
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
-use commonware_codec::{Copying, Decode, DecodeExt};
+use commonware_codec::{Copying, DecodeExt};
 use commonware_consensus::simplex::{scheme::bls12381_multisig, types::Finalization};
 use commonware_cryptography::{
-    bls12381::primitives::{
-        group::G2,
-        sharing::{ModeVersion, Sharing},
-        variant::MinSig,
-    },
+    bls12381::primitives::{group::G2, variant::MinSig},
     ed25519,
 };
 use commonware_utils::ordered::BiMap;
 use parking_lot::Mutex;
 use std::{
     collections::HashSet,
-    num::NonZeroU32,
     sync::{Arc, OnceLock},
 };
 
@@ -42,9 +37,8 @@ pub struct Roster {
     voting: Vec<bls::PublicKey>,
     voting_sum: blst::min_sig::AggregatePublicKey,
     beacon_key: bls::PublicKey,
-    // These two take tens of milliseconds to parse, and most clients need at most one.
+    // These take tens of milliseconds to parse, and not every client needs them.
     engine_keys: OnceLock<Option<BiMap<ed25519::PublicKey, G2>>>,
-    sharing: OnceLock<Option<Sharing<MinSig>>>,
     good: Mutex<[HashSet<Digest>; 2]>,
 }
 
@@ -65,7 +59,6 @@ impl Roster {
             beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
             genesis,
             engine_keys: OnceLock::new(),
-            sharing: OnceLock::new(),
             good: Mutex::default(),
         }))
     }
@@ -114,15 +107,6 @@ impl Roster {
         let parse = |m: &Member| m.identity.parsed().zip(G2::decode(Copying(&m.voting.0)).ok());
         let all = || self.genesis.validators.iter().map(parse).collect::<Option<Vec<_>>>();
         self.engine_keys.get_or_init(|| BiMap::try_from(all()?).ok()).as_ref()
-    }
-
-    pub(crate) fn sharing(&self) -> Option<&Sharing<MinSig>> {
-        let parse = || {
-            let most = NonZeroU32::new(self.voting.len() as u32)?;
-            Sharing::decode_cfg(self.genesis.beacon_sharing.clone(), &(most, ModeVersion::v0()))
-                .ok()
-        };
-        self.sharing.get_or_init(parse).as_ref()
     }
 
     pub(crate) fn beacon_key(&self) -> &bls::PublicKey {

@@ -119,3 +119,13 @@ fn a_borrowed_proof_of_possession_is_refused() {
     genesis.validators[2].possession = genesis.validators[1].possession;
     assert!(matches!(genesis.check_possession(), Err(GenesisError::Possession(2))));
 }
+
+#[test]
+fn a_beacon_joins_from_a_scattered_quorum_of_600() {
+    let (roster, keys) = network(600, 9);
+    let mut shares = BeaconShares::new(1);
+    for signer in (0..600).filter(|signer| signer % 3 != 1 || *signer == 301) {
+        shares.add(signer, &BeaconShare::new(&roster, &keys[signer as usize], 1).unwrap());
+    }
+    assert!(shares.recover(&roster).is_ok());
+}

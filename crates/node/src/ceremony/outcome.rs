@@ -52,7 +52,6 @@ impl Outcome {
             registrar: plan.registrar(),
             validators: (0..).zip(plan.cards()).map(member).collect::<Option<_>>()?,
             beacon_key: key(sharing.public()),
-            beacon_sharing: sharing.encode(),
             chains: Vec::new(),
         };
         let (dealers, revealed) = (among(plan, output.dealers()), among(plan, output.revealed()));
