@@ -1,0 +1,234 @@
+"""Plays a plan on a real network, and leaves a record."""
+
+import dataclasses
+import shutil
+import signal
+import threading
+import time
+import traceback
+
+import attackers
+import clients
+from network import Network, at_once
+from record import Record
+
+PATIENCE_S = 90
+ATTACKERS_INTERVAL_MS = 1000
+
+
+def drive(binaries, folder, plan):
+    record = Record(folder / "record.jsonl")
+    net = Network(binaries, folder, record, plan)
+    try:
+        set_up(net)
+        play(net)
+        record.add("finished")
+    except Stuck as stuck:
+        record.add("stuck", why=str(stuck))
+    finally:
+        net.stop()
+        record.close()
+
+
+class Stuck(Exception):
+    pass
+
+
+def until(what, condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Stuck(f"waited {PATIENCE_S} s for {what}")
+        time.sleep(0.25)
+
+
+def is_whole(net, validator):
+    status = net.record.http(validator, "/v1/status", timeout=3)
+    if status["status"] != 200:
+        return False
+    return status["got"]["synced"] and status["got"]["validator"]["chunks_missing"] == 0
+
+
+def wait_for(net, validators):
+    for validator in validators:
+        if validator in net.honest:
+            until(f"{validator.name} to be synced", lambda: is_whole(net, validator))
+
+
+def set_up(net):
+    plan = net.plan
+    net.record.add("setup", genesis=net.found(), plan=dataclasses.asdict(plan))
+    for validator in net.validators:
+        validator.start()
+    wait_for(net, net.validators)
+    net.write_rules()
+    intervals = dict.fromkeys(plan.chain_names() + plan.forged_chains(), ATTACKERS_INTERVAL_MS)
+    intervals.update({chain.name: chain.interval_ms for chain in plan.chains})
+    at_once(lambda chain: net.register(*chain), intervals.items())
+    for chain in plan.chains:
+        if chain.upgrade_from:
+            net.must(
+                "chain", "upgrade", chain.name, "upgraded.wat", "--genesis", net.genesis,
+                "--key", "producer.key", "--from", chain.upgrade_from,
+            )
+    for name in plan.chain_names():
+        net.add_gateway(f"g-{name}", name)
+    net.add_gateway("h-twins", "twins")
+    for i in plan.liars:
+        net.validators[i].kill()
+        net.corrupt(i)
+        net.validators[i].start()
+    for server in [*net.validators, *net.gateways.values()]:
+        until(f"{server.name} to be ready", lambda: net.record.http(server, "/readyz")["status"] == 200)
+    net.record.add("load", intervals=intervals)
+
+
+def spawn(net, work, *arguments):
+    def guarded():
+        try:
+            work(*arguments)
+        except Exception:
+            if not net.over.is_set():
+                net.record.add("stuck", why="a client crashed: " + traceback.format_exc())
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+def play(net):
+    plan, saved = net.plan, []
+    producers = [clients.Producer(net, chain, saved) for chain in plan.chains]
+    listeners = [clients.Listener(net, chain.name) for chain in plan.chains]
+    for work in [work for p in producers for work in p.threads()] + [l.run for l in listeners]:
+        spawn(net, work)
+    for server in net.validators + [producer.gateway for producer in producers]:
+        spawn(net, clients.read, net, server, saved)
+    attacks = [spawn(net, attackers.forge, net)]
+    time.sleep(plan.calm_s)
+    attacks += [spawn(net, a, net) for a in (attackers.cheat, attackers.equivocate, attackers.flood)]
+    for action, victims, for_s, rest_s in plan.faults:
+        print(f"{net.record.now():6.1f} s  {action} {victims or ''}", flush=True)
+        inflict(net, action, victims, for_s)
+        time.sleep(rest_s)
+    net.load_over.set()
+    net.record.add("load-over")
+    # The flood's gateway holds a backlog that nobody is waiting for.
+    net.record.add("fault", action="gateways", victims=["g-flood"])
+    net.gateways["g-flood"].kill()
+    until("the attackers to stop", lambda: not any(thread.is_alive() for thread in attacks))
+    until("every honest block to be final", lambda: all(p.done() for p in producers))
+    until("every stream", lambda: all(l.after >= p.proven for l, p in zip(listeners, producers)))
+    sweep(net)
+
+
+def inflict(net, action, victims, for_s):
+    if action == "gateways":
+        servers = [net.gateways[name] for name in victims]
+    elif action == "blackout":
+        servers = net.validators + list(net.gateways.values())
+    else:
+        servers = [net.validators[i] for i in victims]
+    names = [server.name for server in servers]
+    if action == "rollback":
+        copy_disks(net, servers)
+        time.sleep(for_s)
+        for_s = 0
+    net.record.add("fault", action=action, victims=names)
+    if action == "pause":
+        send(servers, signal.SIGSTOP)
+        time.sleep(for_s)
+        send(servers, signal.SIGCONT)
+    elif action == "isolate":
+        net.wires.cut_off[:] = [i in victims for i in range(len(net.validators))]
+        time.sleep(for_s)
+        net.wires.cut_off[:] = [0] * len(net.validators)
+    else:
+        send(servers, signal.SIGSTOP)  # So that all die at one instant.
+        for server in servers:
+            server.kill()
+            if action in ("wipe", "rollback"):
+                shutil.rmtree(server.home / "data")
+            if action == "wipe":
+                (server.home / "data").mkdir()
+            if action == "rollback":
+                (server.home / "old").rename(server.home / "data")
+        time.sleep(for_s)
+        for server in servers:
+            server.start()
+    net.record.add("undone", victims=names)
+    wait_for(net, servers)
+    net.record.add("back", victims=names)
+
+
+def send(servers, number):
+    for server in servers:
+        server.signal(number)
+
+
+def copy_disks(net, servers):
+    """Copies running validators' disks as of one instant."""
+    names = [server.name for server in servers]
+    net.record.add("fault", action="copy", victims=names)
+    send(servers, signal.SIGSTOP)
+    time.sleep(0.2)
+    for server in servers:
+        shutil.copytree(server.home / "data", server.home / "old")
+    send(servers, signal.SIGCONT)
+    net.record.add("undone", victims=names)
+    net.record.add("back", victims=names)
+
+
+def sweep(net):
+    """Asks everybody for its last word, then fetches every final block with a third gone."""
+    get, witness = net.record.http, net.honest[-1]
+    chains = net.plan.chain_names() + net.plan.forged_chains()
+    finals, disputes = {}, []
+
+    def settled():
+        tips = {chain: get(witness, f"/v1/chains/{chain}") for chain in chains}
+        answer = get(witness, "/v1/disputes")
+        if any(a["status"] != 200 for a in [answer, *tips.values()]):
+            return False
+        finals.update({chain: tip["got"]["final"]["number"] for chain, tip in tips.items()})
+        disputes[:] = answer["got"]
+        return all(t["got"]["final"] == t["got"]["included"] for t in tips.values()) and all(
+            dispute["outcome"] != "open" for dispute in disputes
+        )
+
+    until("every included block and every dispute to end", settled)
+    height = get(witness, "/v1/status")["got"]["height"]
+
+    def last_word(validator):
+        def level():
+            status = get(validator, "/v1/status")
+            return status["status"] == 200 and status["got"]["height"] >= height
+
+        until(f"{validator.name} to reach height {height}", level)
+        paths = ["/v1/status", "/v1/disputes", "/v1/offences"]
+        paths += [f"/v1/relay/headers?from={h}&to={h + 999}" for h in range(1, height + 1, 1000)]
+        paths += [f"/v1/blocks/{d['id']}{part}" for d in disputes for part in ("", "/ruling", "/bundle")]
+        for path in paths:
+            get(validator, path, timeout=30, last=True)
+
+    at_once(last_word, net.honest, 4)
+    gone = [net.validators[i] for i in net.plan.gone_at_last]
+    net.record.add("fault", action="kill", victims=[validator.name for validator in gone])
+    for validator in gone:
+        validator.kill()
+    left = [validator for validator in net.honest if validator not in gone]
+
+    def fetch(job):
+        turn, (chain, number) = job
+        validator = left[turn % len(left)]
+        proof = get(validator, f"/v1/chains/{chain}/final/{number}", timeout=30, last=True)
+        if proof["status"] == 200:
+            block = "/v1/blocks/" + proof["got"]["ruling"]["block"]
+            get(validator, block + "/bundle", timeout=30, last=True)
+            for other in [validator, *reversed(left)]:
+                if (get(other, block)["got"] or {}).get("timeline"):
+                    break
+
+    blocks = [(chain, n) for chain, top in finals.items() for n in range(1, top + 1)]
+    net.record.add("sweep", finals=finals)
+    at_once(fetch, enumerate(blocks), 8)

@@ -1,0 +1,98 @@
+"""Shows that each check can fail: tampers with a real record, and expects to be caught."""
+
+import json
+import re
+
+from judge import CHECKS, judge
+
+OTHER = "ab" * 32
+
+
+def answers(events, pattern, at="v0|v1|g-.*"):
+    return [
+        e for e in events
+        if e["kind"] == "http" and e["status"] == 200 and re.fullmatch(at, e["at"]) and re.search(pattern, e["path"])
+    ]
+
+
+def last(events, pattern, **where):
+    """The last such answer, of the final sweep if it has one."""
+    found = answers(events, pattern, **where)
+    return ([e for e in found if e.get("last")] or found)[-1]
+
+
+def of(events, kind):
+    return [event for event in events if event["kind"] == kind]
+
+
+def timelines(events):
+    statuses = [e["got"] for e in answers(events, r"/blocks/\w+$")]
+    return [s["timeline"] for s in statuses if s["timeline"] and s["stage"] == "final"]
+
+
+def invalid_made_final(events):
+    next(e for e in answers(events, r"/blocks/\w+$") if e["got"]["stage"] == "invalid")["got"]["stage"] = "final"
+
+
+def late_proof(events):
+    [e for e in answers(events, "/proof") if e.get("producer")][-1]["t"] += 61
+
+
+def slow_when_calm(events):
+    of(events, "setup")[0]["plan"].update(timed=True, calm_s=15)
+    of(events, "due")[0]["t"] -= 6
+
+
+def lost_by_gateway(events):
+    last(events, r"/blocks\?parent", at="g-upgraded")["got"]["id"] = OTHER
+
+
+def all_at_once(events):
+    for e in answers(events, r"/blocks/\w+$", at=".*"):
+        if e["got"]["timeline"]:
+            e["got"]["timeline"]["included_ms"] = 1
+
+
+def final_without_quorum(events):
+    due = of(events, "due")[0]
+    everybody = [f"v{i}" for i in range(of(events, "setup")[0]["plan"]["validators"])]
+    events.insert(0, dict(kind="fault", action="kill", victims=everybody, t=due["t"] - 2))
+    events.insert(1, dict(kind="undone", victims=everybody, t=events[-1]["t"]))
+
+
+TAMPERINGS = [
+    (0, "the run stops early", lambda r: r.remove(of(r, "finished")[0])),
+    (1, "other bytes", lambda r: last(r, "/bundle").update(sha256=OTHER)),
+    (1, "a lost bundle", lambda r: last(r, "/bundle").update(status=404)),
+    (2, "too few receipts", lambda r: timelines(r)[-1].update(receipts=1)),
+    (2, "too few approvals", lambda r: timelines(r)[-1].update(approvals=2, votes_valid=0)),
+    (3, "the invalid block is final", invalid_made_final),
+    (4, "two blocks with one number", lambda r: last(r, "/chains/mixed$")["got"]["final"].update(id=OTHER)),
+    (5, "another outcome", lambda r: last(r, "/disputes")["got"][0].update(outcome="moot")),
+    (5, "an open dispute", lambda r: last(r, "/disputes")["got"][0].update(outcome="open")),
+    (6, "an honest one is disabled", lambda r: last(r, "/status")["got"]["disabled"].append(0)),
+    (7, "another log", lambda r: last(r, r"/headers.*to=")["got"][-1].update(digest=OTHER)),
+    (8, "a proof after 61 s", late_proof),
+    (9, "slow in calm times", slow_when_calm),
+    (10, "a forged proof", lambda r: last(r, "/final/")["got"]["header"].update(head=OTHER)),
+    (11, "a taken block is lost", lost_by_gateway),
+    (12, "a gap in a stream", lambda r: max(of(r, "stream"), key=lambda e: len(e["events"]))["events"].pop(0)),
+    (13, "a tip goes back", lambda r: last(r, r"/chains/\w+$", at="g-upgraded")["got"]["final"].update(number=0)),
+    (14, "a lost proof", lambda r: last(r, "/final/").update(status=404)),
+    (15, "a bad block is accepted", lambda r: next(e for e in of(r, "http") if e.get("bad")).update(status=200)),
+    (16, "no rate limit", all_at_once),
+    (17, "no Retry-After", lambda r: last(r, "/status").update(status=503)),
+    (18, "a validator dies", lambda r: r.append(dict(kind="died", at="v0", code=70, t=r[-1]["t"]))),
+    (19, "final without a quorum", final_without_quorum),
+]
+
+
+def unnoticed(events, verify, violations):
+    """The tamperings that add no violation to those which the record already has."""
+    assert {number for number, *_ in TAMPERINGS} == CHECKS.keys()
+    text = json.dumps(events)
+    for number, name, tamper in TAMPERINGS:
+        tampered = json.loads(text)
+        tamper(tampered)
+        if not set(judge(tampered, verify, number).get(number, ())) - set(violations.get(number, ())):
+            yield name
