@@ -195,6 +195,7 @@ impl Fetch {
 
     fn ask(&mut self, desk: &mut Desk, peers: Vec<ValidatorIndex>, whole: bool) {
         self.asked_at = desk.now;
+        desk.meters.chunks_asked.inc_by(peers.len() as u64);
         peers.iter().for_each(|&peer| desk.peers.asked(peer, desk.now));
         desk.send(
             To::Some(peers),

@@ -10,6 +10,21 @@ use lattice_protocol::{RulingKind, ValidatorIndex};
 type Label = [(&'static str, &'static str); 1];
 
 const WAIT_BUCKETS_S: [f64; 12] = [0.25, 0.5, 1., 1.5, 2., 3., 4., 6., 12., 20., 30., 60.];
+const STEP_BUCKETS_S: [f64; 12] = [0.05, 0.1, 0.15, 0.2, 0.3, 0.45, 0.7, 1., 1.5, 2., 4., 10.];
+
+/// How long one step of the pipeline takes here.
+#[derive(Clone)]
+pub struct Stopwatch(Histogram);
+
+impl Stopwatch {
+    fn new(context: &impl Metrics, name: &str, help: &str) -> Self {
+        Self(context.histogram(name, help, STEP_BUCKETS_S))
+    }
+
+    pub fn took(&self, ms: u64) {
+        self.0.observe(ms as f64 / 1000.0);
+    }
+}
 
 #[derive(Clone)]
 pub struct Meters {
@@ -20,6 +35,11 @@ pub struct Meters {
     pub checks_begun: Counter,
     pub alarms: Counter,
     pub chunks_restored: Counter,
+    pub saving: Stopwatch,
+    pub drawing: Stopwatch,
+    pub fetching: Stopwatch,
+    pub judging: Stopwatch,
+    pub chunks_asked: Counter,
     pending: Gauge,
     disputes: Gauge,
     disabled: Gauge,
@@ -41,6 +61,11 @@ impl Meters {
             checks_begun: context.counter("checks_begun", "Checks begun for approval"),
             alarms: context.counter("alarms", "Final blocks that this validator found invalid"),
             chunks_restored: context.counter("chunks_restored", "Chunks rebuilt by repair"),
+            saving: Stopwatch::new(context, "saving_seconds", "From chunks out to a certificate"),
+            drawing: Stopwatch::new(context, "drawing_seconds", "From our share to the beacon"),
+            fetching: Stopwatch::new(context, "fetching_seconds", "Gathering a block to check"),
+            judging: Stopwatch::new(context, "judging_seconds", "From gathered to a verdict"),
+            chunks_asked: context.counter("chunks_asked", "Requests for chunks and bundles"),
             pending: context.gauge("pending", "Included blocks that have not ended"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),

@@ -39,6 +39,7 @@ struct Job {
     rules: Arc<Registered>,
     attempt: u64,
     phase: Phase,
+    phase_began_at: u64,
     /// The first check found it invalid. An accusation waits for a second, from a fresh fetch.
     confirming: bool,
 }
@@ -121,7 +122,14 @@ impl Checker {
             self.begun.push_back(owed.pending.serial);
         }
         let sources = whole_sources(desk, &owed.pending);
-        let mut job = Job { owed, rules, attempt: 0, phase: Phase::Recording, confirming: false };
+        let mut job = Job {
+            owed,
+            rules,
+            attempt: 0,
+            phase: Phase::Recording,
+            phase_began_at: 0,
+            confirming: false,
+        };
         job.fetch(desk, sources);
         self.jobs.insert(job.owed.pending.id, job);
     }
@@ -165,6 +173,8 @@ impl Checker {
         sender: Option<ValidatorIndex>,
     ) {
         let Some(job) = self.jobs.get_mut(&block) else { return };
+        desk.meters.fetching.took(desk.now - job.phase_began_at);
+        job.phase_began_at = desk.now;
         self.attempts += 1;
         (job.attempt, job.phase) = (self.attempts, Phase::Judging(sender));
         let header = job.owed.pending.header.body.clone();
@@ -237,11 +247,13 @@ impl Job {
         let disputed = self.owed.share == Share::Dispute;
         let purpose = if disputed { Purpose::Dispute } else { Purpose::Approval };
         let header = self.owed.pending.header.body.clone();
+        self.phase_began_at = desk.now;
         self.phase = Phase::Fetching(Box::new(Fetch::start(desk, header, purpose, sources)));
     }
 
     fn record(&mut self, desk: &mut Desk, verdict: Verdict) {
         desk.meters.done("checked");
+        desk.meters.judging.took(desk.now - self.phase_began_at);
         self.phase = Phase::Recording;
         desk.chore(Chore::Record(self.owed.pending.id, verdict));
     }

@@ -140,6 +140,9 @@ impl Draw {
 
 impl Height {
     fn learn(&mut self, desk: &mut Desk, beacon: Beacon) {
+        if let Some(own) = self.own.as_ref().filter(|_| self.beacon.is_none()) {
+            desk.meters.drawing.took(desk.now - own.first_sent_at);
+        }
         (self.beacon, self.shares) = (Some(beacon), None);
         desk.effects.push(Effect::Offer(Entry::Beacon(beacon)));
     }

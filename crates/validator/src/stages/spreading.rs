@@ -141,6 +141,7 @@ impl Spreading {
         match result {
             Ok(saved) => {
                 desk.meters.done("saved");
+                desk.meters.saving.took(desk.now - self.began_at);
                 self.saved = Some(saved);
                 self.cover_at = self.cover_at.max(desk.now + STRAGGLER_MS);
             }
