@@ -6,9 +6,10 @@
 use anyhow::{Result, bail};
 use std::{collections::BTreeSet, net::TcpListener, thread, time::Duration};
 
-const FIRST: u16 = 16_384;
+/// Linux gives outgoing connections the ports from 32,768 up, and some systems from 16,384.
+const FIRST: u16 = 9216;
 const BLOCK: u16 = 32;
-const BLOCKS: u16 = 500;
+const BLOCKS: u16 = 224;
 
 pub struct Ports {
     pub numbers: Vec<u16>,
