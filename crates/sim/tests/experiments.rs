@@ -1,0 +1,24 @@
+//! The patches under `experiments/` quote lines of the code, and must follow when those change.
+
+use std::{fs, path::Path};
+
+#[test]
+fn every_planted_bug_still_finds_its_line() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let folders = ["planted-bugs", "announced-checkers"].map(|f| root.join("experiments").join(f));
+    let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let patches = files.map(|file| file.unwrap().path());
+    let mut quoted = 0;
+    for patch in patches.filter(|path| path.extension().is_some_and(|end| end == "patch")) {
+        let mut source = String::new();
+        for line in fs::read_to_string(&patch).unwrap().lines() {
+            if let Some(file) = line.strip_prefix("--- a/") {
+                source = fs::read_to_string(root.join(file)).unwrap();
+            } else if let Some(old) = line.strip_prefix('-') {
+                assert!(source.lines().any(|line| line == old), "{patch:?} needs the line {old:?}");
+                quoted += 1;
+            }
+        }
+    }
+    assert!(quoted >= 12);
+}
