@@ -169,6 +169,7 @@ impl Repair {
     /// `result` is the size of the bundle that was rebuilt.
     pub fn on_restored(&mut self, desk: &mut Desk, block: BlockId, result: Result<u64, Missing>) {
         let Some(mut gap) = self.gaps.remove(&block) else { return };
+        tracing::debug!(?block, ?result, gap.hint, gap.tries, "a repair has ended");
         self.budget.charge(desk.now, result.unwrap_or(0) / BYTES_PER_MS);
         match (result, gap.hint) {
             (Ok(_), _) => _ = desk.meters.chunks_restored.inc(),
