@@ -39,8 +39,16 @@ struct Sweep {
     before: Option<u64>,
     pages: u32,
     tries: u32,
-    /// If not, it stops at the first page on which nothing is missing.
-    thorough: bool,
+    depth: Depth,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Depth {
+    Thorough,
+    /// It stops at the first page on which nothing is missing.
+    Recent,
+    /// The same, and what it finds is tried only once, since spot checks come again by themselves.
+    Spot,
 }
 
 struct Gap {
@@ -93,7 +101,7 @@ impl Repair {
 
     /// Notes a block that has just come up, if its chunk is not here.
     pub fn expect(&mut self, desk: &Desk, block: BlockId) {
-        self.note(desk, block, -self.gaps_seen, None);
+        self.note(desk, block, -self.gaps_seen, None, 0);
     }
 
     /// Whether the chunk is missing.
@@ -103,13 +111,15 @@ impl Repair {
         block: BlockId,
         age: i64,
         hint: Option<ValidatorIndex>,
+        tries: u32,
     ) -> bool {
         let missing = !desk.chunks.contains(&block) && !self.given_up.contains(&block);
         if missing && self.gaps.len() >= MOST_MISSING {
             desk.meters.dropped("repair_full");
         } else if missing {
             self.gaps_seen += 1;
-            let tries = if hint.is_some() && self.doubtful.contains(&block) { TRIES } else { 0 };
+            let tries =
+                if hint.is_some() && self.doubtful.contains(&block) { TRIES } else { tries };
             let gap = Gap { age, hint, due_at: desk.now + GRACE_MS, tries, restoring: false };
             self.gaps.entry(block).or_insert(gap);
         }
@@ -118,17 +128,20 @@ impl Repair {
 
     /// The validator has caught up, after a start or after falling behind.
     pub fn on_synced(&mut self, desk: &Desk) {
-        let (peers, thorough) =
-            if self.swept { (SWEPT_PEERS / 8, false) } else { (SWEPT_PEERS, true) };
+        let (peers, depth) = if self.swept {
+            (SWEPT_PEERS / 8, Depth::Recent)
+        } else {
+            (SWEPT_PEERS, Depth::Thorough)
+        };
         self.swept = true;
-        self.sweep(desk, peers, thorough);
+        self.sweep(desk, peers, depth);
     }
 
-    fn sweep(&mut self, desk: &Desk, peers: usize, thorough: bool) {
+    fn sweep(&mut self, desk: &Desk, peers: usize, depth: Depth) {
         self.spot_check_at = desk.now + SPOT_CHECK_MS;
         let drawn = desk.committee().draw(&Digest::of("sweep", &(desk.me, desk.now)), peers + 1);
         let room = (2 * SWEPT_PEERS).saturating_sub(self.sweeps.len()).min(peers);
-        let sweep = |peer| Sweep { peer, before: None, pages: 0, tries: 0, thorough };
+        let sweep = |peer| Sweep { peer, before: None, pages: 0, tries: 0, depth };
         self.sweeps.extend(drawn.into_iter().filter(|&peer| peer != desk.me).take(room).map(sweep));
     }
 
@@ -140,11 +153,15 @@ impl Repair {
         next: Option<u64>,
     ) {
         let Some((sweep, _)) = self.asked.take_if(|(sweep, _)| sweep.peer == from) else { return };
+        let tries = if sweep.depth == Depth::Spot { TRIES - 1 } else { 0 };
         let mut any_missing = false;
         for block in blocks.into_iter().take(INVENTORY_PAGE) {
-            any_missing |= self.note(desk, block, self.gaps_seen, Some(from));
+            any_missing |= self.note(desk, block, self.gaps_seen, Some(from), tries);
         }
-        if next.is_some() && (sweep.thorough || any_missing) && sweep.pages < MOST_PAGES {
+        if next.is_some()
+            && (sweep.depth == Depth::Thorough || any_missing)
+            && sweep.pages < MOST_PAGES
+        {
             self.sweeps.push_back(Sweep {
                 before: next,
                 pages: sweep.pages + 1,
@@ -178,7 +195,7 @@ impl Repair {
             (Err(Missing::Unknown), Some(liar)) if gap.tries > 0 => {
                 self.sweeps.retain(|sweep| sweep.peer != liar);
                 self.gaps.retain(|_, gap| gap.restoring || gap.hint != Some(liar));
-                self.sweep(desk, 1, true);
+                self.sweep(desk, 1, Depth::Thorough);
             }
             // A block that was never saved cannot be rebuilt. Spot checks bring back any other.
             (Err(_), _) if gap.tries + 1 >= TRIES => self.doubtful.insert(block, (), 1),
@@ -221,7 +238,7 @@ impl Repair {
             self.sweeps.push_back(Sweep { tries: sweep.tries + 1, ..sweep });
         }
         if desk.now >= self.spot_check_at {
-            self.sweep(desk, 1, false);
+            self.sweep(desk, 1, Depth::Spot);
         }
         self.read_on(desk);
         self.restore(desk);
