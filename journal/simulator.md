@@ -1,0 +1,107 @@
+# The simulator and the fuzzer
+
+How to run them is in `docs/simulator.md`. Times below are from a busy 32-core machine.
+
+## The problem
+
+A drill takes minutes, gives one schedule, and cannot be repeated. The rules about restarts (R10 to
+R12) fail only when a crash falls between two particular steps. We needed many schedules, cheaply,
+and a way back to any that failed.
+
+## Choices
+
+**The real validator, not a model.** It runs under commonware's deterministic runtime through the
+same seams as in production. Nothing is stubbed, not even the signatures, which is why networks
+are small: 4 to 13. At that size `need` is always `faulty` + 1, so random plans say nothing about
+tranches or escalation; `escalation.md` and `tickets.md` cover those.
+
+**Our own network and disks.** Commonware's simulated network ran out of ports at 168 validators
+(earlier research), and its power loss hits the whole runtime. Ours are a heap of packets and one
+`SimDisk` each. A pause and a panic also needed to hit one validator alone, so every task of a
+validator is polled through an `Overseer` that can freeze it or note its death.
+
+**Check at the moment of sending.** The first checker only looked for two contradicting votes.
+With the record's sync removed, the crash test then failed for the wrong reason: R11 noticed the
+forgotten votes, fenced half the network, and the test reported a stall. One defence hid the loss
+of the other. Now each vote, verdict and receipt is looked up in the sender's *synced* bytes as it
+leaves, which needs no lucky crash. The price is that the checker knows how the gate names a
+verdict, and that records are not compressed.
+
+**A second reading of the log.** The checker takes rulings from `lattice-relay`, and judges each
+with about 200 lines of its own, R6 included (in floating point, where the original uses integers).
+
+## What it found
+
+The first 400 seeds ran within minutes of the validator's first compiling, at 0.7 CPU-seconds each.
+I expected safety bugs in restarts. There were none, then or later. All three findings were in
+repair, and all came from blocks that were *never* saved, which anyone with one liar can make.
+
+| found by | symptom | fix |
+|---|---|---|
+| 8 of the first 400 seeds | One honest validator held a chunk of such a block, and a liar kept silent. Others tried six times for 20 s, gave up, and met it again in the next minute's spot check. Repair never reported "done", and such blocks held its six slots ahead of real ones. | They are remembered as doubtful, go last, and no longer count as missing. A repair fetch that gets nothing for 5 s ends. |
+| 1 of 300 harsher seeds | 65 such blocks still took over two minutes. | The wait is 1 s once two thirds have answered. |
+| 1 of 120 fuzzing runs | Each spot check found some 30 new ones and tried each six times, so some validator was always repairing. | A spot check's finds get one try. |
+
+What remains: with a silent third, "never saved" and "its honest holders are slow" look the same.
+So "repair is done" can be said while a block that was saved, but could not be fetched in six
+tries, is still being retried in the background.
+
+## Where the test was wrong
+
+- One seed stalled for ever with 2 liars among 6. That is within the safety bound, but progress
+  needs their help, so the plan has them repent after the storm. Both had voted twice and then
+  crashed; shown their own forged votes, they fenced themselves (R12), and no quorum was left. The
+  design does not promise progress there. `Plan::promises_progress` now names exactly that case,
+  and such plans are checked for safety only.
+- The crash-at-every-sending test left its last crash armed after the script had stopped restarting
+  the victim. Now that crash still strikes, and the victim is restarted.
+
+## Fuzzing
+
+Coverage-guided fuzzing of the decoders would mostly exercise borsh. The handlers behind them need
+a live validator in the right state, with real ids, heights and signatures. So the corpus is a
+running network's own traffic. Mutation favours the places where numbers start, retries mutants
+that do not decode, and signs half of them afresh. 93% of the messages decode.
+
+The long run (`--seeds 120 --fuzz 40000`, 220 s on 8 cores, after the last fix above):
+
+| inputs | kind |
+|---:|---|
+| 4,454,712 | peers' messages on all four lanes; 310,545 of them were also applied as relay blocks |
+| 445,600 | snapshots |
+| 112,524 | proofs, as JSON and as borsh |
+| 111,400 | geneses |
+| 111,400 | modules, of which 26,842 were admitted, compiled and run |
+| 63,263 | signed orders |
+| 51,302 | signed headers, handed in and spread |
+| 500,000 | HTTP requests (`--seeds 10 --fuzz 50000 --http`), of which 492,760 were answered within 20 ms |
+
+Nothing panicked, and nothing false was accepted. The mesh's frames have a small mutation test of
+their own, and its handshake is only sent junk. The gateway's `POST`, and the client's reading of
+validators' answers other than proofs, are not fuzzed. There is no coverage measurement.
+
+## Planted bugs
+
+`experiments/planted-bugs/run` applies each to a copy, and requires a named test to pass before and
+to fail after, in the expected words. All ten are caught.
+
+| bug | the checker says |
+|---|---|
+| approve without checking | invalid block is final |
+| skip the re-encode | a dispute's ruling is the opposite of the truth |
+| finalize during a dispute | final, but a dispute on it is open |
+| a threshold one too low | invalid block is final |
+| punish silence | honest validator was punished |
+| accept a forged parent head | invalid block is final |
+| no sync before a vote, a verdict, or a receipt (three) | it was sent before it was synced |
+| no fence after a rollback | signed Notarize for two blocks in one view |
+
+I guessed that skipping the re-encode would simply finalize the bad block. It split the honest
+validators instead, by which chunks each had fetched, and an honest one was punished.
+
+## Random seeds so far
+
+Plans grew harsher as we went, so these are not one sample. After the second fix, 2,200 seeds (from
+300, 2000, 3000 and 5000, on four commits) ended with no violation. The last 400 made 8,521 blocks
+final, put 190 invalid ones on the log, and opened 311 disputes, in 84 s on 8 cores. The fixed seeds,
+three new ones, a short fuzz and the scripted tests take 43 CPU-seconds in `cargo test`.
