@@ -2,8 +2,12 @@
 
 use crate::{BlsKey, BlsSignature, Digest, Member, bls, digest::hex_bytes};
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{Signer, Verifier, bls12381::primitives::group::Private, ed25519};
-use rand_core::CryptoRng;
+use commonware_cryptography::{
+    BatchEntry, BatchVerifier, Signer, Verifier, bls12381::primitives::group::Private, ed25519,
+};
+use commonware_parallel::Sequential;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -25,12 +29,30 @@ impl PublicKey {
     pub fn parsed(&self) -> Option<ed25519::PublicKey> {
         ed25519::PublicKey::decode(Copying(&self.0)).ok()
     }
+}
 
-    pub(crate) fn verify(&self, message: &Digest, signature: &Signature) -> bool {
-        let signature = ed25519::Signature::decode(Copying(&signature.0)).ok();
-        let parsed = self.parsed().zip(signature);
-        parsed.is_some_and(|(key, signature)| key.verify(NAMESPACE, &message.0, &signature))
+/// A key, a message and what should be the signature of the one on the other.
+pub(crate) type Sample = (ed25519::PublicKey, Digest, ed25519::Signature);
+
+impl Signature {
+    pub(crate) fn parsed(&self) -> Option<ed25519::Signature> {
+        ed25519::Signature::decode(Copying(&self.0)).ok()
     }
+}
+
+pub(crate) fn verify((key, message, signature): &Sample) -> bool {
+    key.verify(NAMESPACE, &message.0, signature)
+}
+
+/// True exactly if [`verify`] holds for each (ZIP 215). `seed` is a hash of them all, so nobody can
+/// choose signatures to suit the weights.
+pub(crate) fn verify_all(samples: &[Sample], seed: Digest) -> bool {
+    fn entry(_: usize, sample: &Sample) -> BatchEntry<'_, ed25519::PublicKey> {
+        let (public_key, message, signature) = sample;
+        BatchEntry { namespace: NAMESPACE, message: &message.0, public_key, signature }
+    }
+    let weights = &mut ChaCha20Rng::from_seed(seed.0);
+    ed25519::PublicKey::verify_batch(weights, samples, entry, &Sequential)
 }
 
 /// 32 secret bytes. They are never printed, so they cannot reach a log.

@@ -34,6 +34,7 @@ pub struct Roster {
     genesis: Genesis,
     hash: Digest,
     needs: Needs,
+    identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
     voting: Vec<bls::PublicKey>,
     voting_sum: blst::min_sig::AggregatePublicKey,
     beacon_key: bls::PublicKey,
@@ -54,6 +55,7 @@ impl Roster {
         Ok(Arc::new(Self {
             hash: genesis.hash(),
             needs: Needs::new(Committee::new(voting.len()).faulty(), SOUNDNESS_BITS),
+            identities: vec![OnceLock::new(); voting.len()],
             voting_sum: voting.add(),
             voting,
             beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
@@ -107,6 +109,14 @@ impl Roster {
         let parse = |m: &Member| m.identity.parsed().zip(G2::decode(Copying(&m.voting.0)).ok());
         let all = || self.genesis.validators.iter().map(parse).collect::<Option<Vec<_>>>();
         self.engine_keys.get_or_init(|| BiMap::try_from(all()?).ok()).as_ref()
+    }
+
+    /// The same as [`PublicKey::parsed`], but a validator's key is parsed only once.
+    pub(crate) fn parsed(&self, key: &PublicKey) -> Option<ed25519::PublicKey> {
+        match self.index_of(key) {
+            Some(index) => self.identities[usize::from(index)].get_or_init(|| key.parsed()).clone(),
+            None => key.parsed(),
+        }
     }
 
     pub(crate) fn beacon_key(&self) -> &bls::PublicKey {

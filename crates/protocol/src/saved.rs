@@ -66,20 +66,33 @@ impl Receipts {
 
     /// Sums the receipts and checks the sum. If it is no certificate, names the bad signers.
     pub fn certify(&self, roster: &Roster) -> Result<SavedCertificate, Vec<ValidatorIndex>> {
+        self.certify_beyond(roster, None)
+    }
+
+    /// Adds the receipts to `earlier`, a certificate that some of them made, and checks the sum. If
+    /// it is no certificate, names the bad signers.
+    pub fn certify_beyond(
+        &self,
+        roster: &Roster,
+        earlier: Option<&SavedCertificate>,
+    ) -> Result<SavedCertificate, Vec<ValidatorIndex>> {
+        let mut signers = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
         let (mut parts, mut malformed) = (Vec::new(), Vec::new());
-        for (&signer, signature) in &self.signatures {
+        for (&signer, signature) in self.signatures.iter().filter(|one| !signers.contains(*one.0)) {
             match roster.voting_key(signer).zip(signature.point()) {
                 Some((key, point)) => parts.push((signer, *key, point)),
                 None => malformed.push(signer),
             }
         }
-        if parts.len() < roster.committee().two_thirds() {
+        parts.iter().for_each(|part| _ = signers.insert(part.0));
+        let mut points: Vec<_> = parts.iter().map(|part| part.2).collect();
+        points.extend(earlier.and_then(|earlier| earlier.signature.point()));
+        if signers.len() < roster.committee().two_thirds() || points.is_empty() {
             return Err(malformed);
         }
-        let points: Vec<_> = parts.iter().map(|part| part.2).collect();
         let certificate = SavedCertificate {
             period: self.period,
-            signers: parts.iter().map(|part| part.0).collect(),
+            signers,
             signature: BlsSignature(points.add().to_signature().compress()),
         };
         match certificate.check(roster, &self.block) {
@@ -106,8 +119,8 @@ impl SavedCertificate {
         Self::check_all(roster, &[(*block, self)])
     }
 
-    /// Checks many at once, which is cheaper. Good ones are remembered, so a later
-    /// [`Self::check`] of each is nearly free.
+    /// Checks many at once, which is cheaper, most of all if they have the same signers. Good ones
+    /// are remembered, so a later [`Self::check`] of each is nearly free.
     pub fn check_all(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
         let bad = BadSignature("saved certificate");
         let committee = roster.committee();
@@ -115,15 +128,19 @@ impl SavedCertificate {
             roster.message("saved certificate", &(block, certificate))
         };
         let unknown: Vec<_> = all.iter().filter(|one| !roster.recalls(&subject(one))).collect();
-        let mut claims = Vec::new();
+        let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
         for (block, Self { period, signers, signature }) in &unknown {
-            if !signers.fits(committee) || signers.len() < committee.two_thirds() {
-                return Err(bad);
+            let signed = (message(roster, block, *period), signature.point().ok_or(bad)?);
+            match groups.iter_mut().find(|group| group.0 == signers) {
+                Some(group) => group.1.push(signed),
+                None if signers.fits(committee) && signers.len() >= committee.two_thirds() => {
+                    groups.push((signers, vec![signed]));
+                }
+                None => return Err(bad),
             }
-            let key = roster.voting_sum(signers);
-            claims.push((key, message(roster, block, *period), signature.point().ok_or(bad)?));
         }
-        if !bls::verify_all(&claims) {
+        let keyed = groups.into_iter().map(|(signers, all)| (roster.voting_sum(signers), all));
+        if !bls::verify_all(&keyed.collect::<Vec<_>>()) {
             return Err(bad);
         }
         unknown.into_iter().for_each(|one| roster.remember(&subject(one)));

@@ -1,6 +1,6 @@
 //! Signed statements. Every signature covers the genesis hash and the statement's kind.
 
-use crate::{PublicKey, Roster, Signature, SigningKey, ValidatorIndex};
+use crate::{Digest, Entry, PublicKey, Roster, Signature, SigningKey, ValidatorIndex, keys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
@@ -88,7 +88,46 @@ fn check<T: Statement>(
     body: &T,
     signature: &Signature,
 ) -> Result<(), BadSignature> {
-    let message = roster.message(T::KIND, body);
-    let holds = roster.remembering(&(message, key, signature), || key.verify(&message, signature));
-    holds.then_some(()).ok_or(BadSignature(T::KIND))
+    let subject = (roster.message(T::KIND, body), *key, *signature);
+    let verify = || sample(roster, &subject).is_some_and(|sample| keys::verify(&sample));
+    roster.remembering(&subject, verify).then_some(()).ok_or(BadSignature(T::KIND))
+}
+
+/// A signature as the roster remembers it.
+type Subject = (Digest, PublicKey, Signature);
+
+fn sample(roster: &Roster, (message, key, signature): &Subject) -> Option<keys::Sample> {
+    Some((roster.parsed(key)?, *message, signature.parsed()?))
+}
+
+impl<T: ByValidator> Signed<T> {
+    fn subject(&self, roster: &Roster) -> Option<Subject> {
+        let key = roster.member(self.body.validator())?.identity;
+        Some((roster.message(T::KIND, &self.body), key, self.signature))
+    }
+}
+
+impl Entry {
+    /// Checks the validators' signatures in `entries` together, at under half the price, and
+    /// remembers them if all are good. It decides nothing: each must still pass its own `check`.
+    pub fn check_ahead<'a>(roster: &Roster, entries: impl IntoIterator<Item = &'a Self>) {
+        let mut subjects = Vec::new();
+        for entry in entries {
+            match entry {
+                Self::Book(book) => subjects.extend(book.subject(roster)),
+                Self::Votes(votes) => subjects.extend(votes.subject(roster)),
+                Self::Candidate(candidate) => {
+                    subjects.extend(candidate.backings.iter().filter_map(|b| b.subject(roster)));
+                }
+                _ => {}
+            }
+        }
+        subjects.retain(|subject| !roster.recalls(subject));
+        let samples: Option<Vec<_>> = subjects.iter().map(|one| sample(roster, one)).collect();
+        if let Some(samples) = samples.filter(|samples| samples.len() > 1)
+            && keys::verify_all(&samples, Digest::of("batch weights", &subjects))
+        {
+            subjects.iter().for_each(|subject| roster.remember(subject));
+        }
+    }
 }

@@ -46,6 +46,7 @@ impl State {
             return Err(Rejection::BlockFull);
         }
         SavedCertificate::check_all(roster, &saved)?;
+        Entry::check_ahead(roster, entries);
         let mut draft = Draft::new(roster, self, time_ms);
         entries.iter().try_for_each(|entry| draft.push(entry))?;
         Ok(draft.finish())

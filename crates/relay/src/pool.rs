@@ -8,6 +8,7 @@ use lattice_protocol::{
     Candidate, Digest, Entry, Roster, SavedCertificate, SignedOrder, ValidatorIndex,
 };
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::{
         Arc,
@@ -23,6 +24,9 @@ const SHUN_HEIGHTS: u64 = 256;
 
 /// Orders are large, so they are verified on the way in and share one room.
 const ORDER_BYTES: usize = 16 << 20;
+
+/// The most votes whose signatures a leader checks as one batch.
+const VOTES_AHEAD: usize = 2048;
 
 /// In the order in which they go into a block: each may rest on those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,6 +191,12 @@ impl Pool {
             let mut waiting: Vec<_> = self.waiting(kind).collect();
             if kind == Kind::Candidate as usize {
                 self.prepare_candidates(&draft.state, &mut waiting);
+            } else if kind == Kind::Votes as usize {
+                let counts = |&&(from, entry): &&(_, &Entry)| {
+                    !self.is_shunned(state, from, kind) && state.vet(&self.roster, entry).is_ok()
+                };
+                let votes = waiting.iter().filter(counts).take(VOTES_AHEAD);
+                Entry::check_ahead(&self.roster, votes.map(|&(_, entry)| entry));
             }
             for (from, entry) in waiting {
                 if self.is_shunned(state, from, kind) {
@@ -202,16 +212,17 @@ impl Pool {
         (entries, draft.finish())
     }
 
-    /// Puts parents first and suspects last, and checks the saved certificates as one batch.
+    /// Puts parents first and suspects last, and checks the saved certificates as one batch. The
+    /// fullest certificates go first: they tend to have the same signers, and so to share a pairing.
     fn prepare_candidates(&self, state: &State, waiting: &mut [(ValidatorIndex, &Entry)]) {
         fn candidate(entry: &Entry) -> Option<&Candidate> {
             if let Entry::Candidate(candidate) = entry { Some(candidate) } else { None }
         }
         waiting.sort_by_cached_key(|(_, entry)| {
-            let header = &candidate(entry)?.header;
+            let Candidate { header, saved, .. } = candidate(entry)?;
             let chain = state.chain(&header.body.chain)?;
             let ahead = header.body.number.saturating_sub(chain.included.number);
-            Some((chain.is_suspect(&header.key), ahead))
+            Some((chain.is_suspect(&header.key), ahead, Reverse(saved.signers.len())))
         });
         let mut batch = BTreeMap::new();
         for &(from, entry) in &*waiting {

@@ -82,10 +82,10 @@ impl Chores {
                 };
                 Done::Held { block, period, held }
             }
-            Chore::Certify(block, receipts) => Done::Certified(
-                block,
-                self.work(Urgency::Prompt, move || receipts.certify(&roster)).await?,
-            ),
+            Chore::Certify(block, receipts, earlier) => {
+                let certify = move || receipts.certify_beyond(&roster, earlier.as_ref());
+                Done::Certified(block, self.work(Urgency::Prompt, certify).await?)
+            }
             Chore::Recover(height, shares) => Done::Recovered(
                 height,
                 self.work(Urgency::Prompt, move || shares.recover(&roster)).await?,

@@ -15,8 +15,8 @@ use lattice_erasure::{Code, ProvenChunk};
 use lattice_host::To;
 use lattice_log::Mode;
 use lattice_protocol::{
-    BeaconShares, BlockId, Committee, Entry, Header, Receipts, Roster, SignedHeader,
-    ValidatorIndex, Verdict, encode,
+    BeaconShares, BlockId, Committee, Entry, Header, Receipts, Roster, SavedCertificate,
+    SignedHeader, ValidatorIndex, Verdict, encode,
 };
 use lattice_relay::{Registered, State};
 use std::sync::Arc;
@@ -41,7 +41,8 @@ pub enum Chore {
         period: u64,
         new: Option<Box<(SignedHeader, ProvenChunk)>>,
     },
-    Certify(BlockId, Receipts),
+    /// With the certificate that some of the receipts have made already.
+    Certify(BlockId, Receipts, Option<SavedCertificate>),
     Recover(u64, BeaconShares),
     ReadChunk(BlockId),
     ReadRecord(ValidatorIndex, Query),

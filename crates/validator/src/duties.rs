@@ -114,7 +114,9 @@ impl Duties {
         self.lookups.on_tick(desk);
         self.rebuilds.on_tick(desk);
         self.repair.on_tick(desk);
-        self.reconcile();
+        if self.voter.is_due(desk.now) {
+            self.reconcile();
+        }
     }
 
     pub fn on_bytes(&mut self, from: ValidatorIndex, bytes: &Bytes) {

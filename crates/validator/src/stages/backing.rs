@@ -297,6 +297,10 @@ impl Backer {
         result: Result<SavedCertificate, Vec<ValidatorIndex>>,
     ) {
         if let Some(work) = self.works.get_mut(&block) {
+            if result.is_ok() {
+                // A wider certificate takes the place of the first in the leaders' pools.
+                work.candidate = None;
+            }
             work.spreading.on_certified(desk, result);
             self.complete(desk, block);
         }

@@ -19,6 +19,9 @@ const FIRST_PATIENCE_MS: u64 = 2000;
 const LEAST_PATIENCE_MS: u64 = 250;
 /// Once the block is saved nobody waits, so stragglers get longer before they are covered.
 const STRAGGLER_MS: u64 = 1500;
+/// Widening costs each backer what it saves about fifteen validators.
+const WIDEN_FROM_VALIDATORS: usize = 64;
+const MOST_WIDENINGS: u8 = 2;
 
 pub struct Spreading {
     header: SignedHeader,
@@ -31,6 +34,9 @@ pub struct Spreading {
     heard: Signers,
     barred: Signers,
     certifying: bool,
+    /// How many receipts there were at the last tick, and how often the certificate was widened.
+    ticked_receipts: usize,
+    widenings: u8,
     saved: Option<SavedCertificate>,
     began_at: u64,
     own_receipts: usize,
@@ -56,6 +62,8 @@ impl Spreading {
             heard: Signers::default(),
             barred: Signers::default(),
             certifying: false,
+            ticked_receipts: 0,
+            widenings: 0,
             saved: None,
             began_at: desk.now,
             own_receipts: 0,
@@ -106,8 +114,12 @@ impl Spreading {
 
     pub fn on_receipt(&mut self, desk: &mut Desk, from: ValidatorIndex, receipt: &Receipt) {
         let first = self.heard.insert(from);
-        if self.saved.is_some() || self.barred.contains(from) {
+        if self.barred.contains(from) {
             return;
+        }
+        if self.saved.is_some() {
+            self.receipts.add(from, receipt);
+            return self.certify(desk);
         }
         if first && self.spreader_of(from) == desk.me {
             self.own_receipts += 1;
@@ -125,10 +137,31 @@ impl Spreading {
         }
     }
 
+    /// Makes a certificate as soon as there can be one, and again when everybody has signed.
     fn certify(&mut self, desk: &mut Desk) {
-        if !self.certifying && self.receipts.count() >= desk.committee().two_thirds() {
+        if self.saved.is_some() {
+            if self.receipts.count() == desk.committee().size() {
+                self.widen(desk);
+            }
+        } else if !self.certifying && self.receipts.count() >= desk.committee().two_thirds() {
             self.certifying = true;
-            desk.chore(Chore::Certify(self.block, self.receipts.clone()));
+            desk.chore(Chore::Certify(self.block, self.receipts.clone(), None));
+        }
+    }
+
+    /// Adds the later receipts to the certificate. Every validator must verify it, and those of one
+    /// relay block that have the same signers cost a third as much.
+    fn widen(&mut self, desk: &mut Desk) {
+        let narrow = |saved: &&SavedCertificate| saved.signers.len() < self.receipts.count();
+        if let Some(saved) = self.saved.as_ref().filter(narrow)
+            && desk.committee().size() >= WIDEN_FROM_VALIDATORS
+            && self.widenings < MOST_WIDENINGS
+            && !self.certifying
+            && self.is_active()
+            && desk.state.pending_block(&self.block).is_none()
+        {
+            (self.certifying, self.widenings) = (true, self.widenings + 1);
+            desk.chore(Chore::Certify(self.block, self.receipts.clone(), Some(saved.clone())));
         }
     }
 
@@ -140,10 +173,12 @@ impl Spreading {
         self.certifying = false;
         match result {
             Ok(saved) => {
-                desk.meters.done("saved");
-                desk.meters.saving.took(desk.now - self.began_at);
-                self.saved = Some(saved);
-                self.cover_at = self.cover_at.max(desk.now + STRAGGLER_MS);
+                if self.saved.replace(saved).is_none() {
+                    desk.meters.done("saved");
+                    desk.meters.saving.took(desk.now - self.began_at);
+                    self.cover_at = self.cover_at.max(desk.now + STRAGGLER_MS);
+                }
+                self.certify(desk);
             }
             Err(culprits) => {
                 for &culprit in &culprits {
@@ -160,6 +195,10 @@ impl Spreading {
 
     /// `included` means that the block is on the log, by whoever's certificate.
     pub fn on_tick(&mut self, desk: &mut Desk, included: bool) {
+        let receipts = self.receipts.count();
+        if std::mem::replace(&mut self.ticked_receipts, receipts) == receipts && !included {
+            self.widen(desk);
+        }
         if desk.now < self.cover_at || self.encoding.is_none() {
             return;
         }

@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// The log sends an entry until it lands. This is for the one that its full queue dropped.
 const REPEAT_MS: u64 = 5000;
+/// Nearly everything that is owed comes from an event. This is for repeats and long checks.
+const LOOK_MS: u64 = 1000;
 /// Lowest ticket first, with ageing: a tranche is worth this much time.
 const TRANCHE_MS: u64 = 100;
 /// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
@@ -39,6 +41,7 @@ fn due(sent_at: &mut Option<u64>, now: u64) -> bool {
 pub struct Voter {
     parts: BTreeMap<BlockId, Part>,
     next_votes_at: u64,
+    next_look_at: u64,
 }
 
 impl Voter {
@@ -48,10 +51,16 @@ impl Voter {
         }
     }
 
+    /// Whether time alone may have made something due since the last [`Self::reconcile`].
+    pub fn is_due(&self, now: u64) -> bool {
+        now >= self.next_look_at
+    }
+
     /// Sends what is owed and known, and lists the blocks whose verdict is not known yet.
     pub fn reconcile(&mut self, desk: &mut Desk, draw: &Draw) -> Vec<Owed> {
         let state = desk.state.clone();
         self.parts.retain(|block, _| state.pending_block(block).is_some());
+        self.next_look_at = desk.now + LOOK_MS;
         if !desk.may_sign() {
             return Vec::new();
         }
@@ -87,6 +96,9 @@ impl Voter {
             desk.submit(Entry::Votes(desk.gate.votes(batch)));
             // Every validator verifies every signature, so gather the next verdicts under one.
             self.next_votes_at = desk.now + u64::from(desk.roster.params().pace_ms);
+        }
+        if self.next_votes_at > desk.now {
+            self.next_look_at = self.next_look_at.min(self.next_votes_at);
         }
         owed
     }
