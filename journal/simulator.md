@@ -55,6 +55,9 @@ tries, is still being retried in the background.
   and such plans are checked for safety only.
 - The crash-at-every-sending test left its last crash armed after the script had stopped restarting
   the victim. Now that crash still strikes, and the victim is restarted.
+- The 24-hour test let the producer draw its backers, and a backer gives itself its chunk. When
+  another change moved the draw, there was one holder too many, and the test said so. It now names
+  its backers; what it requires is the same.
 
 ## Fuzzing
 

@@ -28,7 +28,11 @@ fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
         world.net().surrender(|packet| {
             if packet.lane == Lane::Bulk && packet.to >= 5 { Fate::Lose } else { Fate::Deliver }
         });
-        let truth = world.finalize_one(0).await;
+        // Nor may they be backers, who would give themselves one.
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        world.producers[0].hand_in_to(&truth, vec![2, 3, 4]);
+        world.expect("it is final", 30_000, |world| world.checker().is_final(truth.id())).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
 
         sleep_until(world, day_over_ms - 40_000).await;
