@@ -1,5 +1,6 @@
 """Malicious producers."""
 
+import json
 import random
 
 import rules
@@ -15,7 +16,11 @@ def submit(net, chain, recipe, *options, key="producer.key", timeout=60, **notes
     file = net.folder / f"{recipe[0]}.bundle"
     file.write_bytes(rules.bundle(recipe))
     arguments = ("submit", chain, file.name, "--key", key, *options)
-    return net.cli(*arguments, timeout=timeout, chain=chain, recipe=recipe, **notes)
+    result = net.cli(*arguments, timeout=timeout, chain=chain, recipe=recipe, **notes)
+    file.unlink()
+    if result["code"] == 0:
+        net.saved.append(json.loads(result["out"].splitlines()[-1])["id"])
+    return result
 
 
 def cheat(net):

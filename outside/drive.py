@@ -27,7 +27,6 @@ def drive(binaries, folder, plan):
         record.add("stuck", why=str(stuck))
     finally:
         net.stop()
-        record.close()
 
 
 class Stuck(Exception):
@@ -42,17 +41,18 @@ def until(what, condition):
         time.sleep(0.25)
 
 
-def is_whole(net, validator):
+def is_back(net, validator, whole):
     status = net.record.http(validator, "/v1/status", timeout=3)
     if status["status"] != 200:
         return False
-    return status["got"]["synced"] and status["got"]["validator"]["chunks_missing"] == 0
+    return status["got"]["synced"] and not (whole and status["got"]["validator"]["chunks_missing"])
 
 
-def wait_for(net, validators):
+def wait_for(net, validators, whole=False):
+    """Until they are synced and, if `whole`, have all their chunks."""
     for validator in validators:
         if validator in net.honest:
-            until(f"{validator.name} to be synced", lambda: is_whole(net, validator))
+            until(f"{validator.name} to be synced", lambda: is_back(net, validator, whole))
 
 
 def set_up(net):
@@ -97,7 +97,7 @@ def spawn(net, work, *arguments):
 
 
 def play(net):
-    plan, saved = net.plan, []
+    plan, saved = net.plan, net.saved
     producers = [clients.Producer(net, chain, saved) for chain in plan.chains]
     listeners = [clients.Listener(net, chain.name) for chain in plan.chains]
     for work in [work for p in producers for work in p.threads()] + [l.run for l in listeners]:
@@ -157,7 +157,7 @@ def inflict(net, action, victims, for_s):
         for server in servers:
             server.start()
     net.record.add("undone", victims=names)
-    wait_for(net, servers)
+    wait_for(net, servers, whole=action in ("wipe", "rollback"))
     net.record.add("back", victims=names)
 
 
@@ -197,6 +197,7 @@ def sweep(net):
         )
 
     until("every included block and every dispute to end", settled)
+    wait_for(net, net.honest, whole=True)
     height = get(witness, "/v1/status")["got"]["height"]
 
     def last_word(validator):
@@ -228,7 +229,14 @@ def sweep(net):
             for other in [validator, *reversed(left)]:
                 if (get(other, block)["got"] or {}).get("timeline"):
                     break
+            return proof["got"]["ruling"]["block"]
 
     blocks = [(chain, n) for chain, top in finals.items() for n in range(1, top + 1)]
     net.record.add("sweep", finals=finals)
-    at_once(fetch, enumerate(blocks), 8)
+    final = set(at_once(fetch, enumerate(blocks), 16))
+    # Also those that were saved and never included, having lost to a twin.
+    at_once(
+        lambda job: get(left[job[0] % len(left)], f"/v1/blocks/{job[1]}/bundle", timeout=30, last=True),
+        enumerate(sorted(set(net.saved) - final)),
+        8,
+    )

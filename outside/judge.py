@@ -13,6 +13,8 @@ HEALTHY_WAIT_S = 6
 WINDOW, BURST = 16, 16
 # A server owes answers once it and a quorum have been left alone this long.
 SETTLED_S = 10
+# "11 s at the default pace", and 2 s for what was under way.
+STALE_S = 13
 SAVED = ("saved", "included", "approved", "disputed", "final")
 CHECKS = {}
 
@@ -73,7 +75,8 @@ def saved_blocks_are_rebuilt(h, verify):
         elif e.get("last") or h.undisturbed(e, SETTLED_S):
             yield f"no bundle: {brief(e)}"
     if h.of["finished"]:
-        yield from (f"{block} was not rebuilt at the end" for block in h.finals.keys() - fetched)
+        saved = h.finals.keys() | {status["id"] for e, status in h.statuses if e["at"] == "cli"}
+        yield from (f"{block} was not rebuilt at the end" for block in saved - fetched)
 
 
 def least_approvals(faulty):
@@ -309,6 +312,10 @@ def tips_never_go_back(h, verify):
         if e["at"] not in h.honest and any(t < e["t0"] and was > number for t, was in tips):
             yield f"the final tip went back from #{max(was for _, was in tips)}: {brief(e)}"
         tips.append((e["t"], number))
+        for name, since, until in h.outages:
+            is_cut = any(f["t"] == since and f["action"] == "isolate" for f in h.of["fault"])
+            if is_cut and name == e["at"] and since + STALE_S < e["t0"] and e["t"] < until:
+                yield f"a stale tip from a validator that was cut off at {since} s: {brief(e)}"
 
 
 @promise(14)

@@ -32,10 +32,13 @@ class Server:
     def signal(self, number):
         self.process.send_signal(number)
 
+    def note_if_dead(self):
+        if self.process and self.process.poll() is not None:
+            self.record.add("died", at=self.name, code=self.process.returncode)
+
     def kill(self):
+        self.note_if_dead()
         if self.process:
-            if self.process.poll() is not None:
-                self.record.add("died", at=self.name, code=self.process.returncode)
             self.signal(signal.SIGKILL)
             self.process.wait()
             self.process = None
@@ -49,6 +52,7 @@ class Network:
         self.genesis = str(folder / "genesis.json")
         self.validators, self.gateways, self.wires = [], {}, None
         self.honest = []
+        self.saved = []  # Every block that a client was told is saved.
         self.load_over, self.over = threading.Event(), threading.Event()
 
     def must(self, *arguments):
@@ -150,7 +154,11 @@ class Network:
     def stop(self):
         self.load_over.set()
         self.over.set()
-        for server in [*self.validators, *self.gateways.values()]:
+        servers = [*self.validators, *self.gateways.values()]
+        for server in servers:
+            server.note_if_dead()
+        self.record.close()  # Requests that are cut short from here on are nobody's fault.
+        for server in servers:
             server.kill()
         if self.wires:
             self.wires.stop()

@@ -34,6 +34,7 @@ class Record:
         event.update(status=0, got=None)
         connection = http.client.HTTPConnection(*server.address, timeout=timeout)
         try:
+            connection.connect()
             try:
                 connection.request("GET" if body is None else "POST", path, body)
             except (BrokenPipeError, ConnectionResetError):
