@@ -156,6 +156,21 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Whether these votes only add to sides that have won already. A leader leaves such votes out,
+    /// as every validator would have to verify them. A vote for the losing side is evidence (R9).
+    pub fn is_surplus(&self, votes: &Votes) -> bool {
+        let has_won = |&(serial, verdict): &(Serial, Verdict)| {
+            let dispute = self.state.pending_at(serial).and_then(|block| block.dispute.as_ref());
+            dispute.is_some_and(|dispute| {
+                let side =
+                    if verdict == Verdict::Valid { &dispute.valid } else { &dispute.invalid };
+                side.len() >= self.roster.committee().two_thirds()
+            })
+        };
+        let counts = |vote: &&(_, _)| self.state.vet_verdict(votes.validator, **vote).is_ok();
+        votes.verdicts.iter().filter(counts).all(has_won)
+    }
+
     /// R7. Ancestors have lower serials, so their outcomes come first and can make others moot.
     pub fn end_disputes(&mut self) {
         let two_thirds = self.roster.committee().two_thirds();

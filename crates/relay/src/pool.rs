@@ -25,9 +25,6 @@ const SHUN_HEIGHTS: u64 = 256;
 /// Orders are large, so they are verified on the way in and share one room.
 const ORDER_BYTES: usize = 16 << 20;
 
-/// The most votes whose signatures a leader checks as one batch.
-const VOTES_AHEAD: usize = 2048;
-
 /// In the order in which they go into a block: each may rest on those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -192,14 +189,11 @@ impl Pool {
             if kind == Kind::Candidate as usize {
                 self.prepare_candidates(&draft.state, &mut waiting);
             } else if kind == Kind::Votes as usize {
-                let counts = |&&(from, entry): &&(_, &Entry)| {
-                    !self.is_shunned(state, from, kind) && state.vet(&self.roster, entry).is_ok()
-                };
-                let votes = waiting.iter().filter(counts).take(VOTES_AHEAD);
-                Entry::check_ahead(&self.roster, votes.map(|&(_, entry)| entry));
+                self.prepare_votes(&draft.state, &mut waiting);
             }
             for (from, entry) in waiting {
-                if self.is_shunned(state, from, kind) {
+                let surplus = matches!(entry, Entry::Votes(votes) if draft.is_surplus(&votes.body));
+                if surplus || self.is_shunned(state, from, kind) {
                     continue;
                 }
                 match draft.push(entry) {
@@ -210,6 +204,22 @@ impl Pool {
             }
         }
         (entries, draft.finish())
+    }
+
+    /// Puts each sender's longest votes first, which mostly leave its others with nothing to add,
+    /// and checks those as one batch.
+    fn prepare_votes(&self, state: &State, waiting: &mut [(ValidatorIndex, &Entry)]) {
+        waiting.sort_by_key(|&(from, entry)| match entry {
+            Entry::Votes(votes) => (from, Reverse(votes.body.verdicts.len())),
+            _ => (from, Reverse(0)),
+        });
+        let counts = |&&(from, entry): &&(_, &Entry)| {
+            !self.is_shunned(state, from, Kind::Votes as usize)
+                && state.vet(&self.roster, entry).is_ok()
+        };
+        let senders = waiting.chunk_by(|a, b| a.0 == b.0);
+        let longest = senders.filter_map(|own| own.iter().find(counts));
+        Entry::check_ahead(&self.roster, longest.map(|&(_, entry)| entry));
     }
 
     /// Puts parents first and suspects last, and checks the saved certificates as one batch. The

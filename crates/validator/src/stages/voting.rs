@@ -7,7 +7,10 @@ use super::{checking::Owed, draw::Draw};
 use crate::{desk::Desk, gate::Recorded, scheduler::Share};
 use lattice_protocol::{BlockId, Claim, Entry, Level, MAX_VOTES, Serial, Verdict};
 use lattice_relay::Pending;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The log sends an entry until it lands. This is for the one that its full queue dropped.
 const REPEAT_MS: u64 = 5000;
@@ -40,7 +43,7 @@ fn due(sent_at: &mut Option<u64>, now: u64) -> bool {
 #[derive(Default)]
 pub struct Voter {
     parts: BTreeMap<BlockId, Part>,
-    next_votes_at: u64,
+    voted_at: Option<u64>,
     next_look_at: u64,
 }
 
@@ -65,21 +68,33 @@ impl Voter {
             return Vec::new();
         }
         let queue: BTreeMap<Serial, u64> = state.dispute_queue().into_iter().zip(0..).collect();
-        let votes_due = desk.now >= self.next_votes_at;
-        let (mut owed, mut votes) = (Vec::new(), Vec::new());
+        let (mut owed, mut votes, mut votes_due) = (Vec::new(), Vec::new(), false);
+        // Chains with a disputed block that may yet be found invalid, and make later ones moot.
+        let mut doubted = BTreeSet::new();
         for pending in state.pending() {
             let new = || Part { recorded: desk.gate.recall(pending.id), ..Part::default() };
             let part = self.parts.entry(pending.id).or_insert_with(new);
             let tranche = part.claim(desk, pending, draw);
+            let upheld = part.recorded.is_some_and(|own| own.verdict() == Verdict::Valid);
+            let first_doubt =
+                pending.is_disputed() && !upheld && doubted.insert(&pending.header.body.chain);
             let Some(recorded) = part.recorded else {
-                owed.extend(owe(pending, tranche, queue.get(&pending.serial)));
+                // Once we have upheld all before it, it need not wait for the log to do the same.
+                let last_place = first_doubt.then_some(queue.len() as u64);
+                let place = queue.get(&pending.serial).copied().or(last_place);
+                owed.extend(owe(pending, tranche, place));
                 continue;
             };
             if tranche.is_some() {
                 part.approve(desk, pending, &recorded);
             }
             if pending.is_disputed() {
-                if votes_due && !pending.has_voted(desk.me) && due(&mut part.voted_at, desk.now) {
+                if !pending.has_voted(desk.me) {
+                    if part.voted_at.is_none_or(|at| desk.now >= at + REPEAT_MS) {
+                        let at = self.voted_at.map_or(0, |at| at + gap_ms(desk, recorded));
+                        votes_due |= desk.now >= at;
+                        self.next_look_at = self.next_look_at.min(at.max(desk.now));
+                    }
                     votes.push((recorded, &**pending));
                 }
             } else if recorded.verdict() == Verdict::Invalid
@@ -91,20 +106,33 @@ impl Voter {
                 desk.submit(Entry::Votes(desk.gate.votes(&[(recorded, pending)])));
             }
         }
-        for batch in votes.chunks(MAX_VOTES) {
-            desk.meters.done("voted");
-            desk.submit(Entry::Votes(desk.gate.votes(batch)));
-            // Every validator verifies every signature, so gather the next verdicts under one.
-            self.next_votes_at = desk.now + u64::from(desk.roster.params().pace_ms);
-        }
-        if self.next_votes_at > desk.now {
-            self.next_look_at = self.next_look_at.min(self.next_votes_at);
+        if votes_due {
+            self.vote(desk, &votes);
         }
         owed
     }
+
+    /// Signs every verdict that is not on the log yet, new or not. Every validator verifies every
+    /// signature there, and this way a leader needs only our newest.
+    fn vote(&mut self, desk: &mut Desk, votes: &[(Recorded, &Pending)]) {
+        self.voted_at = Some(desk.now);
+        for (_, pending) in votes {
+            self.parts.entry(pending.id).and_modify(|part| part.voted_at = self.voted_at);
+        }
+        for batch in votes.chunks(MAX_VOTES) {
+            desk.meters.done("voted");
+            desk.submit(Entry::Votes(desk.gate.votes(batch)));
+        }
+    }
 }
 
-fn owe(pending: &Arc<Pending>, tranche: Option<Level>, place: Option<&u64>) -> Option<Owed> {
+/// How long after our last votes this verdict may go. Only an invalid block is urgent.
+fn gap_ms(desk: &Desk, recorded: Recorded) -> u64 {
+    let paces = if recorded.verdict() == Verdict::Valid { 2 } else { 1 };
+    paces * u64::from(desk.roster.params().pace_ms)
+}
+
+fn owe(pending: &Arc<Pending>, tranche: Option<Level>, place: Option<u64>) -> Option<Owed> {
     let (share, rank) = match (tranche, place) {
         // A drawn checker keeps to the approvals' share: the certificate is what sends a false
         // dispute to the back of the queue.
