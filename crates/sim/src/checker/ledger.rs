@@ -201,6 +201,10 @@ impl Ledger {
         if block.is_disputed() {
             return Err("a dispute on it is open");
         }
+        // R7. Its two thirds of votes for the block were counted when it was upheld.
+        if block.upheld {
+            return Ok(());
+        }
         let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
         let tranche = |one| block.claims[one].tranche(&self.roster, &header.id(), beacon);
         let tranches: Vec<_> = block.approvers.iter().map(tranche).collect();

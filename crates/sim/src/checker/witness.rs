@@ -177,9 +177,12 @@ impl Witness {
         synced.then_some(()).ok_or(Violation::UnsyncedVerdict(signer, block))
     }
 
-    /// Whether these bytes would survive a loss of power now.
+    /// Whether these bytes would survive a loss of power now, but for bits that flipped after the
+    /// validator had written them.
     fn is_synced(&self, validator: ValidatorIndex, bytes: &[u8]) -> bool {
-        self.disks[usize::from(validator)].copy().contains(bytes)
+        let disk = &self.disks[usize::from(validator)];
+        disk.copy().contains(bytes)
+            || disk.copy_without_rot().contains(bytes)
             || self
                 .before_rot
                 .iter()

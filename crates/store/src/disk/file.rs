@@ -61,6 +61,8 @@ pub struct File {
     durable: Vec<u8>,
     pending: Vec<Pending>,
     changes: u64,
+    /// The bits that have flipped since they were written.
+    flipped: Vec<usize>,
     /// The run of the validator that opened it last.
     pub opened_in: Option<u64>,
     pub is_open: bool,
@@ -86,8 +88,23 @@ impl File {
         contents
     }
 
+    /// What would be synced if no bit had flipped.
+    pub fn synced_without_rot(&self) -> Vec<u8> {
+        let mut contents = self.synced();
+        for bit in &self.flipped {
+            contents.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8));
+        }
+        contents
+    }
+
     /// Makes an unsynced change, and returns its number.
     pub fn change(&mut self, change: Change) -> u64 {
+        self.flipped.retain(|bit| match &change {
+            Change::Write { offset, bytes } => {
+                !(*offset..offset + bytes.len()).contains(&(bit / 8))
+            }
+            Change::Resize(len) => bit / 8 < *len,
+        });
         change.apply(&mut self.visible);
         self.pending.push(Pending { number: self.changes, change, is_synced: false });
         self.changes += 1;
@@ -118,6 +135,7 @@ impl File {
     }
 
     pub fn flip(&mut self, bit: usize) {
+        self.flipped.push(bit);
         let (at, mask) = (bit / 8, 1 << (bit % 8));
         for contents in [&mut self.visible, &mut self.durable] {
             if let Some(byte) = contents.get_mut(at) {

@@ -66,8 +66,17 @@ impl SimDisk {
 
     /// A copy of all that is synced.
     pub fn copy(&self) -> Image {
+        self.image(File::synced)
+    }
+
+    /// The same, with flipped bits put right.
+    pub fn copy_without_rot(&self) -> Image {
+        self.image(File::synced_without_rot)
+    }
+
+    fn image(&self, read: fn(&File) -> Vec<u8>) -> Image {
         let state = self.state.lock();
-        Image(state.files.iter().map(|(name, file)| (name.clone(), file.lock().synced())).collect())
+        Image(state.files.iter().map(|(name, file)| (name.clone(), read(&file.lock()))).collect())
     }
 
     /// Stops the disk's user as [`crash`](Self::crash) does, and puts an old copy in its place.
