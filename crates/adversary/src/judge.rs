@@ -2,14 +2,19 @@
 
 use crate::{Behaviour, liar::Mind, producer::spoiled};
 use bytes::Bytes;
-use lattice_protocol::Header;
+use lattice_protocol::{BlockId, Header};
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, Finding, Judge, Source, Step};
-use std::sync::Arc;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Whether it called each invalid block valid. It sticks to that, or its own gate would stop it.
+type Stories = Arc<Mutex<BTreeMap<BlockId, bool>>>;
 
 pub struct Crooked {
     pub mind: Arc<Mind>,
     pub honest: Arc<dyn Judge>,
+    pub stories: Stories,
 }
 
 impl Judge for Crooked {
@@ -19,7 +24,8 @@ impl Judge for Crooked {
             _ => None,
         };
         let (mind, header) = (self.mind.clone(), case.header.clone());
-        Box::new(Rigged { mind, header, handed_in, spread: false, honest: self.honest.begin(case) })
+        let (stories, honest) = (self.stories.clone(), self.honest.begin(case));
+        Box::new(Rigged { mind, stories, header, handed_in, spread: false, honest })
     }
 
     fn prepare(&self, rules: &Registered) {
@@ -29,6 +35,7 @@ impl Judge for Crooked {
 
 struct Rigged {
     mind: Arc<Mind>,
+    stories: Stories,
     header: Header,
     /// The bundle, if the liar is asked to back it.
     handed_in: Option<Bytes>,
@@ -44,12 +51,17 @@ impl Check for Rigged {
             return valid;
         }
         let does = |behaviour| self.mind.does(behaviour);
+        let lies = |would| *self.stories.lock().entry(self.header.id()).or_insert(would);
         match (self.honest.step(), &self.handed_in) {
-            (Step::Done(Finding::Invalid(_)), Some(_)) if does(Behaviour::BackInvalid) => valid,
-            (Step::Done(Finding::Invalid(_)), None) if does(Behaviour::ApproveBlindly) => valid,
+            (Step::Done(Finding::Invalid(_)), Some(_)) if lies(does(Behaviour::BackInvalid)) => {
+                valid
+            }
+            (Step::Done(Finding::Invalid(_)), None) if lies(does(Behaviour::ApproveBlindly)) => {
+                valid
+            }
             (Step::Done(Finding::WrongBundle), Some(bundle)) if does(Behaviour::BadEncoding) => {
                 let chunks = spoiled(&self.mind.roster, bundle);
-                if chunks.root() != self.header.chunk_root.0 {
+                if chunks.root() != self.header.chunk_root.0 || !lies(true) {
                     return Step::Done(Finding::WrongBundle);
                 }
                 self.spread = true;

@@ -136,7 +136,7 @@ impl Liar {
 
     /// The judge to give the validator.
     pub fn judge(&self, honest: Arc<dyn Judge>) -> Arc<dyn Judge> {
-        Arc::new(Crooked { mind: self.mind.clone(), honest })
+        Arc::new(Crooked { mind: self.mind.clone(), honest, stories: Arc::default() })
     }
 
     pub fn started(&self, handle: Handle) {
