@@ -38,6 +38,17 @@ struct Contents {
     synced: u32,
 }
 
+impl Contents {
+    /// Nothing is lost with a bad record that the very next one replaces.
+    fn is_torn(&self, nth: usize) -> bool {
+        let record = &self.records[nth];
+        let is_replaced = self.records.get(nth + 1).is_some_and(|next| {
+            next.is_sound && (next.header.kind, next.header.key) == (Kind::Put, record.header.key)
+        });
+        !record.is_sound && record.offset >= self.synced && !is_replaced
+    }
+}
+
 #[derive(Default)]
 struct Replay {
     index: Index,
@@ -108,8 +119,7 @@ async fn recover_last<E: Storage + Clock>(
     let (blob, len) = files.open(File::Segment(number)).await?;
     let len = u32::try_from(len).unwrap_or(u32::MAX);
     let mut contents = read_segment(&*blob, number, len).await?;
-    let is_torn = |record: &Record| !record.is_sound && record.offset >= contents.synced;
-    if let Some(torn) = contents.records.iter().position(is_torn) {
+    if let Some(torn) = (0..contents.records.len()).find(|&nth| contents.is_torn(nth)) {
         contents.end = contents.records[torn].offset;
         contents.records.truncate(torn);
     }

@@ -88,6 +88,14 @@ impl Shelf {
         self.write(key, value, keep_until_ms, true).await
     }
 
+    /// Like [`put`](Self::put), for a value that must never quietly go back to an older one.
+    /// After a power cut, a flipped bit in the last record looks like a torn write. So it writes
+    /// two copies, with one sync, and either will do.
+    pub async fn put_twice(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
+        let first = self.put_unsynced(key, value.clone(), keep_until_ms);
+        futures::future::try_join(first, self.put(key, value, keep_until_ms)).await.map(drop)
+    }
+
     /// Like [`put`](Self::put), but durable only after the next `put` or [`sync`](Self::sync).
     pub async fn put_unsynced(
         &self,

@@ -198,6 +198,26 @@ fn any_flipped_bit_costs_at_most_one_record_and_is_reported_at_every_opening() {
 }
 
 #[test]
+fn a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        for version in [1, 2] {
+            shelf.put_twice(key(0), value(version, 20), version).await.unwrap();
+        }
+        // All that is synced, and so not the mark that vouches for the last batch.
+        let image = disk.copy();
+        disk.restore(&image);
+        for bit in 0..8 * disk.used_bytes() {
+            disk.restore(&image);
+            disk.flip_bit_at(bit);
+            let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            assert_eq!(shelf.get(key(0)).await.unwrap(), Some(value(2, 20)), "bit {bit}");
+        }
+    });
+}
+
+#[test]
 fn rot_in_an_indexed_segment_is_found_on_reading_and_mended_by_a_put() {
     simulate(|context| async move {
         let disk = SimDisk::new(0);

@@ -154,7 +154,7 @@ impl RecordFile {
         async move {
             // The deadline counts the writes, so pruning can only ever remove older versions.
             let version = shelf.kept_until(KEY).map_or(1, |version| version + 1);
-            shelf.put(KEY, bytes.into(), version).await?;
+            shelf.put_twice(KEY, bytes.into(), version).await?;
             if version.is_multiple_of(PRUNE_EVERY) {
                 shelf.prune(version).await?;
             }
