@@ -23,6 +23,9 @@ const NEAR_VIEWS: u64 = 8;
 const RETRY_LEAST_MS: u64 = 100;
 /// Failed views lengthen the time-outs by half, at most this many times over.
 const MAX_RISES: u32 = 8;
+/// Liars can make views fail for as long as they are needed for a quorum. Once they are not, each
+/// of their turns must still be short. So failed views lengthen the wait for a leader only to this.
+const LONGEST_LEADER_MS: u64 = 10_000;
 
 pub type Sends = Vec<(To, EngineMessage)>;
 
@@ -97,7 +100,8 @@ impl Router {
         let slow = self.usual.overdue_ms(0, 2 * self.timing.patience_ms) * 200;
         let slow = (slow / self.timing.patience_ms).max(100) as u32;
         let rises = self.failures.saturating_sub(2).min(MAX_RISES);
-        (0..rises).fold(slow, |percent, _| percent * 3 / 2)
+        let most = (LONGEST_LEADER_MS * 100 / self.timing.leader_ms()).max(400) as u32;
+        (0..rises).fold(slow, |percent, _| percent * 3 / 2).min(most)
     }
 
     /// Our own vote, now on disk.
@@ -214,4 +218,13 @@ impl Router {
         }
         sends
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_long_run_of_failed_views_leaves_the_wait_for_a_leader_short() {
+    let timing = Timing { pace_ms: 700, patience_ms: 1400 };
+    let router = Router { failures: 1000, ..Router::new(Committee::new(5), 0, timing) };
+    let wait_ms = timing.leader_ms() * u64::from(router.stretch_percent()) / 100;
+    assert!((9000..=10_000).contains(&wait_ms), "{wait_ms}");
 }
