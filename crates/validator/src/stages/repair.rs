@@ -47,7 +47,7 @@ enum Depth {
     Thorough,
     /// It stops at the first page on which nothing is missing.
     Recent,
-    /// The same, and what it finds is tried only once, since spot checks come again by themselves.
+    /// The same, and what it finds is doubtful from the start: most of it was never saved.
     Spot,
 }
 
@@ -153,7 +153,7 @@ impl Repair {
         next: Option<u64>,
     ) {
         let Some((sweep, _)) = self.asked.take_if(|(sweep, _)| sweep.peer == from) else { return };
-        let tries = if sweep.depth == Depth::Spot { TRIES - 1 } else { 0 };
+        let tries = if sweep.depth == Depth::Spot { TRIES } else { 0 };
         let mut any_missing = false;
         for block in blocks.into_iter().take(INVENTORY_PAGE) {
             any_missing |= self.note(desk, block, self.gaps_seen, Some(from), tries);
