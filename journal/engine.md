@@ -78,7 +78,7 @@ The engine's time-outs are fixed. In the first full run of 600, with the machine
 validator was in view 57 at height 44: over a fifth of the views had been worked on and thrown away.
 A network slower than the time-outs would never finalize at all. The engine takes its clock from
 us, so we slow that clock: by up to four times when votes take long, and by half again for each
-failed view after the second. In simulation the log then survives a one-way delay of twice the
+failed view after the second ([to 10 s at most](simulator.md#ten-thousand-seeds)). In simulation the log then survives a one-way delay of twice the
 leader's time-out. We have not measured the gain at 600.
 
 ## What is left

@@ -23,8 +23,9 @@ says how much was synced before it, and an idle writer notes the synced length a
 segment, without a sync: the note is true whenever it lands.
 
 One case stays ambiguous. If the power fails before that note reaches the disk, *and* a bit flips in
-the very last batch, the batch looks torn. For the log's votes R11's question to the peers covers
-that. Nor can a shelf notice that its first or last segment file was deleted whole.
+the very last batch, the batch looks torn. We thought that R11's question to the peers covered that
+for the log's votes. It does not when the peers have lost power too, so votes are now
+[written twice](simulator.md#ten-thousand-seeds). Nor can a shelf notice that its first or last segment file was deleted whole.
 
 A header with one flipped bit is mended from its checksum, since losing it would lose the start of
 every later record. We do not search for the next header after worse damage: values come from

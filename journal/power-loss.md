@@ -1,0 +1,37 @@
+# A real loss of power
+
+A drill's `kill` leaves the page cache alive, so it cannot tell a sync from none. The simulator
+tears unsynced writes, but on a disk of our own making. This is the same test on a real kernel, with
+[`experiments/power-loss`](../experiments/power-loss/README.md).
+
+Ten validators ran on ten one-core virtual machines, founded by a ceremony. A cut killed a machine's
+programs without closing their connections, and threw away what its data disk had not synced. It
+did not tear a 4 KiB block; only the simulator does that. On an eleventh machine, eight gateways
+handed in bundles of 1 KB to 1 MB as fast as they were saved, about 65 a second, and the client
+noted each confirmation.
+
+## Two ways in which it could have proved nothing
+
+- A gateway keeps what it has accepted, and hands it in again. That would quietly repair the very
+  loss that we look for. So the gateways lose power with the validators, and stay off until the
+  check is over.
+- The cut might lose nothing at all. So there is a control: the same binary, with a preloaded
+  library that turns every sync into nothing.
+
+## Results
+
+| | confirmed saved | lost |
+|---|---|---|
+| three machines cut, restarted, and about 10 s later all ten (commit 02d6b2c) | 2,311 blocks, 320 MB | 0 |
+| the same network after 15 s more of load; every block must now have a proof too | 3,215 blocks, 450 MB | 0 |
+| control without syncs, all ten cut | 883 blocks, 130 MB | 883 |
+
+Each block was fetched from two validators and compared by SHA-256.
+
+While the three were off, no two confirmations were a second apart. They voted again 2 s after
+their start. The second cut came while each still lacked some 900 chunks. After it all ten were
+voting within a second of their start, and none was fenced or logged a warning. The gateways, whose
+disks had lost power too, resumed 73 blocks, and a new block was final 2 s after their start.
+
+Syncs on these machines take under a millisecond, so the window between writing and syncing is
+narrow here. The simulator widens it to 30 ms.
