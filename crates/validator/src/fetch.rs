@@ -38,6 +38,7 @@ pub struct Fetch {
     lacking: Signers,
     began_at: Option<u64>,
     asked_at: u64,
+    given_at: u64,
     patience_ms: u64,
 }
 
@@ -62,6 +63,7 @@ impl Fetch {
             lacking: Signers::default(),
             began_at: None,
             asked_at: desk.now,
+            given_at: 0,
             patience_ms: FIRST_PATIENCE_MS,
         };
         fetch.next_source(desk);
@@ -111,6 +113,7 @@ impl Fetch {
             return None;
         };
         self.given.insert(from);
+        self.given_at = desk.now;
         self.proven.push(proven);
         let needed = desk.committee().data_chunks();
         if let Some(began_at) = self.began_at.filter(|_| self.proven.len() == needed.div_ceil(2)) {
@@ -141,6 +144,12 @@ impl Fetch {
             return;
         }
         let patience_ms = self.patience_ms;
+        // While chunks pour in, the rest are queued behind them, and asking more feeds the jam.
+        let pouring = 2 * self.proven.len() < desk.committee().data_chunks()
+            && now < self.given_at + patience_ms / 4;
+        if pouring {
+            return;
+        }
         self.awaited.retain(|_, asked_at| now < *asked_at + patience_ms);
         if self.awaited.is_empty() && now >= self.asked_at + ROUND_MS {
             (self.asked, self.lacking) = (self.given.clone(), Signers::default());
@@ -178,8 +187,9 @@ impl Fetch {
         let mut chosen = Vec::new();
         for (rank, (repute, place, holder)) in ranked.into_iter().enumerate() {
             let counted = rank < wanted && repute != Repute::Disconnected;
-            let probed =
-                repute == Repute::Overdue && place == 0 && desk.peers.due_a_probe(holder, now);
+            let probed = matches!(repute, Repute::Overdue | Repute::Mute)
+                && place == 0
+                && desk.peers.due_a_probe(holder, now);
             if counted {
                 self.awaited.insert(holder, now);
             }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 /// A peer that has owed an answer for this long is not counted on until it gives one.
 const OVERDUE_MS: u64 = 1000;
-/// Nor is one whose last sign of life is this much older than the newest saved certificate.
+/// One that has owed it this long is not merely caught in a jam.
+const MUTE_MS: u64 = 6000;
+/// A peer is absent if its last sign of life is this much older than the newest saved certificate.
 const ABSENT_MS: u64 = 3000;
 const DISTRUST_MS: u64 = 30_000;
 const PROBE_EVERY_MS: u64 = 10_000;
@@ -40,6 +42,7 @@ pub enum Repute {
     Reliable,
     Absent,
     Overdue,
+    Mute,
     Distrusted,
     Disconnected,
 }
@@ -70,6 +73,8 @@ impl Peers {
             Repute::Disconnected
         } else if now < peer.distrusted_until {
             Repute::Distrusted
+        } else if peer.owes_since.is_some_and(|since| now > since + MUTE_MS) {
+            Repute::Mute
         } else if peer.owes_since.is_some_and(|since| now > since + OVERDUE_MS) {
             Repute::Overdue
         } else if peer.seen_at + ABSENT_MS < self.certified_at {

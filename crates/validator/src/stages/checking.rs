@@ -21,6 +21,11 @@ use std::{
 /// count as larger. Blocks beyond this wait in the log's state, which is bounded itself.
 const MOST_BYTES: usize = 32 << 20;
 const LEAST_BYTES: usize = 1 << 20;
+/// Bundles on the wire, for approvals. Disputes get half. More would only lengthen the network's
+/// queues, in which the log's messages wait too, and leave the workers idle until all had come.
+const FETCHING_BYTES: usize = 10 << 20;
+/// A fetch that takes longer than this holds up no others.
+const STUCK_MS: u64 = 4000;
 /// So that one chain cannot fill the budget.
 const MOST_OF_ONE_CHAIN: usize = 3;
 const WHOLE_SOURCES: usize = 2;
@@ -32,6 +37,8 @@ pub struct Owed {
     pub pending: Arc<Pending>,
     pub share: Share,
     pub rank: u64,
+    /// If not, a check that is under way carries on, but none begins.
+    pub called: bool,
 }
 
 struct Job {
@@ -57,13 +64,13 @@ enum Phase {
 pub struct Checker {
     jobs: BTreeMap<BlockId, Job>,
     attempts: u64,
-    waiting: usize,
+    waiting: Vec<Owed>,
     begun: VecDeque<Serial>,
 }
 
 impl Checker {
     pub fn count(&self) -> usize {
-        self.jobs.len() + self.waiting
+        self.jobs.len() + self.waiting.len()
     }
 
     /// The newest blocks on which a check for approval was begun.
@@ -84,30 +91,43 @@ impl Checker {
             keep
         });
         owed.sort_by_key(|owed| owed.rank);
-        self.waiting = 0;
+        self.waiting.clear();
         for owed in owed {
             if let Some(job) = self.jobs.get_mut(&owed.pending.id) {
                 desk.scheduler.rerank(job.owner(), owed.share, owed.rank);
                 job.owed = owed;
-            } else if desk.synced() && self.has_room(desk, &owed) {
+            } else if owed.called {
+                self.waiting.push(owed);
+            }
+        }
+        self.begin_waiting(desk);
+    }
+
+    fn begin_waiting(&mut self, desk: &mut Desk) {
+        for owed in std::mem::take(&mut self.waiting) {
+            if desk.synced() && self.has_room(desk, &owed) {
                 self.begin(desk, owed);
             } else {
-                self.waiting += 1;
+                self.waiting.push(owed);
             }
         }
     }
 
     fn has_room(&self, desk: &Desk, owed: &Owed) -> bool {
-        let (mut bytes, mut same_chain) = (0, 0);
+        let (mut bytes, mut fetching, mut same_chain) = (0, 0, 0);
         for job in self.jobs.values().filter(|job| job.owed.share == owed.share) {
             let header = &job.owed.pending.header.body;
             same_chain += usize::from(header.chain == owed.pending.header.body.chain);
+            if matches!(job.phase, Phase::Fetching(_)) && desk.now < job.phase_began_at + STUCK_MS {
+                fetching += header.bundle_bytes as usize;
+            }
             // A long run takes room from its own chain only.
             if !desk.scheduler.runs_long(job.owner()) {
                 bytes += (header.bundle_bytes as usize).max(LEAST_BYTES);
             }
         }
-        bytes < MOST_BYTES && same_chain < MOST_OF_ONE_CHAIN
+        let most_fetching = FETCHING_BYTES >> usize::from(owed.share == Share::Dispute);
+        bytes < MOST_BYTES && fetching < most_fetching && same_chain < MOST_OF_ONE_CHAIN
     }
 
     fn begin(&mut self, desk: &mut Desk, owed: Owed) {
@@ -180,6 +200,7 @@ impl Checker {
         let header = job.owed.pending.header.body.clone();
         let check = desk.judge.begin(Case { header, rules: job.rules.clone(), source });
         desk.scheduler.add(job.owner(), job.owed.share, job.owed.rank, check);
+        self.begin_waiting(desk);
     }
 
     pub fn on_step(&mut self, desk: &mut Desk, owner: Owner, step: Step) {

@@ -8,6 +8,7 @@ pub mod holding;
 pub mod draw;
 
 pub mod checking;
+mod jury;
 pub mod serving;
 pub mod voting;
 

@@ -3,8 +3,12 @@
 //! It works from the final state and the gate's record alone, so a restarted validator takes up
 //! its claims, approvals, accusations and dispute votes by itself.
 
-use super::{checking::Owed, draw::Draw};
-use crate::{desk::Desk, gate::Recorded, scheduler::Share};
+use super::{checking::Owed, draw::Draw, jury};
+use crate::{
+    desk::{Chore, Desk},
+    gate::Recorded,
+    scheduler::Share,
+};
 use lattice_protocol::{BlockId, Claim, Entry, Level, MAX_VOTES, Serial, Verdict};
 use lattice_relay::Pending;
 use std::{
@@ -20,12 +24,18 @@ const LOOK_MS: u64 = 1000;
 const TRANCHE_MS: u64 = 100;
 /// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
 const QUEUE_PLACE_MS: u64 = 1000;
+/// Blocks without a certificate go first, then earlier waves, then earlier places. These two are
+/// more than there can be of each.
+const WAVES: u64 = 16;
+const QUEUE_PLACES: u64 = 4096;
 
 /// This validator's part in one pending block. The times say when each was last submitted.
 #[derive(Default)]
 struct Part {
     ticket: Option<(Level, Claim)>,
     recorded: Option<Recorded>,
+    /// It is recording a verdict that others' votes prove.
+    adopting: bool,
     claimed_at: Option<u64>,
     approved_at: Option<u64>,
     voted_at: Option<u64>,
@@ -82,7 +92,9 @@ impl Voter {
                 // Once we have upheld all before it, it need not wait for the log to do the same.
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
-                owed.extend(owe(pending, tranche, place));
+                if !part.adopt(desk, pending) {
+                    owed.extend(owe(desk, pending, tranche, place));
+                }
                 continue;
             };
             if tranche.is_some() {
@@ -132,20 +144,38 @@ fn gap_ms(desk: &Desk, recorded: Recorded) -> u64 {
     paces * u64::from(desk.roster.params().pace_ms)
 }
 
-fn owe(pending: &Arc<Pending>, tranche: Option<Level>, place: Option<u64>) -> Option<Owed> {
-    let (share, rank) = match (tranche, place) {
-        // A drawn checker keeps to the approvals' share: the certificate is what sends a false
-        // dispute to the back of the queue.
-        (Some(tranche), _) => {
-            (Share::Approval, pending.timeline().included_ms + u64::from(tranche) * TRANCHE_MS)
-        }
-        (None, Some(place)) => (Share::Dispute, place * QUEUE_PLACE_MS),
-        (None, None) => return None,
-    };
-    Some(Owed { pending: pending.clone(), share, rank })
+fn owe(
+    desk: &Desk,
+    pending: &Arc<Pending>,
+    tranche: Option<Level>,
+    place: Option<u64>,
+) -> Option<Owed> {
+    // A drawn checker keeps to the approvals' share: the certificate is what sends a false dispute
+    // to the back of the queue.
+    if let Some(tranche) = tranche {
+        let rank = pending.timeline().included_ms + u64::from(tranche) * TRANCHE_MS;
+        return Some(Owed { pending: pending.clone(), share: Share::Approval, rank, called: true });
+    }
+    let (place, dispute) = place.zip(pending.dispute.as_ref())?;
+    let wave = jury::wave(desk.committee(), pending, desk.me);
+    let tier = u64::from(pending.approved) * WAVES + wave;
+    let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
+    let called = jury::is_called(wave, dispute, desk.state.time_ms());
+    Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, called })
 }
 
 impl Part {
+    /// Takes over the verdict that a dispute's votes prove. Whether there is one.
+    fn adopt(&mut self, desk: &mut Desk, pending: &Pending) -> bool {
+        let open = pending.dispute.as_ref().filter(|_| pending.is_disputed() && !self.adopting);
+        if let Some(verdict) = open.and_then(|dispute| jury::proven(desk.committee(), dispute)) {
+            desk.meters.done("adopted");
+            desk.chore(Chore::Record(pending.id, verdict));
+            self.adopting = true;
+        }
+        self.adopting
+    }
+
     /// Claims the block if it still needs approvals and this validator's tranche is open.
     fn claim(&mut self, desk: &mut Desk, pending: &Pending, draw: &Draw) -> Option<Level> {
         if pending.approved || desk.state.is_disabled(desk.me) {
