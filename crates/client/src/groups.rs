@@ -12,6 +12,8 @@ use std::{
 /// How often the first choices are probed. It also keeps their connections open.
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 const PROBED: usize = 4;
+/// Two backers are enough for a block.
+const WARM: usize = 2;
 /// A chain that has had no block for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 /// A group is accepted for a period after its own, so this many refreshes in one are plenty.
@@ -55,12 +57,18 @@ impl Client {
             Group { members, spares: Vec::new(), fetched: None, used: Instant::now(), times }
         });
         group.used = Instant::now();
-        [self.ranked(&group.members), self.ranked(&group.spares)].concat()
+        let (mut members, mut spares) = (self.ranked(&group.members), self.ranked(&group.spares));
+        // A new group comes in one by one, so that no block waits for cold connections alone.
+        let peers = self.0.peers.lock();
+        let warm = |list: &[ValidatorIndex]| list.iter().take_while(|&&v| peers.is_warm(v)).count();
+        let kept = WARM.saturating_sub(warm(&members)).min(warm(&spares));
+        members.splice(..0, spares.drain(..kept));
+        [members, spares].concat()
     }
 
     fn ranked(&self, members: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
         let (mut members, peers) = (members.to_vec(), self.0.peers.lock());
-        members.sort_by_cached_key(|&member| peers.penalty(member));
+        members.sort_by_cached_key(|&member| (peers.penalty(member), !peers.is_warm(member)));
         members
     }
 
@@ -89,6 +97,8 @@ impl Client {
         let probe = |member| async move {
             if tokio::time::timeout(limit, self.status(member)).await.is_err() {
                 self.0.peers.lock().down(member);
+            } else if !self.0.peers.lock().is_warm(member) {
+                self.open_upload(member).await;
             }
         };
         join_all(members.into_iter().flatten().take(PROBED).map(probe)).await;

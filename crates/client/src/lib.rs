@@ -39,6 +39,9 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     roster: Arc<Roster>,
     http: reqwest::Client,
+    /// Hand-ins have connections of their own. One that has carried a bundle is several round trips
+    /// faster than a new one, so no other request may have borrowed it.
+    uploads: reqwest::Client,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -48,18 +51,21 @@ struct Shared {
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
     pub fn new(roster: Arc<Roster>) -> Self {
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .tcp_nodelay(true)
-            .pool_max_idle_per_host(IDLE_CONNECTIONS)
-            .pool_idle_timeout(IDLE_TIME)
-            .build()
-            .expect("these settings need nothing from the machine");
+        let http = || {
+            reqwest::Client::builder()
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .tcp_nodelay(true)
+                .pool_max_idle_per_host(IDLE_CONNECTIONS)
+                .pool_idle_timeout(IDLE_TIME)
+                .build()
+                .expect("these settings need nothing from the machine")
+        };
         Self(Arc::new(Shared {
             peers: Mutex::new(peers::Peers::new(roster.committee())),
             roster,
-            http,
+            http: http(),
+            uploads: http(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
             runner: Runner::default(),

@@ -38,6 +38,7 @@ struct Record {
     down: Option<Instant>,
     struck: Option<Instant>,
     strikes: u8,
+    handed: Option<Instant>,
 }
 
 pub(crate) struct Peers {
@@ -79,6 +80,17 @@ impl Peers {
     /// It provably did its work.
     pub fn credit(&mut self, validator: ValidatorIndex) {
         self.update(validator, |record| record.strikes = record.strikes.saturating_sub(1));
+    }
+
+    /// It has just taken a hand-in.
+    pub fn handed(&mut self, validator: ValidatorIndex) {
+        self.update(validator, |record| record.handed = Some(Instant::now()));
+    }
+
+    /// Whether the connection of its last hand-in is still open, and its record clean.
+    pub fn is_warm(&self, validator: ValidatorIndex) -> bool {
+        let handed = self.records.get(usize::from(validator)).and_then(|record| record.handed);
+        handed.is_some_and(|at| at.elapsed() < crate::IDLE_TIME) && self.penalty(validator) == 0
     }
 
     pub fn informed(&mut self, validator: ValidatorIndex) {

@@ -64,8 +64,21 @@ impl From<Error> for Problem {
 
 impl Client {
     pub(crate) fn request(&self, method: Method, to: ValidatorIndex, path: &str) -> RequestBuilder {
+        self.0.http.request(method, self.url(to, path))
+    }
+
+    fn url(&self, to: ValidatorIndex, path: &str) -> String {
         let base = self.roster().member(to).map_or("", |member| member.api.trim_end_matches('/'));
-        self.0.http.request(method, format!("{base}{path}"))
+        format!("{base}{path}")
+    }
+
+    /// Opens the connection that a hand-in to `backer` will use.
+    pub(crate) async fn open_upload(&self, backer: ValidatorIndex) {
+        if let Ok(response) =
+            self.0.uploads.get(self.url(backer, "/healthz")).timeout(QUICK).send().await
+        {
+            let _ = read(response, MAX_LINE_BYTES).await;
+        }
     }
 
     /// Sends `request`, notes whether the validator is up, and turns a problem into an error.
@@ -179,13 +192,16 @@ impl Client {
         let backers: Vec<_> = backers.iter().map(ToString::to_string).collect();
         let accepted = watch::Sender::new(false);
         let request = self
-            .request(Method::POST, to, &format!("/v1/hand-in?backers={}", backers.join(",")))
+            .0
+            .uploads
+            .post(self.url(to, &format!("/v1/hand-in?backers={}", backers.join(","))))
             .header(SIGNED_HEADER, hex::encode(encode(header)))
             .header(header::CONTENT_LENGTH, upload.bundle.len())
             .body(upload.body(accepted.subscribe()))
             .timeout(HAND_IN_TIME);
         let mut response = unless_silent(self.send(to, request)).await??;
         accepted.send_replace(true);
+        self.0.peers.lock().handed(to);
         let mut buffer = BytesMut::new();
         loop {
             heard();

@@ -5,6 +5,7 @@
 
 mod links;
 pub mod mesh;
+pub mod sockets;
 mod workers;
 
 pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};

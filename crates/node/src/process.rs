@@ -87,7 +87,7 @@ async fn serve(
     mut seams: impl Seams,
 ) -> anyhow::Result<()> {
     let door = mesh::listen(config.listen)?;
-    let api = TcpListener::bind(config.api).await.with_context(|| {
+    let api = lattice_host::sockets::listen(config.api).with_context(|| {
         format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
     })?;
     let parts = Parts { context: context.child("seams"), roster, keys, me };

@@ -27,15 +27,10 @@ use lattice_protocol::{PublicKey, Roster, SigningKey, ValidatorIndex};
 use line::Line;
 use peer::Peer;
 use std::{io, net::SocketAddr, sync::Arc, time::Instant};
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    sync::mpsc,
-    task::JoinSet,
-};
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
 
 /// Messages that a validator has sent to itself, on one lane. More are dropped.
 const OWN_MESSAGES: usize = 1024;
-const BACKLOG: u32 = 4096;
 /// Open files that the rest of the validator may need.
 const SPARE_FILES: usize = 128;
 
@@ -77,14 +72,7 @@ pub enum Error {
 
 /// Takes the port that peers connect to. Call it within a tokio runtime.
 pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        // A restart must not wait for the last run's connections to time out.
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().map_err(|cause| Error::Listen { address, cause })
+    crate::sockets::listen(address).map_err(|cause| Error::Listen { address, cause })
 }
 
 /// Joins the mesh, on the current tokio runtime, until the network's links are dropped.

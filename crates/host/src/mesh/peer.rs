@@ -87,7 +87,7 @@ impl Peer {
     }
 
     async fn connect(&self) -> io::Result<TcpStream> {
-        timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?
+        timeout(CONNECT_TIMEOUT, crate::sockets::connect(&self.address)).await?
     }
 }
 

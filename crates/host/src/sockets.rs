@@ -1,0 +1,50 @@
+//! TCP sockets that take a large message at once.
+//!
+//! Linux opens a connection's receive window over several round trips, as data comes. Ours carry
+//! little for a long time and then a bundle or a relay block, so they would always be cold.
+
+use std::{io, net::SocketAddr, sync::LazyLock};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// A limit, not an allocation.
+const RECEIVE_BYTES: u32 = 4 << 20;
+const BACKLOG: u32 = 4096;
+
+/// Setting the size turns the kernel's own tuning off, which is worse if it grants much less.
+static GRANTED: LazyLock<bool> = LazyLock::new(|| {
+    let trial = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(RECEIVE_BYTES)?;
+        socket.recv_buffer_size()
+    };
+    trial().is_ok_and(|bytes| bytes >= RECEIVE_BYTES)
+});
+
+fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    if *GRANTED {
+        socket.set_recv_buffer_size(RECEIVE_BYTES)?;
+    }
+    Ok(socket)
+}
+
+/// Call it within a tokio runtime.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket(address)?;
+    // A restart must not wait for the last run's connections to time out.
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Tries each address of `host:port` in turn.
+pub async fn connect(name: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    for address in lookup_host(name).await? {
+        match socket(address)?.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
