@@ -29,7 +29,7 @@ noted each confirmation.
 Each block was fetched from two validators and compared by SHA-256.
 
 While the three were off, no two confirmations were a second apart. They voted again 2 s after
-their start. The second cut came while each still lacked some 900 chunks. After it all ten were
+their start. Just before the second cut each still lacked some 900 chunks. After it all ten were
 voting within a second of their start, and none was fenced or logged a warning. The gateways, whose
 disks had lost power too, resumed 73 blocks, and a new block was final 2 s after their start.
 
