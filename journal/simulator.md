@@ -108,3 +108,30 @@ Plans grew harsher as we went, so these are not one sample. After the second fix
 300, 2000, 3000 and 5000, on four commits) ended with no violation. The last 400 made 8,521 blocks
 final, put 190 invalid ones on the log, and opened 311 disputes, in 84 s on 8 cores. The fixed seeds,
 three new ones, a short fuzz and the scripted tests take 43 CPU-seconds in `cargo test`.
+
+## Ten thousand seeds
+
+After 2,200 clean seeds we expected 10,000 to be a formality. Seeds 100000 to 109999, on commit
+02d6b2c, failed 22 times. Each was replayed on that commit with only the remedy applied, since any
+other change makes a seed another run.
+
+| seeds | what happened | remedy |
+|---|---|---|
+| 1 | **The log stalled for two minutes with an honest quorum.** While a liar was needed for the quorum, it helped views to fail, and each failure lengthened the time-outs: up to a hundredfold. When the network had healed, one useless turn took that long. | Failed views lengthen the wait for a leader to 10 s at most. A network slower than that needs a larger `patience_ms`. |
+| 2 | **An honest validator voted twice.** A power cut lost the note that says how much is synced, and then a bit flipped in the newest record of votes. It looked torn and was dropped, and no peer that answered had seen the vote. `store.md` had named this case, and trusted R11. | The record is written twice, in one sync, and either copy will do. |
+| 2 | Repair was never finished everywhere at once: each minute's spot checks found more blocks that were never saved. | They still get their try, but no longer count as missing. This changes what is reported, not what is restored. |
+| 1 | A liar backed a block that it had already called invalid, and its own gate stopped it. | Liars stick to their story. |
+| 9 | *The checker was wrong.* A bit flipped in a write that was on its way to the disk, so the checker found no such bytes, and called the vote or receipt unsynced. | It also looks at the synced bytes with the flips undone. |
+| 7 | *The checker was wrong.* A false dispute was upheld before the block had its draw or its approvals. R7 counts that as approval, and two thirds of the votes are more than R6 ever asks. | It accepts a block whose upholding it has itself counted. |
+
+For the double vote we weighed three other remedies, and built none. Syncing the note doubles the
+wait of every vote. Fencing on any torn tail would let one blackout fence everybody. Mending one bit
+from the checksum would now and then "mend" a torn record into wrong bytes. The remedy changes the
+disk's layout, so those two seeds cannot show it: a store test flips every bit in turn instead.
+Damage to *both* copies straight after a power cut remains a rollback that nobody sees, and counts
+among the faulty (R12).
+
+| commit | seeds | failed |
+|---|---|---|
+| 02d6b2c | 100000 to 109999 | 22 |
+| fb60aad, with all remedies but that for spot checks | the same | 1, the spot checks |
