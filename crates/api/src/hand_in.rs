@@ -147,8 +147,12 @@ pub async fn candidate(State(api): State<Arc<Api>>, body: Body) -> Result<Status
     checked(api, body, MAX_CANDIDATE_BYTES, |api, candidate: Candidate| {
         let roster = api.validator.roster();
         let entry = Entry::Candidate(Box::new(candidate.clone()));
-        if let Standing::Spent(why) = api.state()?.standing(roster, &entry) {
-            return Err(Code::Stale.because(why));
+        match api.state()?.standing(roster, &entry) {
+            Standing::Spent(why @ lattice_relay::Rejection::Duplicate) => {
+                return Err(Code::AlreadyIncluded.because(why));
+            }
+            Standing::Spent(why) => return Err(Code::Stale.because(why)),
+            Standing::Ready | Standing::Early => {}
         }
         if !is_saved(roster, candidate.header.body.id(), &candidate) {
             return Err(Code::BadSignature.because("it is not backed twice and saved"));

@@ -49,7 +49,7 @@ impl Default for Tuning {
             first_margin: 0,
             raise_margin: 16,
             doubt_margin: 36,
-            cheap_checks: 54,
+            cheap_checks: 59,
             settle_ms: 900,
             quiet_ms: 2000,
             creep_quiets: 3,
@@ -172,7 +172,16 @@ impl State {
         let (usual, quorum) = (self.answerers(roster, block), roster.committee().quorum());
         let answerers = (usual - usual * failed / trusted().count().max(1)).max(quorum);
         let margin = self.tuning.raise_margin + self.doubt(roster, answerers);
-        let wanted = level_for(roster, block.level, live().count(), answerers, margin);
+        // A third cannot make most claims go quiet. Then everybody is slow, late answers will come,
+        // and new checkers would only add to the load.
+        let overloaded = self.tuning.guarded && 2 * failed > trusted().count();
+        let have = live().count().max(if overloaded { able().count() * 2 / 3 } else { 0 });
+        let wanted = match overloaded && have >= roster.needs().at(block.level) {
+            true => block.level + 1,
+            false => {
+                level_for(roster, block.level, have, answerers, if overloaded { 0 } else { margin })
+            }
+        };
 
         // If even the quiet claims could not make a certificate, no amount of waiting will.
         let hopeless = roster.needs().certified(able().map(|checker| checker.tranche)).is_none();
@@ -181,7 +190,8 @@ impl State {
         }
         let creep_ms = self.tuning.creep_quiets * self.quiet_ms(block);
         let creep = Level::from(self.now.is_past(block.step.opened_at, QUIET_HEIGHTS, creep_ms));
-        wanted.min(level_for(roster, 0, 0, quorum, CAP_MARGIN).max(block.level + creep))
+        let cap = level_for(roster, 0, 0, quorum, if overloaded { 0 } else { CAP_MARGIN });
+        wanted.min(cap.max(block.level + creep)).min(TRANCHES)
     }
 }
 

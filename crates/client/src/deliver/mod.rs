@@ -109,6 +109,8 @@ enum Event {
     Grouped(Result<(), Error>),
     Checked(Result<Option<String>, ()>),
     Inquired,
+    /// This validator says that the log will not take the candidate.
+    Lapsed(ValidatorIndex),
     Ended(Box<Result<Proof, Undelivered>>),
     Nothing,
 }
@@ -246,6 +248,7 @@ impl<'a> Delivery<'a> {
                 return Err(Undelivered::Refused(flaw));
             }
             Event::Checked(verdict) => self.checked = verdict.is_ok(),
+            Event::Lapsed(witness) => self.plan.lapsed(witness, self.start.elapsed()),
             Event::Inquired => self.inquiring = false,
             Event::Ended(_) | Event::Nothing => {}
         }
@@ -327,7 +330,11 @@ impl<'a> Delivery<'a> {
         for to in client.some(NUDGED) {
             let candidate = candidate.clone();
             let offer = async move { client.post(to, "/v1/candidates", &candidate).await };
-            self.tasks.push(offer.map(|_| Event::Nothing).boxed());
+            let heard = move |answer: Result<_, Error>| match answer.err().and_then(|e| e.code()) {
+                Some(Code::Stale) => Event::Lapsed(to),
+                _ => Event::Nothing,
+            };
+            self.tasks.push(offer.map(heard).boxed());
         }
     }
 

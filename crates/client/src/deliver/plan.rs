@@ -82,6 +82,10 @@ pub(crate) struct Plan {
     witnesses: BTreeSet<ValidatorIndex>,
     /// Backers that have given a certificate, and so should be seeing it onto the log.
     sponsors: usize,
+    /// Those who say that the log will not take the candidate, since it was last saved.
+    doubters: BTreeSet<ValidatorIndex>,
+    /// When a block that waits for its parent was last offered.
+    offered_at: Duration,
     failures: usize,
     saved_at: Duration,
     phase: Phase,
@@ -100,6 +104,8 @@ impl Plan {
             backers: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             sponsors: 0,
+            doubters: BTreeSet::new(),
+            offered_at: Duration::ZERO,
             failures: 0,
             saved_at: Duration::ZERO,
             phase: Phase::Handing,
@@ -126,6 +132,8 @@ impl Plan {
             (backer.doing, backer.declined) = (Doing::Resting(now), None);
         }
         (self.sponsors, self.saved_at) = (self.sponsors + 1, now);
+        self.offered_at = now;
+        self.doubters.clear();
         self.enter(Phase::Waiting, now);
     }
 
@@ -156,6 +164,14 @@ impl Plan {
     /// `witness` says that the block is on the log.
     pub fn included(&mut self, witness: ValidatorIndex) {
         self.witnesses.insert(witness);
+    }
+
+    /// `witness` says that the candidate has lapsed: a backer was disabled, or two periods ended.
+    pub fn lapsed(&mut self, witness: ValidatorIndex, now: Duration) {
+        self.doubters.insert(witness);
+        if self.doubters.len() >= 2 && !self.seems_included() {
+            self.enter(Phase::Handing, now);
+        }
     }
 
     pub fn seems_included(&self) -> bool {
@@ -279,8 +295,12 @@ impl Plan {
             return vec![Step::Nudge];
         }
         if parent < Fate::Included {
-            // Its turn has not come.
+            // Its turn has not come. If it has lapsed, it should be saved anew before it does.
             self.stepped_at = now;
+            if now >= self.offered_at + LONGEST_STEP / 2 {
+                self.offered_at = now;
+                return vec![Step::Nudge];
+            }
         }
         let span = match self.seems_included() {
             true => LONGEST_STEP / 2,

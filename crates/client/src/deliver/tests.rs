@@ -172,3 +172,17 @@ fn a_child_leaves_scarce_room_to_its_parent() {
     play.parent = Fate::Saved;
     assert_eq!(play.until(9010), [(9000, vec![13, 14, 15])]);
 }
+
+#[test]
+fn a_lapsed_candidate_is_handed_in_again_while_its_parent_is_still_waiting() {
+    let mut play = Play::new();
+    play.parent = Fate::Saved;
+    play.until(100);
+    (10..13).for_each(|backer| play.plan.saved(backer, ms(100)));
+    assert!(play.until(4200).is_empty());
+    assert!(play.steps.iter().any(|(_, step)| *step == Step::Nudge));
+    play.plan.lapsed(1, ms(4200));
+    assert!(play.until(4300).is_empty(), "one may be lying");
+    play.plan.lapsed(2, ms(4300));
+    assert_eq!(play.until(4400).len(), 1);
+}

@@ -343,7 +343,7 @@ impl Backer {
     }
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
-        let mut over = Vec::new();
+        let (mut over, mut lapsed) = (Vec::new(), Vec::new());
         for (&block, work) in &mut self.works {
             let header = &work.header.body;
             let passed = desk
@@ -355,6 +355,14 @@ impl Backer {
             if included {
                 work.answer(&Err(Declined::AlreadyIncluded));
             }
+            let stands = |one: &Signed<Backing>| {
+                desk.state.may_back(&desk.roster, &work.header.body.chain, one.body.validator)
+            };
+            if !included
+                && work.candidate.take_if(|candidate| !stands(&candidate.backings[1])).is_some()
+            {
+                lapsed.push(block);
+            }
             let stale = work.spreading.period() + 1 < desk.state.period();
             if (included || passed) && !work.spreading.is_active() {
                 over.push((block, admit(&desk.roster, &desk.state, desk.me, &work.header).err()));
@@ -362,6 +370,8 @@ impl Backer {
                 over.push((block, None));
             }
         }
+        // The other backer was disabled, or its period is over. The third may still stand.
+        lapsed.into_iter().for_each(|block| self.complete(desk, block));
         for (block, declined) in over {
             self.give_up(desk, block, declined.unwrap_or(Declined::TimedOut));
         }
