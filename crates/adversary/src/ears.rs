@@ -3,7 +3,7 @@
 use crate::{Behaviour, mouth::Mouth};
 use bytes::Bytes;
 use lattice_host::{Inbox, Lane, Runtime, To};
-use lattice_log::wire::{EngineMessage, LogMessage};
+use lattice_log::wire::{EngineMessage, LogMessage, Shown};
 use lattice_protocol::{ValidatorIndex, decode};
 use lattice_validator::wire::Message;
 use std::sync::Arc;
@@ -34,6 +34,12 @@ fn hear(mouth: &Mouth, from: ValidatorIndex, lane: Lane, message: Bytes) -> Opti
     let mind = &mouth.mind;
     if mind.will(Behaviour::Garbage) {
         mind.scraps.lock().keep(lane, &message);
+    }
+    // Shown the votes that were forged in its name, its validator would fence itself (R12).
+    if lane == Lane::Engine
+        && let Some(EngineMessage::Shown(Shown { newest, .. })) = EngineMessage::decode(&message)
+    {
+        return Some(EngineMessage::Shown(Shown { newest, ..Shown::default() }).encode());
     }
     if !mind.is_ally(from) {
         return if mind.does(Behaviour::Censor) { censor(lane, message) } else { Some(message) };

@@ -49,7 +49,9 @@ pub fn missing(missing: Missing) -> Problem {
         Missing::BadEncoding => {
             Code::InvalidBlock.because("its producer encoded it badly, so it has no bundle")
         }
-        Missing::Unavailable => Code::Unavailable.because("too few of its holders answer"),
+        Missing::Unavailable | Missing::Scarce => {
+            Code::Unavailable.because("too few of its holders answer")
+        }
         Missing::NotSynced => not_synced(),
         Missing::Busy => Code::Busy.because("too many bundles are being fetched"),
     }

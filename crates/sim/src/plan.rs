@@ -127,22 +127,6 @@ impl Plan {
         };
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
     }
-
-    /// A liar that signs votes behind its validator's back is fenced at its next start (R12), and
-    /// repenting does not undo that. If that leaves no quorum, only safety is promised.
-    pub fn promises_progress(&self) -> bool {
-        let forges = |lie: &_| matches!(lie, Behaviour::DoubleVote | Behaviour::Garbage);
-        let restarts = |liar, episode: &Episode| match &episode.fault {
-            Fault::Machines(_, Mishap::Pause | Mishap::Skew { .. } | Mishap::Slow { .. }) => false,
-            Fault::Machines(victims, _) => victims.contains(liar),
-            _ => false,
-        };
-        let fenced = self.setup.liars.iter().filter(|(liar, lies)| {
-            lies.iter().any(forges) && self.episodes.iter().any(|episode| restarts(liar, episode))
-        });
-        let committee = Committee::new(self.setup.validators.into());
-        fenced.count() <= committee.size() - committee.quorum()
-    }
 }
 
 /// Each behaviour with this chance. Those that bring invalid blocks onto the log come more often,

@@ -8,7 +8,7 @@ use lattice_adversary::{Behaviour, producer};
 use lattice_erasure::Code;
 use lattice_executor::toy;
 use lattice_protocol::{
-    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SignedHeader, SigningKey, Tip,
+    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SigningKey, Statement, Tip,
     ValidatorIndex,
 };
 use lattice_relay::State;
@@ -107,8 +107,9 @@ impl Producer {
         self.state().and_then(included).unwrap_or(self.chain.origin())
     }
 
-    pub(crate) fn sign(&self, header: Header) -> SignedHeader {
-        KeySigned::new(&self.site.roster, &self.key, header)
+    /// Signs as the chain's producer, who is also its owner.
+    pub fn sign<T: Statement>(&self, statement: T) -> KeySigned<T> {
+        KeySigned::new(&self.site.roster, &self.key, statement)
     }
 
     /// Makes a block, and tells the checker the truth about it.

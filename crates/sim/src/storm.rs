@@ -33,11 +33,7 @@ pub fn play(plan: &Plan) -> Result<Summary, Failure> {
         if plan.liars_repent {
             world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
         }
-        if plan.promises_progress() {
-            calm(world).await;
-        } else {
-            world.run_for(20_000).await;
-        }
+        calm(world).await;
     })
 }
 

@@ -288,7 +288,9 @@ impl World {
                 answer = self.within(30_000, handle.bundle(block)).await.unwrap_or(answer);
             }
             match answer {
-                Err(Missing::Unavailable | Missing::Busy | Missing::NotSynced) => {
+                Err(
+                    Missing::Unavailable | Missing::Scarce | Missing::Busy | Missing::NotSynced,
+                ) => {
                     self.run_for(1000).await;
                 }
                 _ => break,

@@ -2,8 +2,9 @@
 
 use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
 use lattice_host::Lane;
-use lattice_sim::{Fate, Machine, Setup, World, simulate};
-use lattice_validator::Missing;
+use lattice_protocol::encode;
+use lattice_sim::{Fate, Machine, Packet, Setup, World, simulate};
+use lattice_validator::{Missing, wire::Message};
 
 const HOUR_MS: u64 = 3_600_000;
 const PERIOD: u64 = 3;
@@ -66,6 +67,24 @@ fn a_clock_set_far_ahead_deletes_nothing() {
         world.require(world.holds(0, &truth), "its chunk is still there");
         world.net().release();
         world.expect_intact(0, &truth).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn asking_for_receipts_keeps_no_chunk_past_its_day() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(13, 4) }, async |world| {
+        let truth = world.finalize_one(0).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+        sleep_until(world, day_over_ms - HOUR_MS).await;
+        let period = world.handle(1).unwrap().state().period();
+        let bytes = encode(&Message::AskReceipt { block: truth.id(), period }).into();
+        world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
+        world.run_for(1000).await;
+        world.require(world.holds(1, &truth), "it is held when it is asked for");
+
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!world.holds(1, &truth), "its space is freed");
     })
     .unwrap();
 }

@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
-    for seed in 0..10 {
+    for seed in (0..12).chain([154]) {
         tally += play(&Plan::new(seed)).unwrap().tally;
     }
     let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;

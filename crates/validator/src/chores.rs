@@ -78,7 +78,7 @@ impl Chores {
             Chore::Hold { block, period, new } => {
                 let held = match new {
                     Some(new) => Some(chunks.hold(new.0, new.1, shared.latest_ms()).await?),
-                    None => chunks.hold_again(block, shared.latest_ms()).await?,
+                    None => chunks.confirm(block, shared.latest_ms()).await,
                 };
                 Done::Held { block, period, held }
             }

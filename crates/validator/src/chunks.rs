@@ -64,31 +64,37 @@ impl Chunks {
         from_ms: u64,
     ) -> Result<Held, Error> {
         let block = header.body.id();
-        if let Some(held) = self.hold_again(block, from_ms).await? {
-            return Ok(held);
+        if self.reads_back(&block).await && self.extend(&block, from_ms).await? {
+            return Ok(Held(block));
         }
         let stored = Stored { header, chunk: chunk.into_inner(), stored_ms: from_ms };
         self.shelf.put(block.0, encode(&stored).into(), from_ms + life_ms(&self.params)).await?;
         Ok(Held(block))
     }
 
-    /// The same for a chunk that is here already, if it still reads back.
-    pub async fn hold_again(&self, block: BlockId, from_ms: u64) -> Result<Option<Held>, Error> {
-        let readable = self.contains(&block) && self.read(&block).await.is_some();
-        Ok((readable && self.extend(&block, from_ms).await?).then_some(Held(block)))
+    /// The same for a chunk that needs no write for it. Asking is free, so it must not prolong a
+    /// chunk's life, or one peer could keep every chunk on this disk for ever.
+    pub async fn confirm(&self, block: BlockId, from_ms: u64) -> Option<Held> {
+        (self.lasts(&block, from_ms) && self.reads_back(&block).await).then_some(Held(block))
+    }
+
+    /// Whether a chunk is here, and will be for the retention time from `from_ms`.
+    pub fn lasts(&self, block: &BlockId, from_ms: u64) -> bool {
+        self.shelf.kept_until(block.0).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
+    }
+
+    async fn reads_back(&self, block: &BlockId) -> bool {
+        self.read(block).await.is_some()
     }
 
     /// Makes a chunk last for the retention time from `from_ms`. False if it is not here.
     pub async fn extend(&self, block: &BlockId, from_ms: u64) -> Result<bool, Error> {
-        match self.shelf.kept_until(block.0) {
-            None => Ok(false),
-            Some(until_ms) if until_ms >= from_ms + self.params.retention_ms => Ok(true),
-            Some(_) => {
-                match self.shelf.keep_until(block.0, from_ms + life_ms(&self.params)).await {
-                    Err(lattice_store::Error::Damaged) => Ok(false),
-                    other => Ok(other?),
-                }
-            }
+        if self.lasts(block, from_ms) {
+            return Ok(true);
+        }
+        match self.shelf.keep_until(block.0, from_ms + life_ms(&self.params)).await {
+            Err(lattice_store::Error::Damaged) => Ok(false),
+            other => Ok(other?),
         }
     }
 

@@ -258,7 +258,13 @@ impl Handle {
         }
         let header = Box::new(known.header.body.clone());
         match self.ask(|reply| Request::Rebuild(header, purpose, reply)).await {
-            Some(Err(Missing::Unavailable)) if past_promise => Err(Missing::Expired),
+            Some(Err(Missing::Unavailable | Missing::Scarce)) if past_promise => {
+                Err(Missing::Expired)
+            }
+            // The log holds its saved certificate, so enough holders will answer in the end (R3).
+            Some(Err(Missing::Scarce)) if known.stage >= Stage::Included => {
+                Err(Missing::Unavailable)
+            }
             answer => answer.unwrap_or(Err(Missing::Busy)),
         }
     }

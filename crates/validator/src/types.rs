@@ -83,6 +83,8 @@ pub enum Missing {
     BadEncoding,
     #[error("too few validators answered")]
     Unavailable,
+    #[error("two thirds of the validators answered, and too few of them hold its chunks")]
+    Scarce,
     #[error("this validator is catching up")]
     NotSynced,
     #[error("this validator is answering too many requests")]

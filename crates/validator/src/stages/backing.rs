@@ -7,6 +7,7 @@ use crate::{
     desk::{Chore, Desk},
     gate::Recorded,
     peers::Budget,
+    recent::Recent,
     scheduler::{Owner, Share},
     wire::Message,
 };
@@ -33,6 +34,7 @@ const EARLY_RECEIPTS: usize = 32;
 const EARLY_BACKINGS: usize = 128;
 /// A block is given up after this long. Its producer then hands it in again.
 const LIFE_MS: u64 = 30_000;
+const INVALID_KEPT: usize = 1024;
 const BACKING_PRICE_US: u64 = 2000;
 
 pub type Reply = oneshot::Sender<Result<Candidate, Declined>>;
@@ -82,14 +84,23 @@ impl Work {
     }
 }
 
-#[derive(Default)]
 pub struct Backer {
     openings: BTreeMap<u64, Opening>,
     works: BTreeMap<BlockId, Work>,
     next_check: u64,
     buckets: ChainBuckets,
+    /// Why each was invalid. Otherwise whoever has seen one could spend its chain's tokens on it.
+    invalid: Recent<BlockId, String>,
     early_receipts: BTreeMap<ValidatorIndex, VecDeque<Receipt>>,
     backings: BTreeMap<ValidatorIndex, VecDeque<Signed<Backing>>>,
+}
+
+impl Default for Backer {
+    fn default() -> Self {
+        let (openings, works, next_check, buckets, early_receipts, backings) = Default::default();
+        let invalid = Recent::new(INVALID_KEPT);
+        Self { openings, works, next_check, buckets, invalid, early_receipts, backings }
+    }
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
@@ -119,6 +130,9 @@ impl Backer {
         let block = header.body.id();
         if let Err(declined) = admit(&desk.roster, &desk.state, desk.me, &header) {
             return drop(reply.send(Err(declined)));
+        }
+        if let Some(why) = self.invalid.get(&block) {
+            return drop(reply.send(Err(Declined::Invalid(why.clone()))));
         }
         if self.works.contains_key(&block) {
             return self.join(desk, block, reply);
@@ -196,6 +210,10 @@ impl Backer {
                 (work.check, work.cost_ms) = (None, ran_ms.try_into().unwrap_or(u32::MAX));
                 desk.keep_bundle(block, bundle);
                 desk.chore(Chore::Record(block, Verdict::Valid));
+            }
+            Step::Done(Finding::Invalid(why)) => {
+                self.invalid.insert(block, why.clone(), 1);
+                self.give_up(desk, block, Declined::Invalid(why));
             }
             Step::Done(finding) => self.give_up(desk, block, declined(finding)),
             // Fuel bounds steps, not time. Declining is no verdict, so a clock may decide it.

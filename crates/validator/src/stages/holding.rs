@@ -60,7 +60,7 @@ impl Holder {
             desk.meters.dropped("bad_spread");
             return None;
         };
-        let paid = desk.chunks.contains(&block)
+        let paid = desk.chunks.lasts(&block, desk.state.time_ms())
             || self.writing.range((block, 0)..=(block, u64::MAX)).next().is_some();
         if !paid {
             let chain = desk.state.chain(&header.body.chain)?;

@@ -27,6 +27,8 @@ struct Lookup {
     asked_at: u64,
     silent: usize,
     answers: usize,
+    /// How many more must name a header whose key is no producer's any more.
+    witnesses_wanted: usize,
     /// A header without a ruling.
     best: Option<Record>,
     waiters: Vec<Reply>,
@@ -56,9 +58,10 @@ impl Lookups {
                 let mut peers = desk.committee().draw(&seed, 2 * PEERS);
                 peers.retain(|&peer| peer != desk.me && Some(peer) != hint);
                 peers.sort_by_key(|&peer| desk.peers.repute(peer, desk.now) > Repute::Absent);
-                let unasked = hint.into_iter().chain(peers).take(PEERS).collect();
+                let unasked: Vec<_> = hint.into_iter().chain(peers).take(PEERS).collect();
                 let (awaited, waiters) = (Vec::new(), vec![reply]);
                 let mut lookup = Lookup {
+                    witnesses_wanted: unasked.len() / 3 + 1,
                     unasked,
                     awaited,
                     asked_at: 0,
@@ -89,12 +92,16 @@ impl Lookups {
         lookup.awaited.swap_remove(place);
         lookup.answers += 1;
         if let Some(record) = record.filter(|record| record.answers(&query, &desk.roster)) {
-            // Any key can sign a header, so one without a ruling must be from a producer.
+            // Any key can sign a header, so one without a ruling must be from a producer, or be
+            // known to many: a saved block outlives its producer's key.
+            lookup.witnesses_wanted = lookup.witnesses_wanted.saturating_sub(1);
             let chain = desk.state.chain(&record.header.body.chain);
             if record.proof.is_some() {
                 lookup.best = Some(record);
                 (lookup.unasked, lookup.awaited) = Default::default();
-            } else if chain.is_some_and(|chain| chain.producers.contains(&record.header.key)) {
+            } else if lookup.witnesses_wanted == 0
+                || chain.is_some_and(|chain| chain.producers.contains(&record.header.key))
+            {
                 lookup.best = Some(Record { timeline: None, ..record });
             }
         }

@@ -94,15 +94,16 @@ impl Rebuilds {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.0 {
             let Some(fetch) = &mut rebuild.fetch else { continue };
-            let stall_ms = if fetch.doubtful(desk) { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
+            let scarce = fetch.doubtful(desk) || fetch.hopeless(desk);
+            let stall_ms = if scarce { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
             let stalled =
                 rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + stall_ms;
             if stalled || fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
-                failed.push(block);
+                failed.push((block, if scarce { Missing::Scarce } else { Missing::Unavailable }));
             } else {
                 fetch.on_tick(desk);
             }
         }
-        failed.iter().for_each(|block| self.finish(block, Err(Missing::Unavailable)));
+        failed.into_iter().for_each(|(block, missing)| self.finish(&block, Err(missing)));
     }
 }

@@ -1,7 +1,8 @@
 //! Repair: find the chunks that this validator lacks, and restore them, newest first.
 //!
 //! The log names included blocks. Peers' inventories name the rest, and everything from before a
-//! lost disk.
+//! lost disk. Operators wipe the next validator once repair is done, so it gives a block up only if
+//! the block is not on the log, and two thirds of the validators have said that too few hold it.
 
 use crate::{
     Missing, Progress,
@@ -12,7 +13,7 @@ use crate::{
 };
 use lattice_host::To;
 use lattice_protocol::{BlockId, Digest, ValidatorIndex};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub const INVENTORY_PAGE: usize = 512;
 /// A third of the validators are honest holders of any saved block, so this many inventories
@@ -54,7 +55,8 @@ enum Depth {
 struct Gap {
     /// Lower is newer.
     age: i64,
-    hint: Option<ValidatorIndex>,
+    /// The peers whose inventories name it. None do if this validator found it by itself.
+    listers: Vec<ValidatorIndex>,
     due_at: u64,
     tries: u32,
     restoring: bool,
@@ -64,6 +66,8 @@ pub struct Repair {
     sweeps: VecDeque<Sweep>,
     asked: Option<(Sweep, u64)>,
     swept: bool,
+    /// The peers whose whole inventory has been read.
+    read: BTreeSet<ValidatorIndex>,
     spot_check_at: u64,
     gaps: BTreeMap<BlockId, Gap>,
     gaps_seen: i64,
@@ -81,6 +85,7 @@ impl Default for Repair {
             sweeps: VecDeque::new(),
             asked: None,
             swept: false,
+            read: BTreeSet::new(),
             spot_check_at: 0,
             gaps: BTreeMap::new(),
             gaps_seen: 0,
@@ -93,10 +98,16 @@ impl Default for Repair {
 
 impl Repair {
     pub fn progress(&self, desk: &Desk) -> Progress {
-        let sweeps = self.sweeps.len() + usize::from(self.asked.is_some() || !self.swept);
+        let sweeps =
+            self.sweeps.len() + usize::from(self.asked.is_some() || !self.read_enough(desk));
         let restored = desk.meters.chunks_restored.get();
         let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
         Progress { missing: (gaps + sweeps) as u64, restored }
+    }
+
+    /// A third of the peers may never answer.
+    fn read_enough(&self, desk: &Desk) -> bool {
+        self.read.len() >= (desk.committee().two_thirds() - 1).min(SWEPT_PEERS / 2)
     }
 
     /// Notes a block that has just come up, if its chunk is not here.
@@ -110,7 +121,7 @@ impl Repair {
         desk: &Desk,
         block: BlockId,
         age: i64,
-        hint: Option<ValidatorIndex>,
+        lister: Option<ValidatorIndex>,
         tries: u32,
     ) -> bool {
         let missing = !desk.chunks.contains(&block) && !self.given_up.contains(&block);
@@ -119,9 +130,11 @@ impl Repair {
         } else if missing {
             self.gaps_seen += 1;
             let tries =
-                if hint.is_some() && self.doubtful.contains(&block) { TRIES } else { tries };
-            let gap = Gap { age, hint, due_at: desk.now + GRACE_MS, tries, restoring: false };
-            self.gaps.entry(block).or_insert(gap);
+                if lister.is_some() && self.doubtful.contains(&block) { TRIES } else { tries };
+            let (listers, due_at) = (Vec::new(), desk.now + GRACE_MS);
+            let gap = Gap { age, listers, due_at, tries, restoring: false };
+            let gap = self.gaps.entry(block).or_insert(gap);
+            gap.listers.extend(lister.filter(|lister| !gap.listers.contains(lister)));
         }
         missing
     }
@@ -142,7 +155,9 @@ impl Repair {
         let drawn = desk.committee().draw(&Digest::of("sweep", &(desk.me, desk.now)), peers + 1);
         let room = (2 * SWEPT_PEERS).saturating_sub(self.sweeps.len()).min(peers);
         let sweep = |peer| Sweep { peer, before: None, pages: 0, tries: 0, depth };
-        self.sweeps.extend(drawn.into_iter().filter(|&peer| peer != desk.me).take(room).map(sweep));
+        let read = |peer: &_| depth == Depth::Thorough && self.read.contains(peer);
+        let unread = drawn.into_iter().filter(|peer| *peer != desk.me && !read(peer));
+        self.sweeps.extend(unread.take(room).map(sweep));
     }
 
     pub fn on_inventory(
@@ -168,6 +183,8 @@ impl Repair {
                 tries: 0,
                 ..sweep
             });
+        } else if sweep.depth == Depth::Thorough {
+            self.read.insert(from);
         }
         self.read_on(desk);
     }
@@ -186,26 +203,37 @@ impl Repair {
     /// `result` is the size of the bundle that was rebuilt.
     pub fn on_restored(&mut self, desk: &mut Desk, block: BlockId, result: Result<u64, Missing>) {
         let Some(mut gap) = self.gaps.remove(&block) else { return };
-        tracing::debug!(?block, ?result, gap.hint, gap.tries, "a repair has ended");
+        tracing::debug!(?block, ?result, ?gap.listers, gap.tries, "a repair has ended");
         self.budget.charge(desk.now, result.unwrap_or(0) / BYTES_PER_MS);
-        match (result, gap.hint) {
-            (Ok(_), _) => _ = desk.meters.chunks_restored.inc(),
-            (Err(Missing::BadEncoding | Missing::Expired), _) => self.given_up.insert(block, (), 1),
-            // The peer listed a block that nobody knows, so its list is not worth the budget.
-            (Err(Missing::Unknown), Some(liar)) if gap.tries > 0 => {
-                self.sweeps.retain(|sweep| sweep.peer != liar);
-                self.gaps.retain(|_, gap| gap.restoring || gap.hint != Some(liar));
-                self.sweep(desk, 1, Depth::Thorough);
+        match result {
+            Ok(_) => _ = desk.meters.chunks_restored.inc(),
+            Err(Missing::BadEncoding | Missing::Expired) => self.given_up.insert(block, (), 1),
+            Err(Missing::Unknown) if gap.tries > 0 && !self.doubtful.contains(&block) => {
+                self.doubtful.insert(block, (), 1);
+                self.disbelieve(&gap.listers);
             }
-            // A block that was never saved cannot be rebuilt. Spot checks bring back any other.
-            (Err(_), _) if gap.tries + 1 >= TRIES => self.doubtful.insert(block, (), 1),
-            (Err(_), _) => {
-                (gap.due_at, gap.restoring) = (desk.now + (500 << gap.tries), false);
-                gap.tries += 1;
+            Err(Missing::Unknown | Missing::Scarce) if gap.tries + 1 >= TRIES => {
+                self.doubtful.insert(block, (), 1);
+            }
+            // Any other failure says nothing about the block, however often it comes.
+            Err(_) => {
+                gap.due_at = desk.now + (500 << gap.tries.min(TRIES - 2));
+                (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
                 self.gaps.insert(block, gap);
             }
         }
         self.restore(desk);
+    }
+
+    /// These peers listed a block that nobody knows, so their lists are not worth the budget.
+    fn disbelieve(&mut self, liars: &[ValidatorIndex]) {
+        self.read.retain(|peer| !liars.contains(peer));
+        self.sweeps.retain(|sweep| !liars.contains(&sweep.peer));
+        self.asked.take_if(|(sweep, _)| liars.contains(&sweep.peer));
+        self.gaps.retain(|_, gap| {
+            let others = gap.listers.iter().any(|lister| !liars.contains(lister));
+            others || gap.listers.is_empty() || gap.restoring
+        });
     }
 
     fn restore(&mut self, desk: &mut Desk) {
@@ -213,15 +241,15 @@ impl Repair {
         while restoring < MOST_RESTORING && desk.synced() {
             let due =
                 self.gaps.iter_mut().filter(|(_, gap)| !gap.restoring && gap.due_at <= desk.now);
-            let Some((&block, gap)) = due.min_by_key(|(_, gap)| (gap.tries, gap.age)) else {
-                return;
-            };
+            // A second try does not wait, because it is what finds a false inventory out.
+            let next = due.min_by_key(|(_, gap)| (gap.tries.max(1), gap.age));
+            let Some((&block, gap)) = next else { return };
             if desk.chunks.contains(&block) {
                 self.gaps.remove(&block);
             } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
                 gap.restoring = true;
                 restoring += 1;
-                desk.chore(Chore::Restore(block, gap.hint));
+                desk.chore(Chore::Restore(block, gap.listers.first().copied()));
             } else {
                 return;
             }
@@ -237,7 +265,9 @@ impl Repair {
         {
             self.sweeps.push_back(Sweep { tries: sweep.tries + 1, ..sweep });
         }
-        if desk.now >= self.spot_check_at {
+        if self.sweeps.is_empty() && self.asked.is_none() && !self.read_enough(desk) {
+            self.sweep(desk, SWEPT_PEERS, Depth::Thorough);
+        } else if desk.now >= self.spot_check_at {
             self.sweep(desk, 1, Depth::Spot);
         }
         self.read_on(desk);

@@ -108,10 +108,6 @@ impl Spreading {
         }
     }
 
-    fn ask_again(&self, desk: &mut Desk, to: To) {
-        desk.send(to, &Message::AskReceipt { block: self.block, period: self.period() });
-    }
-
     pub fn on_receipt(&mut self, desk: &mut Desk, from: ValidatorIndex, receipt: &Receipt) {
         let first = self.heard.insert(from);
         if self.barred.contains(from) {
@@ -133,7 +129,10 @@ impl Spreading {
             self.certify(desk);
         } else if first {
             // Another backer was on the other side of a period's end.
-            self.ask_again(desk, To::One(from));
+            desk.send(
+                To::One(from),
+                &Message::AskReceipt { block: self.block, period: self.period() },
+            );
         }
     }
 
@@ -208,9 +207,7 @@ impl Spreading {
             self.encoding = None;
         } else if !self.certifying {
             desk.meters.done("covered");
-            self.send(desk, |holder| !self.heard.contains(holder));
-            let unsigned = self.heard.iter().filter(|&holder| !self.receipts.contains(holder));
-            self.ask_again(desk, To::Some(unsigned.collect()));
+            self.send(desk, |one| !self.receipts.contains(one) && !self.barred.contains(one));
             self.patience_ms *= 2;
             self.cover_at = desk.now + self.patience_ms;
         }

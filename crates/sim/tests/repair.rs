@@ -1,0 +1,108 @@
+//! An operator wipes the next validator when repair says "done", so it must not say so early.
+
+use lattice_host::Lane;
+use lattice_protocol::{BlockId, Order, decode, encode};
+use lattice_sim::{Fate, Packet, Setup, World, simulate};
+use lattice_validator::wire::Message;
+
+const VICTIM: u16 = 3;
+
+fn wipe(world: &mut World) {
+    let machine = world.machine(VICTIM);
+    machine.kill();
+    machine.disk.wipe();
+    machine.start();
+}
+
+fn to_victim(packet: &Packet) -> Option<Message> {
+    let wanted = packet.to == VICTIM && matches!(packet.lane, Lane::Duty | Lane::Bulk);
+    decode(&packet.bytes).ok().filter(|_| wanted)
+}
+
+/// For two minutes the wiped validator hears none of the messages that are `lost`.
+fn outlasts_the_loss_of(lost: fn(Message) -> bool) {
+    simulate(&Setup::new(8, 4), async |world| {
+        let truth = world.finalize_one(0).await;
+        world.run_for(5000).await;
+        world.net().surrender(move |packet| {
+            if to_victim(packet).is_some_and(lost) { Fate::Lose } else { Fate::Deliver }
+        });
+        wipe(world);
+        for _ in 0..120 {
+            world.run_for(1000).await;
+            let done = world.handle(VICTIM).is_some_and(|one| one.status().repair.missing == 0);
+            world.require(!done, "repair is not done while the chunk is missing");
+        }
+        world.net().release();
+        world.expect_health(60_000).await;
+        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+    })
+    .unwrap();
+}
+
+#[test]
+fn repair_is_not_done_while_no_chunk_arrives() {
+    outlasts_the_loss_of(|message| matches!(message, Message::Chunk { .. }));
+}
+
+#[test]
+fn repair_is_not_done_while_no_inventory_arrives() {
+    outlasts_the_loss_of(|message| matches!(message, Message::Inventory { .. }));
+}
+
+/// The liar is the first to list a real block, so that it would be dropped with its inventions.
+#[test]
+fn a_false_inventory_hides_no_real_block() {
+    simulate(&Setup::new(9, 4), async |world| {
+        let truth = world.finalize_one(0).await;
+        world.run_heights(40).await;
+        let asked = std::sync::Arc::new(parking_lot::Mutex::new(None));
+        let liar = asked.clone();
+        world.net().surrender(move |packet| match to_victim(packet) {
+            Some(Message::Inventory { .. })
+                if *liar.lock().get_or_insert(packet.from) == packet.from =>
+            {
+                Fate::Lose
+            }
+            // The real block's first try fails, so it is still waiting when the liar is caught.
+            Some(Message::Chunk { .. }) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        wipe(world);
+        world.expect("an inventory is asked for", 60_000, |_| asked.lock().is_some()).await;
+        let blocks = vec![truth.id(), BlockId([7; 32])];
+        let bytes = encode(&Message::Inventory { blocks, next: None }).into();
+        let from = asked.lock().unwrap_or_default();
+        world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
+        world.run_for(12_000).await;
+        world.net().release();
+        world.expect_health(60_000).await;
+        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_saved_block_outlives_its_producers_key() {
+    simulate(&Setup::new(10, 4), async |world| {
+        world.run_heights(1).await;
+        // Its parent is never handed in, so it is saved but never included.
+        let producer = world.producers[0].clone();
+        let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+        producer.hand_in(&truth);
+        world.expect("it is saved", 10_000, |world| world.checker().saved().len() == 1).await;
+
+        let (chain, successor) = (producer.chain.name.clone(), world.registrar.identity().public());
+        let order = Order::SetProducers { chain, sequence: 0, producers: vec![successor] };
+        let handle = world.handle(0).unwrap();
+        handle.submit_order(producer.sign(order)).unwrap();
+        let replaced = |_: &World| handle.state().chains().all(|chain| chain.sequence == 1);
+        world.expect("the key is replaced", 10_000, replaced).await;
+
+        wipe(world);
+        world.expect_health(120_000).await;
+        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+        world.expect_intact(VICTIM, &truth).await;
+    })
+    .unwrap();
+}

@@ -1,0 +1,49 @@
+//! Whoever has seen a producer's signed header can hand it in again. That must not cost the chain.
+
+use bytes::Bytes;
+use lattice_sim::{Flaw, Setup, Truth, World, simulate};
+use lattice_validator::{Declined, HandIn};
+
+/// More than a chain's token bucket holds.
+const REPLAYS: usize = 100;
+
+async fn hand_in(world: &World, truth: &Truth, bundle: Bytes) -> Vec<Result<(), Declined>> {
+    let ask = async |backer| {
+        let (header, bundle) = (truth.header.clone(), bundle.clone());
+        let hand_in = HandIn { header, backers: vec![0, 1], bundle };
+        world.handle(backer).unwrap().hand_in(hand_in).await.map(drop)
+    };
+    futures::future::join_all([ask(0), ask(1)]).await
+}
+
+#[test]
+fn junk_under_an_honest_header_neither_blocks_nor_charges_its_chain() {
+    simulate(&Setup::new(11, 4), async |world| {
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        for _ in 0..REPLAYS {
+            for answer in hand_in(world, &truth, vec![7; truth.bundle.len()].into()).await {
+                assert!(matches!(answer, Err(Declined::WrongBundle)), "{answer:?}");
+            }
+        }
+        hand_in(world, &truth, truth.bundle.clone()).await.into_iter().for_each(Result::unwrap);
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_producers_one_mistake_is_charged_once() {
+    simulate(&Setup::new(12, 4), async |world| {
+        world.run_heights(1).await;
+        let producer = world.producers[0].clone();
+        let mistake = producer.make(producer.tip(), Some(Flaw::WrongHead));
+        for _ in 0..REPLAYS {
+            for answer in hand_in(world, &mistake, mistake.bundle.clone()).await {
+                assert!(matches!(answer, Err(Declined::Invalid(_))), "{answer:?}");
+            }
+        }
+        let truth = producer.make(producer.tip(), None);
+        hand_in(world, &truth, truth.bundle.clone()).await.into_iter().for_each(Result::unwrap);
+    })
+    .unwrap();
+}
