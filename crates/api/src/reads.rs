@@ -12,7 +12,7 @@ use lattice_client::{
 use lattice_log::{Finalized, Mode};
 use lattice_protocol::{BlockId, ChainName, Proof, Roster, Rules, RulingKind};
 use lattice_relay::{Chain, Event, State};
-use lattice_validator::{Known, Missing, Status};
+use lattice_validator::{Known, Status};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::broadcast::error::RecvError, time::timeout};
 
@@ -32,8 +32,7 @@ impl Api {
 
     /// A validator that is cut off cannot tell that it is behind, except by its clock.
     fn is_current(&self, status: &Status) -> bool {
-        let params = self.validator.roster().params();
-        status.synced && status.lag_ms <= 5000 + 4 * u64::from(params.pace_ms + params.patience_ms)
+        status.synced && status.lag_ms <= self.validator.roster().params().stall_ms()
     }
 
     /// Each final relay block from now on. `None` stands for some that were missed.
@@ -220,12 +219,7 @@ impl Reads for Api {
             self.readiness()?;
             return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
         }
-        match self.validator.final_block(name, number).await {
-            Ok(known) => ending(known),
-            // It exists, so this is no denial.
-            Err(Missing::Unknown) => Err(Code::Unavailable.because("its proof is not here yet")),
-            Err(missing) => Err(problems::missing(missing)),
-        }
+        ending(self.validator.final_block(name, number).await.map_err(problems::missing)?)
     }
 
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {

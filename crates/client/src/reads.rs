@@ -194,11 +194,6 @@ impl Client {
         only_final(self.ruling(id).await?)
     }
 
-    /// Waits for a block's verified finality proof. It fails only if the block provably has none.
-    pub async fn wait_final(&self, id: BlockId) -> Result<Proof, Error> {
-        only_final(self.wait_ruling(id).await)
-    }
-
     /// Waits, through any outage, for the verified proof of a block's end.
     pub async fn wait_ruling(&self, id: BlockId) -> Proof {
         self.watch(|at, wait| self.ruling_at(at, id, wait)).await

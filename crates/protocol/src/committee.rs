@@ -71,11 +71,6 @@ impl Committee {
         (usize::from(validator) + self.rotation(block)) % self.size
     }
 
-    /// The inverse of [`Self::chunk_of`].
-    pub fn holder_of(self, block: &BlockId, chunk: usize) -> ValidatorIndex {
-        ((chunk + self.size - self.rotation(block)) % self.size) as ValidatorIndex
-    }
-
     fn rotation(self, block: &BlockId) -> usize {
         (Digest(block.0).number() % self.size as u64) as usize
     }

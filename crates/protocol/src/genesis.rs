@@ -76,6 +76,11 @@ pub struct Params {
 }
 
 impl Params {
+    /// A validator whose newest relay block is older than this is cut off, or the log has stalled.
+    pub fn stall_ms(&self) -> u64 {
+        5000 + 4 * u64::from(self.pace_ms + self.patience_ms)
+    }
+
     /// The usual settings for a log with this pace.
     pub fn paced(pace_ms: u32) -> Self {
         Self {

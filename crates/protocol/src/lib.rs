@@ -37,7 +37,7 @@ pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
 pub use proof::{Finalization, Proof, ProofError, Ruling, RulingKind, Seal};
 pub use roster::{EngineDigest, EngineFinalization, EngineScheme, Roster};
 pub use saved::{Receipt, Receipts, SavedCertificate};
-pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement, Verified};
+pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
 pub use ticket::{Approval, BOOK_PAGES, BOOK_TICKETS, Book, Claim, Preimage, Serial, Tickets};
 pub use timeline::Timeline;

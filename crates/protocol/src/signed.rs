@@ -3,7 +3,6 @@
 use crate::{Digest, Entry, PublicKey, Roster, Signature, SigningKey, ValidatorIndex, keys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::ops::Deref;
 
 /// Something that can be signed.
 pub trait Statement: BorshSerialize {
@@ -18,24 +17,6 @@ pub trait ByValidator: Statement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the signature on a {0} is not valid for this network")]
 pub struct BadSignature(pub &'static str);
-
-/// A value whose signatures have been checked. Only this crate makes one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verified<T>(pub(crate) T);
-
-impl<T> Verified<T> {
-    pub fn into_inner(self) -> T {
-        self.0
-    }
-}
-
-impl<T> Deref for Verified<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0
-    }
-}
 
 /// A validator's statement with its signature.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -52,10 +33,6 @@ impl<T: ByValidator> Signed<T> {
     pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
         let member = roster.member(self.body.validator()).ok_or(BadSignature(T::KIND))?;
         check(roster, &member.identity, &self.body, &self.signature)
-    }
-
-    pub fn verify(self, roster: &Roster) -> Result<Verified<Self>, BadSignature> {
-        self.check(roster).map(|()| Verified(self))
     }
 }
 
@@ -75,10 +52,6 @@ impl<T: Statement> KeySigned<T> {
 
     pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
         check(roster, &self.key, &self.body, &self.signature)
-    }
-
-    pub fn verify(self, roster: &Roster) -> Result<Verified<Self>, BadSignature> {
-        self.check(roster).map(|()| Verified(self))
     }
 }
 

@@ -28,7 +28,9 @@ fn thresholds_at_600() {
         (all.faulty(), all.two_thirds(), all.quorum(), all.data_chunks()),
         (200, 400, 401, 200)
     );
-    assert!(all.indices().all(|v| all.holder_of(&BLOCK, all.chunk_of(&BLOCK, v)) == v));
+    let chunks =
+        std::collections::BTreeSet::from_iter(all.indices().map(|v| all.chunk_of(&BLOCK, v)));
+    assert!(chunks.into_iter().eq(0..600));
 }
 
 #[test]

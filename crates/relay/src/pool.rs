@@ -77,6 +77,22 @@ struct Waiting {
 
 type Room = Arc<BTreeMap<Key, Waiting>>;
 
+fn candidate(entry: &Entry) -> Option<&Candidate> {
+    if let Entry::Candidate(candidate) = entry { Some(candidate) } else { None }
+}
+
+/// The highest block of the chain that has most. An honest backer sends whatever it has saved, and
+/// a producer can have it save any number of blocks whose parents never come.
+fn surplus_candidate(room: &BTreeMap<Key, Waiting>) -> Option<Key> {
+    let mut chains = BTreeMap::<_, Vec<_>>::new();
+    for (&key, waiting) in room {
+        let header = &candidate(&waiting.entry)?.header.body;
+        chains.entry(&header.chain).or_default().push((header.number, key));
+    }
+    let (_, key) = chains.into_values().max_by_key(Vec::len)?.into_iter().max()?;
+    Some(key)
+}
+
 /// Clones are cheap, so a block can be built on a worker.
 #[derive(Clone)]
 pub struct Pool {
@@ -112,7 +128,7 @@ impl Pool {
         let (kind, key) = classify(&entry);
         let room = self.rooms[kind as usize].get(&from);
         let full = room.is_some_and(|room| room.len() >= kind.room() && !room.contains_key(&key));
-        if full || self.is_shunned(state, from, kind as usize) {
+        if full && kind != Kind::Candidate || self.is_shunned(state, from, kind as usize) {
             self.dropped += 1;
             return;
         }
@@ -125,7 +141,12 @@ impl Pool {
             return;
         }
         let waiting = Waiting { entry: Arc::new(entry), since_height: state.height() };
-        Arc::make_mut(self.rooms[kind as usize].entry(from).or_default()).insert(key, waiting);
+        let room = Arc::make_mut(self.rooms[kind as usize].entry(from).or_default());
+        room.insert(key, waiting);
+        if full && let Some(surplus) = surplus_candidate(room) {
+            room.remove(&surplus);
+            self.dropped += 1;
+        }
     }
 
     /// One genuine order for each chain, so that no owner can crowd out another.
@@ -225,9 +246,6 @@ impl Pool {
     /// Puts parents first and suspects last, and checks the saved certificates as one batch. The
     /// fullest certificates go first: they tend to have the same signers, and so to share a pairing.
     fn prepare_candidates(&self, state: &State, waiting: &mut [(ValidatorIndex, &Entry)]) {
-        fn candidate(entry: &Entry) -> Option<&Candidate> {
-            if let Entry::Candidate(candidate) = entry { Some(candidate) } else { None }
-        }
         waiting.sort_by_cached_key(|(_, entry)| {
             let Candidate { header, saved, .. } = candidate(entry)?;
             let chain = state.chain(&header.body.chain)?;

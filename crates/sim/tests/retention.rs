@@ -3,7 +3,7 @@
 use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
 use lattice_host::Lane;
 use lattice_protocol::encode;
-use lattice_sim::{Fate, Machine, Packet, Setup, World, simulate};
+use lattice_sim::{Fate, Machine, Packet, Setup, World, fuzz::get, simulate};
 use lattice_validator::{Missing, wire::Message};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -85,6 +85,24 @@ fn asking_for_receipts_keeps_no_chunk_past_its_day() {
 
         sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
         world.require(!world.holds(1, &truth), "its space is freed");
+    })
+    .unwrap();
+}
+
+/// Proofs are kept for a second day.
+#[test]
+fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(14, 4) }, async |world| {
+        let block = world.finalize_one(0).await.id();
+        let final_ms = world.now_ms();
+        sleep_until(world, final_ms + 26 * HOUR_MS).await;
+        assert_eq!(get(world, &format!("/v1/blocks/{block}/bundle")).await, Some(410));
+        assert_eq!(get(world, &format!("/v1/blocks/{block}/proof")).await, Some(200));
+
+        sleep_until(world, final_ms + 50 * HOUR_MS).await;
+        assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
+        assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
+        assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
     })
     .unwrap();
 }

@@ -144,3 +144,41 @@ impl Gate {
         BeaconShare::new(&self.roster, &self.keys, height).filter(|_| height <= finalized)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use lattice_protocol::{Params, deal};
+    use lattice_store::disk::{SimDisk, WithDisk};
+
+    #[test]
+    fn it_refuses_a_contradiction_during_the_write_and_after_a_power_cut() {
+        deterministic::Runner::default().start(async |mut context| {
+            let founded = deal(&mut context, 4, Params::paced(500), vec![], |_| Default::default());
+            let (roster, disk) = (Roster::new(founded.genesis).unwrap(), SimDisk::new(0));
+            let open = async |run| {
+                let config = lattice_store::Config {
+                    name: "gate".into(),
+                    segment_bytes: 1000,
+                    segment_ms: 1,
+                };
+                let shelf = Shelf::open(WithDisk::new(context.child(run), disk.clone()), config);
+                Gate::new(roster.clone(), founded.validators[0].clone(), 0, shelf.await.unwrap())
+            };
+            let (gate, block) = (open("first").await, BlockId([1; 32]));
+            let both = [Verdict::Invalid, Verdict::Valid].map(|one| gate.record(block, one, 9));
+            let answers = futures::future::join_all(both).await;
+            let [Ok(recorded), Err(Error::Contradiction(_))] = &answers[..] else {
+                panic!("{answers:?}");
+            };
+            assert!(gate.backing(recorded, 0).is_none());
+
+            disk.crash();
+            let gate = open("second").await;
+            let answer = gate.record(block, Verdict::Valid, 9).await;
+            assert!(matches!(answer, Err(Error::Contradiction(_))), "{answer:?}");
+            assert_eq!(gate.recall(block).map(|recorded| recorded.verdict), Some(Verdict::Invalid));
+        });
+    }
+}

@@ -132,9 +132,7 @@ impl Handle {
     pub fn may_hand_in(&self, header: &SignedHeader) -> Result<(), Declined> {
         let state = self.synced_state().map_err(|_| Declined::NotSynced)?;
         // While the log stands still, taking blocks would only build a backlog.
-        let params = self.roster().params();
-        let stall_ms = 5000 + 4 * u64::from(params.pace_ms + params.patience_ms);
-        if self.0.local_ms() > state.time_ms() + stall_ms {
+        if self.0.local_ms() > state.time_ms() + self.roster().params().stall_ms() {
             return Err(Declined::NotSynced);
         }
         backing::admit(self.roster(), &state, self.0.me, header)
@@ -234,7 +232,12 @@ impl Handle {
         let query = Query::Final(chain.clone(), number);
         match self.0.archive.get(&query).await {
             Some(record) => Ok(record.known(None)),
-            None => Ok(self.lookup(query, None).await?.known(None)),
+            None => match self.lookup(query, None).await {
+                Ok(record) => Ok(record.known(None)),
+                // It is final, so its record was filed once.
+                Err(Missing::Unknown) => Err(Missing::Expired),
+                Err(other) => Err(other),
+            },
         }
     }
 

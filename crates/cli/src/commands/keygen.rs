@@ -29,9 +29,8 @@ fn host_and_port(text: &str) -> Result<String, &'static str> {
 }
 
 fn url(text: &str) -> Result<String, &'static str> {
-    let sound = text.starts_with("http://") || text.starts_with("https://");
-    let url = sound.then(|| text.trim_end_matches('/').into());
-    url.ok_or("expected something like http://relay.example.org:7480")
+    let url = text.starts_with("http://").then(|| text.trim_end_matches('/').into());
+    url.ok_or("expected something like http://relay.example.org:7480; clients speak no TLS")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

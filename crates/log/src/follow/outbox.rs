@@ -32,12 +32,29 @@ pub struct Outbox {
     due_ms: Option<u64>,
 }
 
+/// Clients can have a validator submit candidates and orders, and a key's holder can sign one in
+/// endless ways. So one waits for each block, and one for each chain, or they would crowd out the
+/// validator's own entries.
+fn id(entry: &Entry) -> Digest {
+    match entry {
+        Entry::Candidate(candidate) => Digest::of("outbox block", &candidate.header.body),
+        Entry::Order(order) => Digest::of("outbox chain", order.body.chain()),
+        _ => Digest::of("outbox", entry),
+    }
+}
+
 impl Outbox {
     /// Returns how many entries were given up to make room.
     pub fn add(&mut self, entry: Entry, now_ms: u64) -> u64 {
-        let id = Digest::of("outbox", &entry);
+        let id = id(&entry);
         if !self.ids.insert(id) {
-            return 0;
+            // The later candidate may have a wider or a newer certificate.
+            let replaced = |old: &Waiting| {
+                old.id == id && matches!(entry, Entry::Candidate(_)) && old.entry != entry
+            };
+            let place = self.waiting.iter().position(replaced);
+            let Some(old) = place.and_then(|place| self.waiting.remove(place)) else { return 0 };
+            self.bytes -= old.bytes;
         }
         let bytes = borsh::object_length(&entry).unwrap_or(0);
         self.bytes += bytes;
@@ -108,5 +125,29 @@ impl Outbox {
             }
             keep
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Order;
+    use lattice_relay::testing::{Net, chain};
+
+    #[test]
+    fn endless_variants_of_a_candidate_or_an_order_take_one_place_each() {
+        let (net, mut outbox) = (Net::new(4, 1), Outbox::default());
+        let mut candidate = net.candidate(net.header(&chain(0), 0));
+        let order = Order::SetProducers { chain: chain(0), sequence: 0, producers: Vec::new() };
+        let Entry::Order(mut order) = net.order(&net.identity(0), order) else { unreachable!() };
+        outbox.add(net.claim(0, 0), 0);
+        for variant in 0..2 * MAX_ENTRIES as u32 {
+            candidate.backings[0].body.cost_ms = variant;
+            order.signature.0[..4].copy_from_slice(&variant.to_le_bytes());
+            assert_eq!(outbox.add(Entry::Candidate(Box::new(candidate.clone())), 0), 0);
+            assert_eq!(outbox.add(Entry::Order(order.clone()), 0), 0);
+        }
+        assert_eq!(outbox.waiting.len(), 3);
+        assert_eq!(outbox.waiting[2].entry, Entry::Candidate(Box::new(candidate)));
     }
 }

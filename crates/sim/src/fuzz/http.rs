@@ -86,6 +86,22 @@ pub fn over_http(seed: u64, requests: u64) -> Result<Summary, Failure> {
     })
 }
 
+/// The status code with which validator 0 answers a well-formed `GET`.
+pub async fn get(world: &mut World, path: &str) -> Option<u16> {
+    let (_server, address) = serve(world, Arc::default()).ok()?;
+    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\n\r\n");
+    let client = thread::spawn(move || {
+        let (mut stream, mut line) = (TcpStream::connect(address).ok()?, *b"HTTP/1.1 000");
+        stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut line)).ok()?;
+        str::from_utf8(&line[9..]).ok()?.parse().ok()
+    });
+    while !client.is_finished() {
+        world.run_for(1).await;
+        thread::sleep(Duration::from_millis(1));
+    }
+    client.join().ok()?
+}
+
 async fn stock(world: &mut World, seed: u64) -> Stock {
     let block = world.finalize_one(0).await;
     let (handle, mut candidate) = (world.handle(0).expect("it is up"), None);

@@ -54,7 +54,10 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
     }
     for rules in &chain.schedule {
         let Limits { fuel, memory_bytes, bundle_bytes } = rules.limits;
-        writeln!(text, "  rules     {} from #{}", rules.hash, rules.from_number)?;
+        // When the rules of the next block began is not kept.
+        let when =
+            if rules.from_number > chain.finalized.number + 1 { "from" } else { "in force at" };
+        writeln!(text, "  rules     {} {when} #{}", rules.hash, rules.from_number)?;
         let limits =
             format!("{fuel} fuel, {memory_bytes} bytes of memory, {bundle_bytes} a bundle");
         writeln!(text, "            {limits}")?;

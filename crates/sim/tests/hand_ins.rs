@@ -1,7 +1,7 @@
-//! Whoever has seen a producer's signed header can hand it in again. That must not cost the chain.
+//! Hand-ins that are meant to keep an honest block off the log.
 
 use bytes::Bytes;
-use lattice_sim::{Flaw, Setup, Truth, World, simulate};
+use lattice_sim::{Conduct, Flaw, Setup, Truth, World, simulate};
 use lattice_validator::{Declined, HandIn};
 
 /// More than a chain's token bucket holds.
@@ -44,6 +44,26 @@ fn a_producers_one_mistake_is_charged_once() {
         }
         let truth = producer.make(producer.tip(), None);
         hand_in(world, &truth, truth.bundle.clone()).await.into_iter().for_each(Result::unwrap);
+    })
+    .unwrap();
+}
+
+/// They are valid, so they are backed and saved, and then wait in the leaders' pools.
+#[test]
+fn blocks_whose_parents_never_come_crowd_out_no_other_chain() {
+    simulate(&Setup { chains: vec![Conduct::Honest; 2], ..Setup::new(15, 4) }, async |world| {
+        let hog = world.producers[1].clone();
+        let missing = hog.make(hog.tip(), None).header.body.tip();
+        for _ in 0..100 {
+            hog.hand_in_to(&hog.make(missing, None), vec![0, 1, 2, 3]);
+            world.run_for(500).await;
+        }
+        world
+            .require(world.checker().saved().len() > 70, "more are saved than a pool has room for");
+        let producer = world.producers[0].clone();
+        let truth = producer.make(producer.tip(), None);
+        producer.hand_in(&truth);
+        world.expect("it is final", 6000, |world| world.checker().is_final(truth.id())).await;
     })
     .unwrap();
 }
