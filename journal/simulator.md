@@ -112,8 +112,8 @@ three new ones, a short fuzz and the scripted tests take 43 CPU-seconds in `carg
 ## Ten thousand seeds
 
 After 2,200 clean seeds we expected 10,000 to be a formality. Seeds 100000 to 109999, on commit
-02d6b2c, failed 22 times. Each was replayed on that commit with only the remedy applied, since any
-other change makes a seed another run.
+02d6b2c, failed 22 times. Any change can make a seed another run, so the remedies were first tried
+on that commit, where all but the two double votes and one of the repairs then passed.
 
 | seeds | what happened | remedy |
 |---|---|---|
