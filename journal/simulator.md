@@ -42,17 +42,16 @@ repair, and all came from blocks that were *never* saved, which anyone with one 
 | 1 of 300 harsher seeds | 65 such blocks still took over two minutes. | The wait is 1 s once two thirds have answered. |
 | 1 of 120 fuzzing runs | Each spot check found some 30 new ones and tried each six times, so some validator was always repairing. | A spot check's finds get one try. |
 
-What remains: with a silent third, "never saved" and "its honest holders are slow" look the same.
-So "repair is done" can be said while a block that was saved, but could not be fetched in six
-tries, is still being retried in the background.
+These fixes went too far: repair could say "done" with a saved block still missing.
+[changed-tests.md](changed-tests.md) tells how that was found and mended.
 
 ## Where the test was wrong
 
 - One seed stalled for ever with 2 liars among 6. That is within the safety bound, but progress
   needs their help, so the plan has them repent after the storm. Both had voted twice and then
   crashed; shown their own forged votes, they fenced themselves (R12), and no quorum was left. The
-  design does not promise progress there. `Plan::promises_progress` now names exactly that case,
-  and such plans are checked for safety only.
+  design does not promise progress there, and for a while such plans were checked for safety only.
+  Now a liar hides those votes from its own validator, and every plan must make progress.
 - The crash-at-every-sending test left its last crash armed after the script had stopped restarting
   the victim. Now that crash still strikes, and the victim is restarted.
 - The 24-hour test let the producer draw its backers, and a backer gives itself its chunk. When

@@ -10,6 +10,7 @@ from history import History, block_of
 
 LAG_S = 60
 HEALTHY_WAIT_S = 6
+WHOLE_AGAIN_S = 90
 WINDOW, BURST = 16, 16
 # A server owes answers once it and a quorum have been left alone this long.
 SETTLED_S = 10
@@ -379,6 +380,14 @@ def everything_recovers_by_itself(h, verify):
     for e in h.answers("/v1/status"):
         if (e["got"].get("validator") or {}).get("alarms"):
             yield f"an alarm: {brief(e)}"
+    whole = [e for e in h.answers("/v1/status") if e["at"] in h.honest and e["got"]["synced"]]
+    whole = [e for e in whole if not e["got"]["validator"]["chunks_missing"]]
+    for undone in h.of["undone"]:
+        start, end = undone["t"], undone["t"] + WHOLE_AGAIN_S
+        for name in h.honest.intersection(undone["victims"]):
+            struck = any(name in e["victims"] and start < e["t"] < end for e in h.of["fault"])
+            if not struck and not any(e["at"] == name and start < e["t"] < end for e in whole):
+                yield f"{name} still lacked chunks {WHOLE_AGAIN_S} s after it came back at {start} s"
 
 
 @promise(19)

@@ -60,6 +60,11 @@ def final_without_quorum(events):
     events.insert(1, dict(kind="undone", victims=everybody, t=events[-1]["t"]))
 
 
+def chunks_stay_missing(events):
+    for e in answers(events, "/v1/status", at="v0"):
+        e["got"]["validator"]["chunks_missing"] = 1
+
+
 TAMPERINGS = [
     (0, "the run stops early", lambda r: r.remove(of(r, "finished")[0])),
     (1, "other bytes", lambda r: last(r, "/bundle").update(sha256=OTHER)),
@@ -83,6 +88,7 @@ TAMPERINGS = [
     (16, "no rate limit", all_at_once),
     (17, "no Retry-After", lambda r: last(r, "/status").update(status=503)),
     (18, "a validator dies", lambda r: r.append(dict(kind="died", at="v0", code=70, t=r[-1]["t"]))),
+    (18, "chunks stay missing", chunks_stay_missing),
     (19, "final without a quorum", final_without_quorum),
 ]
 

@@ -15,15 +15,16 @@ use tokio::{
 const BYTES: usize = 64 << 20;
 
 /// An echo server with room for one body each way.
-async fn echo(fair_time: Duration) -> SocketAddr {
+async fn echo(fair_time: Duration) -> (SocketAddr, Arc<Limits>) {
     let [uploads, downloads] =
         ["uploads", "downloads"].map(|name| Seats::new(name, BYTES, fair_time));
     let limits = Arc::new(Limits { uploads, downloads, ..Limits::default() });
+    let watched = limits.clone();
     let route = post(async move |body: Body| send(&limits, receive(&limits, body, BYTES).await?.0));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(serve(listener, Router::new().route("/", route)));
-    address
+    (address, watched)
 }
 
 /// Returns once the server has begun to read the body, or to answer.
@@ -51,33 +52,35 @@ async fn ping(server: SocketAddr) -> reqwest::Response {
 
 #[tokio::test]
 async fn bodies_that_are_only_promised_shut_nobody_out() {
-    let server = echo(Duration::MAX).await;
+    let (server, _) = echo(Duration::MAX).await;
     let _promised = (begin(server, BYTES).await, begin(server, BYTES).await);
     assert_eq!(ping(server).await.text().await.unwrap(), "ping");
 }
 
 #[tokio::test]
 async fn a_stalled_upload_keeps_its_seat_only_for_its_fair_time() {
-    let stall = async |server| {
+    let stall = async |fair_time| {
+        let (server, limits) = echo(fair_time).await;
         let (mut stream, _) = begin(server, BYTES).await;
         stream.write_all(&vec![0; BYTES - 1]).await.unwrap();
-        stream
+        while limits.uploads.taken() < BYTES {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        (server, stream)
     };
-    let server = echo(Duration::MAX).await;
-    let _stalled = stall(server).await;
+    let (server, _stalled) = stall(Duration::MAX).await;
     let turned_away = ping(server).await;
     assert_eq!(turned_away.headers()["retry-after"], "1");
     assert_eq!(turned_away.json::<Problem>().await.unwrap().code, Code::Busy);
 
-    let server = echo(Duration::ZERO).await;
-    let mut stalled = stall(server).await;
+    let (server, mut stalled) = stall(Duration::ZERO).await;
     assert_eq!(ping(server).await.text().await.unwrap(), "ping");
     assert_eq!(status(&mut stalled).await, "429");
 }
 
 #[tokio::test]
 async fn a_client_that_does_not_read_is_cut_off_for_another() {
-    let server = echo(Duration::ZERO).await;
+    let (server, _) = echo(Duration::ZERO).await;
     let (mut idle, _) = begin(server, BYTES).await;
     idle.write_all(&vec![7; BYTES]).await.unwrap();
     assert_eq!(status(&mut idle).await, "200");
@@ -89,7 +92,7 @@ async fn a_client_that_does_not_read_is_cut_off_for_another() {
 
 #[tokio::test]
 async fn a_client_that_sends_everything_first_still_reads_why_it_was_refused() {
-    let (mut stream, answer) = begin(echo(Duration::ZERO).await, BYTES + 1).await;
+    let (mut stream, answer) = begin(echo(Duration::ZERO).await.0, BYTES + 1).await;
     assert_eq!(answer, "413");
     stream.write_all(&vec![0; BYTES + 1]).await.unwrap();
     let mut problem = String::new();

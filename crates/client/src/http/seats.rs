@@ -94,6 +94,10 @@ impl Seats {
         Self { name, capacity, fair_time, room: Arc::default() }
     }
 
+    pub fn taken(&self) -> usize {
+        self.room.lock().taken
+    }
+
     /// Makes `seat`, which must be one of these, larger.
     pub fn grow(&self, seat: &Seat, by: usize) -> Result<(), Problem> {
         let (number, room) = (seat.number.lock(), &mut *self.room.lock());
