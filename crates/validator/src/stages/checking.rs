@@ -24,6 +24,9 @@ const LEAST_BYTES: usize = 1 << 20;
 /// Bundles on the wire, for approvals. Disputes get half. More would only lengthen the network's
 /// queues, in which the log's messages wait too, and leave the workers idle until all had come.
 const FETCHING_BYTES: usize = 10 << 20;
+/// Overlapping fetches start no faster than this. Everybody learns the beacon in the same instant,
+/// and a rush of chunks makes TCP send many of them twice.
+const RAMP_BYTES_PER_MS: u64 = 20_000;
 /// A fetch that takes longer than this holds up no others.
 const STUCK_MS: u64 = 4000;
 /// So that one chain cannot fill the budget.
@@ -115,11 +118,15 @@ impl Checker {
 
     fn has_room(&self, desk: &Desk, owed: &Owed) -> bool {
         let (mut bytes, mut fetching, mut same_chain) = (0, 0, 0);
+        let mut ramping = false;
         for job in self.jobs.values().filter(|job| job.owed.share == owed.share) {
             let header = &job.owed.pending.header.body;
             same_chain += usize::from(header.chain == owed.pending.header.body.chain);
             if matches!(job.phase, Phase::Fetching(_)) && desk.now < job.phase_began_at + STUCK_MS {
                 fetching += header.bundle_bytes as usize;
+                ramping |= desk.now
+                    < job.phase_began_at + u64::from(header.bundle_bytes) / RAMP_BYTES_PER_MS
+                    && !desk.fetched_whole(header.bundle_bytes as usize);
             }
             // A long run takes room from its own chain only.
             if !desk.scheduler.runs_long(job.owner()) {
@@ -127,7 +134,9 @@ impl Checker {
             }
         }
         let most_fetching = FETCHING_BYTES >> usize::from(owed.share == Share::Dispute);
-        bytes < MOST_BYTES && fetching < most_fetching && same_chain < MOST_OF_ONE_CHAIN
+        let small = desk.fetched_whole(owed.pending.header.body.bundle_bytes as usize);
+        let wire_is_free = small || fetching < most_fetching && !ramping;
+        bytes < MOST_BYTES && wire_is_free && same_chain < MOST_OF_ONE_CHAIN
     }
 
     fn begin(&mut self, desk: &mut Desk, owed: Owed) {
@@ -256,6 +265,7 @@ impl Checker {
                 _ => {}
             }
         }
+        self.begin_waiting(desk);
     }
 }
 
