@@ -111,9 +111,11 @@ impl Draft<'_> {
         if approval.lock(self.roster) != checker.claim.lock {
             return Err(BadSignature("approval").into());
         }
-        if !checker.quiet {
+        let (in_time, claimed_at) = (!checker.quiet, checker.claimed_at);
+        if in_time {
             self.state.credit_answer(approval.validator);
         }
+        self.state.time_answer(claimed_at);
         self.hear(approval.serial).checkers[place].approval = Some(approval.secret);
         Ok(())
     }

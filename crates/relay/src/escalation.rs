@@ -120,8 +120,10 @@ impl State {
         self.tuning.doubt_margin * size.saturating_sub(answerers) / size
     }
 
+    /// When everybody's answers are slow, a slow answer is no sign that none will come.
     fn quiet_ms(&self, block: &Pending) -> u64 {
-        self.tuning.quiet_ms + 2 * u64::from(block.cost_ms)
+        let crowded_ms = if self.tuning.guarded { 3 * self.usual_answer_ms() } else { 0 };
+        self.tuning.quiet_ms.max(crowded_ms) + 2 * u64::from(block.cost_ms)
     }
 
     fn answerers(&self, roster: &Roster, block: &Pending) -> usize {

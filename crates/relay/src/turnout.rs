@@ -1,6 +1,6 @@
 //! How many validators can be expected to answer a draw. It sizes levels, and decides nothing else.
 
-use crate::{Pending, State, shared::commit_whole};
+use crate::{Pending, State, clock::Moment, shared::commit_whole};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Level, Roster, Serial, TRANCHES, ValidatorIndex};
 use std::collections::BTreeMap;
@@ -17,6 +17,9 @@ const SUDDEN: usize = WHOLE / 8;
 
 /// Answers in time that a quiet validator must give before its claims are relied on again.
 const ANSWERS_OWED: u8 = 3;
+/// Each answer moves the usual answer time by this part of itself, up to a limit.
+const ANSWER_STEPS: u64 = 128;
+const LONGEST_ANSWER_MS: u64 = 5000;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Turnout {
@@ -26,6 +29,8 @@ pub(crate) struct Turnout {
     recent_rate: usize,
     /// How many blocks `rate` rests on. A sudden change makes it forget.
     samples: usize,
+    /// A running median of the time from claim to approval, which a slow third cannot move far.
+    answer_ms: u64,
     /// Those noted as quiet, and the answers that each still owes. This is not a punishment.
     quiet: BTreeMap<ValidatorIndex, u8>,
 }
@@ -34,7 +39,13 @@ commit_whole!(Turnout);
 
 impl Default for Turnout {
     fn default() -> Self {
-        Self { rate: WHOLE, recent_rate: WHOLE, samples: MEMORY_BLOCKS, quiet: BTreeMap::new() }
+        Self {
+            rate: WHOLE,
+            recent_rate: WHOLE,
+            samples: MEMORY_BLOCKS,
+            answer_ms: 0,
+            quiet: BTreeMap::new(),
+        }
     }
 }
 
@@ -101,6 +112,19 @@ impl State {
             if room && self.is_trusted(validator) && !block.has_voted(validator) {
                 self.turnout.edit().quiet.insert(validator, ANSWERS_OWED);
             }
+        }
+    }
+
+    pub(crate) fn usual_answer_ms(&self) -> u64 {
+        self.turnout.answer_ms
+    }
+
+    pub(crate) fn time_answer(&mut self, claimed_at: Moment) {
+        let (took_ms, usual) = (self.now.steady_ms - claimed_at.steady_ms, self.turnout.answer_ms);
+        let step = 1 + usual / ANSWER_STEPS;
+        let moved = took_ms.clamp(usual.saturating_sub(step), usual + step).min(LONGEST_ANSWER_MS);
+        if moved != usual {
+            self.turnout.edit().answer_ms = moved;
         }
     }
 
