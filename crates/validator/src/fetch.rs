@@ -120,6 +120,11 @@ impl Fetch {
             let pace_ms = desk.now - began_at;
             self.patience_ms = (2 * pace_ms).clamp(LEAST_PATIENCE_MS, 4 * FIRST_PATIENCE_MS);
         }
+        // The last few are cheap to replace, and one lost packet would cost a second.
+        if let Some(began_at) = self.began_at.filter(|_| self.proven.len() == needed * 9 / 10) {
+            let nearly_ms = (desk.now - began_at) * 5 / 4;
+            self.patience_ms = nearly_ms.clamp(LEAST_PATIENCE_MS, self.patience_ms);
+        }
         (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
     }
 
