@@ -21,7 +21,7 @@ use std::{
 /// count as larger. Blocks beyond this wait in the log's state, which is bounded itself.
 const MOST_BYTES: usize = 32 << 20;
 const LEAST_BYTES: usize = 1 << 20;
-/// Bundles on the wire, for approvals. Disputes get half. More would only lengthen the network's
+/// Bundles on the wire, for approvals and for disputes each. More would only lengthen the network's
 /// queues, in which the log's messages wait too, and leave the workers idle until all had come.
 const FETCHING_BYTES: usize = 10 << 20;
 /// Overlapping fetches start no faster than this. Everybody learns the beacon in the same instant,
@@ -133,7 +133,10 @@ impl Checker {
                 bytes += (header.bundle_bytes as usize).max(LEAST_BYTES);
             }
         }
-        let most_fetching = FETCHING_BYTES >> usize::from(owed.share == Share::Dispute);
+        // Disputes hold the oldest blocks, so approvals make do with half while there are any.
+        let yields = owed.share == Share::Approval
+            && self.jobs.values().any(|job| job.owed.share == Share::Dispute);
+        let most_fetching = FETCHING_BYTES >> usize::from(yields);
         let small = desk.fetched_whole(owed.pending.header.body.bundle_bytes as usize);
         let wire_is_free = small || fetching < most_fetching && !ramping;
         bytes < MOST_BYTES && wire_is_free && same_chain < MOST_OF_ONE_CHAIN

@@ -24,8 +24,8 @@ const LOOK_MS: u64 = 1000;
 const TRANCHE_MS: u64 = 100;
 /// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
 const QUEUE_PLACE_MS: u64 = 1000;
-/// Blocks without a certificate go first, then earlier waves, then earlier places. These two are
-/// more than there can be of each.
+/// Blocks that look invalid go first. Then earlier waves, blocks without a certificate, and earlier
+/// places, in that order. These two are more than there can be of each.
 const WAVES: u64 = 16;
 const QUEUE_PLACES: u64 = 4096;
 
@@ -158,7 +158,8 @@ fn owe(
     }
     let (place, dispute) = place.zip(pending.dispute.as_ref())?;
     let wave = jury::wave(desk.committee(), pending, desk.me);
-    let tier = u64::from(pending.approved) * WAVES + wave;
+    let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
+    let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
     let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
     let called = jury::is_called(wave, dispute, desk.state.time_ms());
     Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, called })
