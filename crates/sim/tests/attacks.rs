@@ -6,6 +6,7 @@ use lattice_log::wire::LogMessage;
 use lattice_protocol::{Entry, RelayBlock, RulingKind, ValidatorIndex, decode};
 use lattice_relay::Pending;
 use lattice_sim::{Fate, Flaw, Packet, Setup, Truth, World, simulate};
+use lattice_validator::wire::Message;
 use std::sync::Arc;
 
 const COLLUDING: [Behaviour; 3] = [BackInvalid, BadEncoding, ApproveBlindly];
@@ -100,6 +101,29 @@ fn a_wrong_head_is_thrown_out() {
 #[test]
 fn a_bad_encoding_is_thrown_out() {
     throws_out(Flaw::BadEncoding);
+}
+
+/// Two thirds of 7 is 5, so the dispute ends only if two vote who have never seen the block.
+#[test]
+fn the_votes_of_a_third_sway_nobody_and_one_more_sways_those_who_cannot_check() {
+    let blind_from = |world: &World, first| {
+        world.net().surrender(move |packet| match decode(&packet.bytes) {
+            Ok(Message::Chunk { .. } | Message::Whole { .. }) if packet.to >= first => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+    };
+    simulate(&with_liars(7, &COLLUDING), async |world| {
+        blind_from(world, 3);
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.include(0, &truth).await;
+        world.run_for(20_000).await;
+        let dispute = pending(world, &truth).and_then(|block| block.dispute.clone());
+        let votes = dispute.map(|dispute| (dispute.valid.len(), dispute.invalid.len()));
+        world.require(votes == Some((2, 1)), "only the liars and the accuser have voted");
+        blind_from(world, 5);
+        expect_thrown_out(world, &truth).await;
+    })
+    .unwrap();
 }
 
 #[test]

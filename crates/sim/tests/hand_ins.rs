@@ -1,6 +1,7 @@
 //! Hand-ins that are meant to keep an honest block off the log.
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lattice_sim::{Conduct, Flaw, Setup, Truth, World, simulate};
 use lattice_validator::{Declined, HandIn};
 
@@ -13,7 +14,7 @@ async fn hand_in(world: &World, truth: &Truth, bundle: Bytes) -> Vec<Result<(), 
         let hand_in = HandIn { header, backers: vec![0, 1], bundle };
         world.handle(backer).unwrap().hand_in(hand_in).await.map(drop)
     };
-    futures::future::join_all([ask(0), ask(1)]).await
+    join_all([ask(0), ask(1)]).await
 }
 
 #[test]
@@ -27,6 +28,18 @@ fn junk_under_an_honest_header_neither_blocks_nor_charges_its_chain() {
             }
         }
         hand_in(world, &truth, truth.bundle.clone()).await.into_iter().for_each(Result::unwrap);
+    })
+    .unwrap();
+}
+
+#[test]
+fn empty_bundles_under_an_honest_header_take_none_of_its_chains_room() {
+    simulate(&Setup::new(16, 4), async |world| {
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        let bundles = std::iter::repeat_n(Bytes::new(), 400).chain([truth.bundle.clone()]);
+        let mut answers = join_all(bundles.map(|bundle| hand_in(world, &truth, bundle))).await;
+        answers.pop().into_iter().flatten().for_each(Result::unwrap);
     })
     .unwrap();
 }

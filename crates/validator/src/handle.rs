@@ -141,6 +141,10 @@ impl Handle {
     /// Resolves once the block is backed twice and saved. Handing a block in again is harmless.
     pub async fn hand_in(&self, hand_in: HandIn) -> Result<Candidate, Declined> {
         self.may_hand_in(&hand_in.header)?;
+        // It takes room by the header's length, so it must have paid for that.
+        if hand_in.bundle.len() != hand_in.header.body.bundle_bytes as usize {
+            return Err(Declined::WrongBundle);
+        }
         let answer = self.ask(|reply| Request::HandIn(Box::new(hand_in), reply)).await;
         answer.unwrap_or(Err(Declined::Busy { retry_after_ms: 500 }))
     }

@@ -194,11 +194,27 @@ impl Ledger {
 
     /// Frees the parent of `family`. Returns the deaths that are no longer remembered.
     pub fn bury(&mut self, family: &[BlockStatus]) -> Vec<BlockStatus> {
-        for status in family {
-            self.alive.remove(&status.number);
+        for (generation, status) in family.iter().enumerate() {
+            // One that began meanwhile would later end whichever block has taken its number.
+            let delivery = self.alive.remove(&status.number).and_then(|block| block.task);
+            delivery.filter(|_| generation > 0).inspect(AbortHandle::abort);
             self.dead.push_back(status.clone());
             self.counts.dead += 1;
         }
         self.dead.drain(..self.dead.len().saturating_sub(REMEMBERED)).collect()
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
+    let net = lattice_relay::testing::Net::new(4, 1);
+    let parent = net.header(&lattice_relay::testing::chain(0), 0);
+    let queue = vec![parent.clone(), net.child(&parent.chain, parent.tip(), 0)];
+    let family: Vec<_> = queue.iter().map(|one| BlockStatus::new(one, Stage::Orphaned)).collect();
+    let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
+    let delivery = tokio::spawn(tokio::time::sleep(Duration::from_secs(5)));
+    ledger.alive.get_mut(&2).unwrap().task = Some(delivery.abort_handle());
+    ledger.bury(&family);
+    assert!(delivery.await.is_err_and(|error| error.is_cancelled()));
 }
