@@ -2,8 +2,10 @@
 
 use lattice_host::Lane;
 use lattice_protocol::{BlockId, Order, decode, encode};
-use lattice_sim::{Fate, Packet, Setup, World, simulate};
+use lattice_sim::{Fate, Packet, Setup, Truth, World, simulate};
 use lattice_validator::wire::Message;
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 const VICTIM: u16 = 3;
 
@@ -17,6 +19,23 @@ fn wipe(world: &mut World) {
 fn to_victim(packet: &Packet) -> Option<Message> {
     let wanted = packet.to == VICTIM && matches!(packet.lane, Lane::Duty | Lane::Bulk);
     decode(&packet.bytes).ok().filter(|_| wanted)
+}
+
+/// A block that only inventories name: its parent is never handed in, so it is never included.
+async fn saved_only(world: &mut World) -> Arc<Truth> {
+    world.run_heights(1).await;
+    let producer = world.producers[0].clone();
+    let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+    producer.hand_in(&truth);
+    let before = world.checker().saved().len();
+    world.expect("it is saved", 10_000, |world| world.checker().saved().len() > before).await;
+    world.run_for(2000).await;
+    truth
+}
+
+fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
+    let bytes = encode(&Message::Inventory { blocks, next }).into();
+    world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
 }
 
 /// For two minutes the wiped validator hears none of the messages that are `lost`.
@@ -50,13 +69,16 @@ fn repair_is_not_done_while_no_inventory_arrives() {
     outlasts_the_loss_of(|message| matches!(message, Message::Inventory { .. }));
 }
 
-/// The liar is the first to list a real block, so that it would be dropped with its inventions.
+/// The liar is the first to list the real blocks, so that they would be dropped with its inventions.
 #[test]
 fn a_false_inventory_hides_no_real_block() {
     simulate(&Setup::new(9, 4), async |world| {
-        let truth = world.finalize_one(0).await;
-        world.run_heights(40).await;
-        let asked = std::sync::Arc::new(parking_lot::Mutex::new(None));
+        // More than are restored at once.
+        let mut blocks = vec![BlockId([7; 32])];
+        for _ in 0..10 {
+            blocks.push(saved_only(world).await.id());
+        }
+        let asked = Arc::new(Mutex::new(None));
         let liar = asked.clone();
         world.net().surrender(move |packet| match to_victim(packet) {
             Some(Message::Inventory { .. })
@@ -64,17 +86,44 @@ fn a_false_inventory_hides_no_real_block() {
             {
                 Fate::Lose
             }
-            // The real block's first try fails, so it is still waiting when the liar is caught.
+            // First tries fail, so real blocks are still waiting when the liar is caught.
             Some(Message::Chunk { .. }) => Fate::Lose,
             _ => Fate::Deliver,
         });
         wipe(world);
         world.expect("an inventory is asked for", 60_000, |_| asked.lock().is_some()).await;
-        let blocks = vec![truth.id(), BlockId([7; 32])];
-        let bytes = encode(&Message::Inventory { blocks, next: None }).into();
-        let from = asked.lock().unwrap_or_default();
-        world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
-        world.run_for(12_000).await;
+        list(world, asked.lock().unwrap_or_default(), blocks, None);
+        world.run_for(15_000).await;
+        world.net().release();
+        world.expect_health(60_000).await;
+        let saved = world.checker().saved();
+        world.require(saved.iter().all(|truth| world.holds(VICTIM, truth)), "the chunks are back");
+    })
+    .unwrap();
+}
+
+/// Validator 0's empty pages stand for a repair so long that a spot check comes in between.
+#[test]
+fn a_chunk_that_a_spot_check_found_first_still_counts_as_missing() {
+    simulate(&Setup::new(17, 4), async |world| {
+        let truth = saved_only(world).await;
+        let (heard, deaf) = (Arc::new(Mutex::new(false)), Arc::new(Mutex::new(true)));
+        let (noted, is_deaf) = (heard.clone(), deaf.clone());
+        world.net().surrender(move |packet| match to_victim(packet) {
+            Some(Message::Inventory { .. }) if packet.from == 0 || *is_deaf.lock() => Fate::Lose,
+            other => {
+                *noted.lock() |= matches!(other, Some(Message::Inventory { .. }));
+                Fate::Deliver
+            }
+        });
+        wipe(world);
+        let hearing_ms = world.now_ms() + 40_000;
+        let spot_checked = |world: &World| {
+            list(world, 0, Vec::new(), Some(1));
+            *deaf.lock() = world.now_ms() < hearing_ms;
+            *heard.lock()
+        };
+        world.expect("a spot check is answered", 600_000, spot_checked).await;
         world.net().release();
         world.expect_health(60_000).await;
         world.require(world.holds(VICTIM, &truth), "the chunk is back");
@@ -85,13 +134,7 @@ fn a_false_inventory_hides_no_real_block() {
 #[test]
 fn a_saved_block_outlives_its_producers_key() {
     simulate(&Setup::new(10, 4), async |world| {
-        world.run_heights(1).await;
-        // Its parent is never handed in, so it is saved but never included.
-        let producer = world.producers[0].clone();
-        let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
-        producer.hand_in(&truth);
-        world.expect("it is saved", 10_000, |world| world.checker().saved().len() == 1).await;
-
+        let (truth, producer) = (saved_only(world).await, world.producers[0].clone());
         let (chain, successor) = (producer.chain.name.clone(), world.registrar.identity().public());
         let order = Order::SetProducers { chain, sequence: 0, producers: vec![successor] };
         let handle = world.handle(0).unwrap();

@@ -134,6 +134,10 @@ impl Repair {
             let (listers, due_at) = (Vec::new(), desk.now + GRACE_MS);
             let gap = Gap { age, listers, due_at, tries, restoring: false };
             let gap = self.gaps.entry(block).or_insert(gap);
+            if gap.tries == TRIES {
+                // A spot check may have come upon it first.
+                gap.tries = tries;
+            }
             gap.listers.extend(lister.filter(|lister| !gap.listers.contains(lister)));
         }
         missing
