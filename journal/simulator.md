@@ -85,7 +85,7 @@ validators' answers other than proofs, are not fuzzed. There is no coverage meas
 ## Planted bugs
 
 `experiments/planted-bugs/run` applies each to a copy, and requires a named test to pass before and
-to fail after, in the expected words. All ten are caught.
+to fail after, in the expected words. All eleven are caught.
 
 | bug | the checker says |
 |---|---|
@@ -96,6 +96,7 @@ to fail after, in the expected words. All ten are caught.
 | punish silence | honest validator was punished |
 | accept a forged parent head | invalid block is final |
 | no sync before a vote, a verdict, or a receipt (three) | it was sent before it was synced |
+| vote on the word of only a third | honest validator signed a false verdict |
 | no fence after a rollback | signed Notarize for two blocks in one view |
 
 I guessed that skipping the re-encode would simply finalize the bad block. It split the honest

@@ -5,7 +5,8 @@ use std::{fs, path::Path};
 #[test]
 fn every_planted_bug_still_finds_its_line() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let folders = ["planted-bugs", "announced-checkers"].map(|f| root.join("experiments").join(f));
+    let folders = ["planted-bugs", "announced-checkers", "escalation"];
+    let folders = folders.map(|folder| root.join("experiments").join(folder));
     let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
     let patches = files.map(|file| file.unwrap().path());
     let mut quoted = 0;
@@ -14,7 +15,7 @@ fn every_planted_bug_still_finds_its_line() {
         for line in fs::read_to_string(&patch).unwrap().lines() {
             if let Some(file) = line.strip_prefix("--- a/") {
                 source = fs::read_to_string(root.join(file)).unwrap();
-            } else if let Some(old) = line.strip_prefix('-') {
+            } else if let Some(old) = line.strip_prefix('-').filter(|old| !old.starts_with("-- ")) {
                 assert!(source.lines().any(|line| line == old), "{patch:?} needs the line {old:?}");
                 quoted += 1;
             }

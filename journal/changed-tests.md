@@ -1,0 +1,20 @@
+# Fault tests that were changed after they failed
+
+The rule is to fix the system, not the test. A test that is itself wrong may be replaced by one as
+strict, and someone who did not write the change must check that. These are the checks, made from
+the history of every test, checker and scenario.
+
+| change | was the old test wrong? | is the new one as strict? | what was done |
+|---|---|---|---|
+| **Plans without a progress check** (2a0605e). Liars that forged votes and then restarted fenced themselves. At 6, 9 or 12 validators that left no quorum, and such plans were checked for safety only. | Yes: progress is promised only with more than two thirds honest. | **No.** It exempted 138 of seeds 0 to 2999 from all checks of recovery, and from rebuilding their saved blocks. | The exemption is gone. A liar now hides its forged votes from its own validator. All 138 pass in full. |
+| **The fixed seeds** shrank from thirteen to ten in the same commit, unremarked. | No. | **No.** | Restored. They pass. |
+| **Repair says "done"** while a block that could not be fetched is retried (ebb2694, 2a0605e, 24dfda7, af99dfa). This changed the system, but what it changed is the figure that the test reads. | The test was right, and so was the aim: a block that was never saved must not keep repair busy for ever. | **No.** Any six failures counted as "never saved", even lost messages about a *final* block. Repair also said "done" without having read one inventory, and a chunk that a spot check found first was not counted. Operators wipe the next disk on that word. | A block on the log is never given up. Another is only when two thirds have answered and too few hold it. Enough inventories must have been read. `sim/tests/repair.rs` fails without each. |
+| **A crash at every sending** restarts its victim when the crash comes late. | Yes: it left a crash armed with nobody to restart the victim, and then asked that victim for a block. | Yes. The crash still strikes, and every point is still tried. The three planted bugs that drop a sync are caught. The old form was never committed, so this rests on its author's account. | Nothing. |
+| **The 24-hour test names its backers** (63b4f2e). | Yes: it requires exactly `data_chunks` honest holders, and a drawn backer could be one too many. It failed on that requirement, not on a loss. | Yes, with the same requirements. | Nothing. |
+| **Two planted bugs expect other words** (ea487c3). | Yes, both. | Yes. "Sent before it was synced" is seen at the first vote, where "contradicted itself" needed luck. Skipping the re-encode may now also show as a dispute whose outcome is the opposite of the truth, which is as grave. Neither accepts a mere stall. | Nothing. |
+| **The checker allows for rot in a write under way** (ef281f9). | Yes: R3 and R10 promise a sync, not that no bit flips. | Yes. It undoes only the flips that the simulator made, and still looks only at synced bytes. | Nothing. |
+| **The checker accepts an upheld block without a draw** (ef281f9). | Yes: R7 says that an upheld block counts as approved. | Yes. It counts the two thirds itself, and still compares the outcome with the truth. | Nothing. |
+| **Liars stick to their story** (85125b8). | Yes: a liar's own gate stopped it, which says nothing about honest validators. | Yes. The liar lives longer. | Nothing. |
+| **The outside check closes its record before it stops the network** (02dcbaf). | Yes: its one failed fetch was cut off by its own shutdown, 0.2 s after the end. | Yes. | Nothing. |
+| **The outside check waits only for "synced"** after a fault that spares the disk (02dcbaf). | No. | **No.** Faults now come faster, which is harsher, but the 90 s in which to have every chunk again went with the wait. | The judge reads those 90 s from the record, counted from a validator's last fault. The recorded full run passes it. |
+| **A stalled upload keeps its seat** raced with the server's reading of the body. | Yes. | It now waits until the seat is taken, and asserts the same. | Changed by the author of this page, and checked by nobody else. |

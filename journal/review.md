@@ -1,0 +1,44 @@
+# A newcomer's reading
+
+After 12,000 simulated seeds, fuzzing, drills and the outside check, someone who had written none of
+the code read the validator, the relay, the protocol and the API, and most of the log, the store, the
+mesh, the executor, the client and the node. The drill and the explorer were not read.
+
+Nothing was found that finalizes an invalid block, punishes an honest validator or panics one. What
+was found all has one shape: a queue or a budget that is bounded, but that the wrong party can fill.
+Random faults never do that, and the liars had not been taught to.
+
+## Found and fixed
+
+Each has a test. All but the two marked † were seen to fail without their fix.
+
+| bug | fix | test |
+|---|---|---|
+| **One producer could stop other chains.** Its valid blocks with missing parents were saved, and then filled their backers' 64 places in every leader's pool. In a network of up to ten, that is every backer. | A full room drops the highest block of the chain that has most. | `sim/tests/hand_ins.rs` |
+| † A producer or an owner could post endless variants of one candidate or order to any validator, and push its claims and votes out of its outbox. | One waits for each block, and one for each chain. | `log/src/follow/outbox.rs` |
+| Anyone who had seen one invalid block of an honest producer could replay it, and keep that chain's token bucket empty. | Backers remember it. | `sim/tests/hand_ins.rs` |
+| An empty body under a replayed header took the room of the whole bundle, so the real one was turned away. | The length is compared first. | `sim/tests/hand_ins.rs` |
+| Asking for a receipt gave any chunk another day, so one liar could fill every disk. | Only a chunk that is sent again is prolonged, and its chain pays a token. | `sim/tests/retention.rs` |
+| Repair said "done" with saved blocks missing, in four ways: lost chunks, lost inventories, a liar who listed a real block first, and a spot check that did. | See [changed-tests.md](changed-tests.md). | `sim/tests/repair.rs` |
+| Once a producer's key was replaced, its saved but unincluded blocks were "unknown" to any validator without a chunk, and were not repaired. | Such a header is believed when over a third of those asked give it. | `sim/tests/repair.rs` |
+| A final block whose proof had expired answered 503 for ever, not 410. A new event stream on a chain idle for two days never started. | It is "expired". | `sim/tests/retention.rs` |
+| † A gateway's delivery that began while its ancestor was being buried lived on, and could later end the block that replaced it. | Burying stops it. | `client/src/gateway/ledger.rs` |
+
+A wrong guess: two of the repair tests at first passed without their fixes. A wiped validator had
+replayed the short log and found the block there. They now use blocks that only inventories name.
+
+## Still open
+
+These were found by reading, and not reproduced.
+
+- A liar can keep a wiped validator's repair from saying "done" for hours: with thousands of slow
+  pages of inventory or, if it has a producer's key, with blocks that were never saved. The real chunks
+  are restored meanwhile, but more slowly. We preferred that to a "done" that might be false.
+- A block that was saved but never included can still be given up by a repair, if a third falsely say
+  that they lack it while its honest holders are slow.
+- Such a block gets a new day each time it is repaired. In a very small network, two wiped holders
+  could keep it alive for ever.
+- A validator rebuilds eight bundles at a time for all its clients together. One client can keep
+  those places busy, and others then get 429. Checks and repair have places of their own.
+- "Unknown" and "expired" have no proof. A client takes them from `faulty` + 1 validators, but from
+  no more than twelve.
