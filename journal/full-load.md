@@ -75,7 +75,15 @@ candidate lapsed, and blocks that wait for a parent ask too.
 the level rose to the soft cap: more work for a network that had too much. A third of the
 validators cannot move the median answer far, so the quiet time now follows it. That saved 30 checks
 a block but not the 99th percentile, which belonged to the disputed blocks. They are the oldest, so
-disputes now get the larger share of the wire.
+disputes now get the larger share of the wire, and later waves go first only to blocks whose votes
+lean to "invalid". The full-length scenario then passed: p99 20.3 s, longest 27.4 s.
+
+## A faster log did not help on one machine
+
+One run of `steady` at a pace of 120 ms had a better p99 than one at 234 ms (2.1 s against 2.8). It
+was noise. Three 24 s runs of each, in turn, gave 1.72, 2.35 and 2.07 s at 234 ms, and 2.55, 2.76
+and 2.01 s at 130 ms, for 16 cores against 20. The slowest blocks are the six aligned 5 MiB ones.
+They wait for CPU, and a faster log takes it from them. The pace stays.
 
 ## Not tried
 

@@ -27,6 +27,11 @@ Each has a test. All but the two marked † were seen to fail without their fix.
 A wrong guess: two of the repair tests at first passed without their fixes. A wiped validator had
 replayed the short log and found the block there. They now use blocks that only inventories name.
 
+Two more of the same shape were then found by reading, and fixed without a test of their own.
+Requests for old chunks could take every disk read and flush the cache, by calling themselves
+approvals; now the log's state says what is urgent. And asking for receipts of old blocks could fill
+the queue for new chunks and cost a signature each; asks now get a quarter of it, at ten times the price.
+
 ## Still open
 
 These were found by reading, and not reproduced.

@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 const MOST_WRITING: usize = 512;
 const RECEIPTS_KEPT: usize = 512;
 const RECEIPT_PRICE_US: u64 = 5000;
+/// Honest backers ask for a second receipt only around the end of a period.
+const ASK_PRICE_US: u64 = 50_000;
 
 pub struct Holder {
     /// Who waits for each receipt.
@@ -76,8 +78,12 @@ impl Holder {
     }
 
     pub fn on_ask(&mut self, desk: &mut Desk, from: ValidatorIndex, block: BlockId, period: u64) {
-        if self.still_to_sign(desk, from, (block, period), &[from]) && desk.chunks.contains(&block)
+        // An ask costs its sender nothing, so asks leave most of the room to new chunks.
+        if self.still_to_sign(desk, from, (block, period), &[from])
+            && desk.chunks.contains(&block)
+            && self.writing.len() < MOST_WRITING / 4
         {
+            desk.peers.charge(from, Budget::Receipts, ASK_PRICE_US, desk.now);
             self.writing.insert((block, period), [from].into_iter().collect());
             desk.chore(Chore::Hold { block, period, new: None });
         }

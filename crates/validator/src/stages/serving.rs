@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 /// Answers kept ready: nearly every request is for a block of the last few seconds.
 const CACHE_BYTES: usize = 6 << 20;
-/// Disk reads under way for clients and repair. Approvals and disputes may use twice as many.
+/// Disk reads under way. Those for pending blocks may use twice as many.
 const MOST_READS: usize = 32;
 /// A budget lets a peer rebuild 100 MB of bundles, or 1,000 small ones, a second.
 const BUNDLE_BYTES_PER_US: usize = 100;
@@ -57,11 +57,11 @@ impl Server {
         purpose: Purpose,
         whole: bool,
     ) {
-        let (budget, most_reads) = match purpose {
-            Purpose::Approval => (Budget::Approval, 2 * MOST_READS),
-            Purpose::Dispute => (Budget::Dispute, 2 * MOST_READS),
-            Purpose::Client => (Budget::Client, MOST_READS),
-            Purpose::Repair => (Budget::Repair, MOST_READS),
+        let budget = match purpose {
+            Purpose::Approval => Budget::Approval,
+            Purpose::Dispute => Budget::Dispute,
+            Purpose::Client => Budget::Client,
+            Purpose::Repair => Budget::Repair,
         };
         if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
             return desk.meters.dropped("peer_over_budget");
@@ -79,7 +79,7 @@ impl Server {
             desk.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
         } else if !desk.chunks.contains(&block) {
             desk.send(To::One(from), &Message::Lack { block, whole });
-        } else if self.reading.len() >= most_reads && !self.reading.contains_key(&block) {
+        } else if !self.may_read(desk, &block) {
             // Silence, because "lack" would tell a client that the block is gone.
             desk.meters.dropped("reads_full");
         } else {
@@ -93,12 +93,20 @@ impl Server {
         }
     }
 
+    /// The log's state says what is urgent, since a peer can name any purpose.
+    fn may_read(&self, desk: &Desk, block: &BlockId) -> bool {
+        let pending = desk.state.pending_block(block).is_some();
+        self.reading.contains_key(block) || self.reading.len() < MOST_READS << usize::from(pending)
+    }
+
     pub fn on_read(&mut self, desk: &mut Desk, block: BlockId, chunk: Option<Chunk>) {
         let to = To::Some(self.reading.remove(&block).unwrap_or_default().iter().collect());
         match chunk {
-            Some(chunk) => {
+            Some(chunk) if desk.state.pending_block(&block).is_some() => {
                 desk.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
             }
+            // Requests for old chunks must not push out those that checkers are about to want.
+            Some(chunk) => desk.send(to, &Message::Chunk { block, chunk }),
             None => desk.send(to, &Message::Lack { block, whole: false }),
         }
     }
