@@ -8,8 +8,8 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, Proof, ProofError, Rules, RulingKind, SignedOrder,
-    ValidatorIndex,
+    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, ProofError, Rules, RulingKind,
+    SignedOrder, ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -159,7 +159,9 @@ impl Client {
     /// The bundle of `header` from one validator, verified.
     pub async fn bundle_at(&self, at: ValidatorIndex, header: &Header) -> Result<Bytes, Error> {
         let path = format!("/v1/blocks/{}/bundle", header.id());
-        let bundle = self.get_bytes(at, &path, header.bundle_bytes as usize, BUNDLE_TIME).await?;
+        // A header that matches its id may still be made up, by whoever chose the id.
+        let limit = header.bundle_bytes.min(MAX_BUNDLE_BYTES) as usize;
+        let bundle = self.get_bytes(at, &path, limit, BUNDLE_TIME).await?;
         let (roster, header) = (self.roster().clone(), header.clone());
         let genuine = blocking(move || describes(&roster, &header, &bundle).then_some(bundle));
         genuine.await.ok_or_else(|| Error::lie("that is not the block's bundle"))
