@@ -11,6 +11,8 @@ mod cipher;
 mod connection;
 mod door;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod handshake;
 mod intake;
 mod line;
