@@ -78,9 +78,32 @@ The long run (`--seeds 120 --fuzz 40000`, 220 s on 8 cores, after the last fix a
 | 51,302 | signed headers, handed in and spread |
 | 500,000 | HTTP requests (`--seeds 10 --fuzz 50000 --http`), of which 492,760 were answered within 20 ms |
 
-Nothing panicked, and nothing false was accepted. The mesh's frames have a small mutation test of
-their own, and its handshake is only sent junk. The gateway's `POST`, and the client's reading of
-validators' answers other than proofs, are not fuzzed. There is no coverage measurement.
+Nothing panicked, and nothing false was accepted. There is no coverage measurement.
+
+### What the simulator replaces
+
+The mesh, the gateway and the client never run under the simulator, so they have fuzzers of their
+own. Random bytes would die at the first signature or tag. So the mesh's liar is a member, which
+spoils a real outbox's frames *before* sealing them, and the client's spoils one field of a true
+document. One long run of each (`FUZZ_SEED=1`, 11 to 46 s each on an overloaded machine):
+
+| inputs | kind | what must hold, besides no panic | `FUZZ_TIMES` |
+|---:|---|---|---:|
+| 16,000 | handshakes with a live listener, one of the three messages changed or replayed | none makes a connection | 40 |
+| 151,105 | records in 15,000 real sessions, of which 10,967 were cut off | an honest peer keeps its connection, and is heard on every lane | 50 |
+| 20,341,357 | frames, in 300,000 sequences, to the frame reader and the intake | a lane holds no more than a window and a message | 100 |
+| 18,000 | requests to a gateway, two thirds of them made from posts; 4,408 got 200 or 202, and 703 no answer in 0.5 s | no 500, errors are problem documents, nothing passes without the token, an honest post works afterwards | 15 |
+| 180,448 | spoiled answers to 60,000 questions: statuses, chains, proofs, rules, bundles, hand-in streams, problems | what the client calls verified is true | 40 |
+| 3,390 | spoiled answers to 720 deliveries | the same | 15 |
+
+The mutants found nothing. Listing the client's limits for the test of endless answers found one
+bug. It read a bundle up to the length in the block's header, which it checks only against the id.
+Anyone can make up a header that says 4 GiB and ask a gateway for that id, and one lying validator
+can then feed it that much. In the test it swallowed all 128 MiB on offer. Now it stops at 5 MiB.
+
+Not covered: the bound on memory is counted at the intake, not measured in a process. The gateway's
+validators are a script that never finalizes a new block. The client library reads no event streams,
+so only their serving is fuzzed.
 
 ## Planted bugs
 
