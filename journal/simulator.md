@@ -101,6 +101,9 @@ bug. It read a bundle up to the length in the block's header, which it checks on
 Anyone can make up a header that says 4 GiB and ask a gateway for that id, and one lying validator
 can then feed it that much. In the test it swallowed all 128 MiB on offer. Now it stops at 5 MiB.
 
+Four bugs were planted by hand, and the short run meant for each failed: a looser credit check, an
+`unwrap` on a record that fails to open, an unverified proof, and a missing token let through.
+
 Not covered: the bound on memory is counted at the intake, not measured in a process. The gateway's
 validators are a script that never finalizes a new block. The client library reads no event streams,
 so only their serving is fuzzed.
