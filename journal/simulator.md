@@ -96,8 +96,14 @@ document. One long run of each (`FUZZ_SEED=1`, 11 to 46 s each on an overloaded 
 | 180,448 | spoiled answers to 60,000 questions: statuses, chains, proofs, rules, bundles, hand-in streams, problems | what the client calls verified is true | 40 |
 | 3,390 | spoiled answers to 720 deliveries | the same | 15 |
 
-The mutants found nothing. Listing the client's limits for the test of endless answers found one
-bug. It read a bundle up to the length in the block's header, which it checks only against the id.
+Those runs found nothing, yet the client had two bugs. One came from a short run with `FUZZ_SEED=5`,
+which happened to zero both the key and the signature of a saved block's header. That pair verifies
+(ZIP 215), and showed that the client took a backer's copy of the header signed by *any* key. The
+block was truly saved, but the client would then offer the log a candidate that it refuses. Now the
+client puts its own signed header in the candidate.
+
+The other came from listing its limits for the test of endless
+answers. It read a bundle up to the length in the block's header, which it checks only against the id.
 Anyone can make up a header that says 4 GiB and ask a gateway for that id, and one lying validator
 can then feed it that much. In the test it swallowed all 128 MiB on offer. Now it stops at 5 MiB.
 

@@ -208,7 +208,9 @@ impl Client {
             while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
                 let ending = match parse(&buffer.split_to(end + 1))? {
                     HandInStep::Working => continue,
-                    HandInStep::Saved(candidate) => Ok(*candidate),
+                    // The id leaves out the signer, so a liar could sign with a key that the log
+                    // refuses.
+                    HandInStep::Saved(saved) => Ok(Candidate { header: header.clone(), ..*saved }),
                     HandInStep::Declined(problem) => Err(problem.into()),
                 };
                 // Only a connection that was read to its end can be used again.

@@ -4,8 +4,8 @@ use crate::{
     inputs, panics,
     validators::{ENDLESS_BYTES, Mood, Validators},
 };
-use lattice_client::{Client, Error, Progress, is_saved};
-use lattice_protocol::{Header, Proof};
+use lattice_client::{Client, Error, Progress, is_saved, wire::HandInStep};
+use lattice_protocol::{Header, Proof, Seed, SignedHeader, SigningKey};
 use std::time::Duration;
 use tokio::{sync::mpsc, time::timeout};
 
@@ -41,7 +41,9 @@ async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(),
         }
         _ => {
             let candidate = client.hand_in(0, &draft.header, &[0, 1], draft.bundle.clone()).await?;
-            assert!(!is_saved(&truth.roster, id, &candidate) || candidate.header == draft.header);
+            if is_saved(&truth.roster, id, &candidate) {
+                assert_eq!(candidate.header, draft.header);
+            }
         }
     }
     Ok(())
@@ -115,4 +117,17 @@ async fn the_client_hangs_up_on_an_answer_without_end() {
         assert!(error.is_some());
         assert!(taken.recv().await.unwrap() < ENDLESS_BYTES, "it read all of a {question}");
     }
+}
+
+#[tokio::test]
+async fn a_backer_cannot_put_its_own_signature_on_the_saved_block() {
+    let validators = Validators::start().await;
+    let (roster, draft) = (&validators.roster, &validators.draft);
+    if let HandInStep::Saved(candidate) = &mut *validators.saved.lock() {
+        let stranger = SigningKey::new(&Seed([2; 32]));
+        candidate.header = SignedHeader::new(roster, &stranger, draft.header.body.clone());
+    }
+    let client = Client::new(roster.clone());
+    let candidate = client.hand_in(0, &draft.header, &[0], draft.bundle.clone()).await.unwrap();
+    assert_eq!(candidate.header, draft.header, "the log would refuse it");
 }

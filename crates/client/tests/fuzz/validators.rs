@@ -42,7 +42,7 @@ pub struct Validators {
     pub proof: Proof,
     pub mood: Mutex<Mood>,
     pub lies: Mutex<u64>,
-    saved: HandInStep,
+    pub saved: Mutex<HandInStep>,
     info: ChainInfo,
 }
 
@@ -113,7 +113,7 @@ impl Validators {
             roster: net.roster,
             mood: Mutex::new(Mood::Truthful),
             lies: Mutex::new(0),
-            saved: HandInStep::Saved(candidate),
+            saved: Mutex::new(HandInStep::Saved(candidate)),
             rules,
             draft,
             info,
@@ -136,7 +136,7 @@ impl Validators {
                 let validator = Some(ValidatorStatus::default());
                 ok(NodeStatus { height: 5, synced: true, validator, ..Default::default() })
             }
-            ["hand-in"] => (200, vec![json!(HandInStep::Working), json!(self.saved)]),
+            ["hand-in"] => (200, vec![json!(HandInStep::Working), json!(*self.saved.lock())]),
             ["chains", "chain-0"] => ok(&self.info),
             ["chains", "chain-0", "rules"] => ok(&self.rules),
             ["chains", "chain-0", "final", "1"] => ok(&self.proof),
