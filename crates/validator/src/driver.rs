@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, watch};
 
 const TICK_MS: u64 = 100;
 const TICKS_PER_MEASURE: u64 = 5;
-/// A larger step of the local clock is a jump or a pause. Timers do not count it.
-const LONGEST_STEP_MS: u64 = 2000;
+/// The tick wakes us sooner than this, unless the clock jumped or we were paused or starved of CPU.
+/// Timers do not count such time: a starved machine that asks again only starves itself further.
+const LONGEST_STEP_MS: u64 = TICK_MS * 3 / 2;
 /// Messages taken from one lane before the others get a turn.
 const BATCH: usize = 64;
 

@@ -149,16 +149,18 @@ struct MeshMetrics {
     sent_bytes: Counter,
     received_bytes: Counter,
     unreachable: Counter,
+    messages: [Counter; 4],
     dropped: [Counter; 4],
 }
 
 impl MeshMetrics {
     fn new(metrics: &impl Metrics) -> Self {
-        let dropped = Lane::ALL.map(|lane| {
-            let name = format!("{lane:?}").to_lowercase();
-            let metrics = metrics.child("lane").with_attribute("lane", name);
-            metrics.counter("dropped", "Messages too large, too old, or beyond a full queue")
-        });
+        let by_lane = |name: &'static str, help: &'static str| {
+            Lane::ALL.map(|lane| {
+                let lane = format!("{lane:?}").to_lowercase();
+                metrics.child("lane").with_attribute("lane", lane).counter(name, help)
+            })
+        };
         Self {
             connected: metrics.gauge("connected", "Peers with a connection"),
             connections: metrics.counter("connections", "Connections made"),
@@ -168,7 +170,8 @@ impl MeshMetrics {
             sent_bytes: metrics.counter("sent_bytes", "Bytes sent"),
             received_bytes: metrics.counter("received_bytes", "Bytes received"),
             unreachable: metrics.counter("unreachable", "Messages for a peer that was down"),
-            dropped,
+            messages: by_lane("messages", "Messages given to the mesh for a peer"),
+            dropped: by_lane("dropped", "Messages too large, too old, or beyond a full queue"),
         }
     }
 }

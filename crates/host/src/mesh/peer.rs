@@ -60,6 +60,7 @@ impl Peer {
         now: std::time::Instant,
         metrics: &MeshMetrics,
     ) {
+        metrics.messages[lane as usize].inc();
         let dropped = |lane: Lane| _ = metrics.dropped[lane as usize].inc();
         match &mut *self.outbox.lock() {
             Some(outbox) => outbox.push(lane, message, now, dropped),
