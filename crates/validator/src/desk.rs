@@ -55,6 +55,8 @@ pub enum Chore {
 pub struct Desk {
     /// Milliseconds on a clock that never jumps. Only timers use it.
     pub now: u64,
+    /// The time that `now` has left out since the log last moved.
+    pub starved_ms: u64,
     /// The newest final state.
     pub state: Arc<State>,
     pub mode: Mode,
@@ -87,6 +89,11 @@ impl Desk {
 
     pub fn synced(&self) -> bool {
         matches!(self.mode, Mode::Voting)
+    }
+
+    /// Whether this machine is so short of CPU that new work would keep the log from moving.
+    pub fn is_starved(&self) -> bool {
+        self.starved_ms > u64::from(self.roster.params().patience_ms / 2)
     }
 
     /// Whether a bundle is so small that messages would cost more than its bytes.

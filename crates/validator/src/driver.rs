@@ -52,7 +52,9 @@ impl Driver {
                 1.. = self.bulk_inbox.recv_many(&mut bulk, BATCH) => {}
             }
             let earlier_ms = std::mem::replace(&mut local_ms, lattice_host::now_ms(&clock));
-            self.duties.desk.now += local_ms.saturating_sub(earlier_ms).min(LONGEST_STEP_MS);
+            let step_ms = local_ms.saturating_sub(earlier_ms);
+            self.duties.desk.now += step_ms.min(LONGEST_STEP_MS);
+            self.duties.desk.starved_ms += step_ms.saturating_sub(LONGEST_STEP_MS);
             if log_moved {
                 let Newest { state, mode } = self.newest.borrow_and_update().clone();
                 self.duties.on_log(state, mode);

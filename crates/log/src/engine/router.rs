@@ -21,6 +21,7 @@ const ECHOES: u64 = 24;
 /// Votes further than this from our view are not counted.
 const NEAR_VIEWS: u64 = 8;
 const RETRY_LEAST_MS: u64 = 100;
+const TIMER_SLACK_MS: u64 = 20;
 /// Failed views lengthen the time-outs by half, at most this many times over.
 const MAX_RISES: u32 = 8;
 /// Liars can make views fail for as long as they are needed for a quorum. Once they are not, each
@@ -213,7 +214,10 @@ impl Router {
                 sends.extend(entries.map(|message| (to.clone(), message)));
             }
             sends.push((to, EngineMessage::Vote { vote: waiting.vote.clone(), again: true }));
-            waiting.due_ms = now_ms + self.wait_ms(waiting.attempt);
+            // A timer that fires late shows a machine short of CPU, which retries would starve more.
+            let late_ms = (now_ms - waiting.due_ms).saturating_sub(TIMER_SLACK_MS);
+            let respite_ms = (late_ms * 16).min(2 * self.timing.patience_ms);
+            waiting.due_ms = now_ms + self.wait_ms(waiting.attempt) + respite_ms;
             self.waiting.insert(slot, waiting);
         }
         sends

@@ -242,7 +242,7 @@ impl Repair {
 
     fn restore(&mut self, desk: &mut Desk) {
         let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
-        while restoring < MOST_RESTORING && desk.synced() {
+        while restoring < MOST_RESTORING && desk.synced() && !desk.is_starved() {
             let due =
                 self.gaps.iter_mut().filter(|(_, gap)| !gap.restoring && gap.due_at <= desk.now);
             // A second try does not wait, because it is what finds a false inventory out.

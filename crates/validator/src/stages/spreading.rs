@@ -198,7 +198,7 @@ impl Spreading {
         if std::mem::replace(&mut self.ticked_receipts, receipts) == receipts && !included {
             self.widen(desk);
         }
-        if desk.now < self.cover_at || self.encoding.is_none() {
+        if desk.now < self.cover_at || desk.is_starved() || self.encoding.is_none() {
             return;
         }
         if self.saved.is_some() || included {
