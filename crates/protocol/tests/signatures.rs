@@ -131,3 +131,25 @@ fn a_beacon_joins_from_a_scattered_quorum_of_600() {
     }
     assert!(shares.recover(&roster).is_ok());
 }
+
+#[test]
+fn a_certificate_widens_with_later_receipts_and_names_a_bad_one() {
+    let (roster, keys) = network(9, 8);
+    let first = receipts(&roster, &keys[..6], BLOCK).certify(&roster).unwrap();
+    let mut more = receipts(&roster, &keys[..8], BLOCK);
+    assert_eq!(more.certify_beyond(&roster, Some(&first)), Ok(more.certify(&roster).unwrap()));
+    more.add(8, &Receipt::new(&roster, &keys[0], BLOCK, 3));
+    assert_eq!(more.certify_beyond(&roster, Some(&first)), Err(vec![8]));
+}
+
+#[test]
+fn checking_ahead_lets_no_forgery_through() {
+    let (roster, keys) = network(4, 9);
+    let votes = |validator, signer: usize| {
+        let votes = Votes { validator, verdicts: vec![(1, Verdict::Valid)] };
+        Signed::new(&roster, &keys[signer].seed.identity(), votes)
+    };
+    let all = [votes(0, 0), votes(1, 1), votes(2, 3), votes(3, 3)];
+    Entry::check_ahead(&roster, &all.clone().map(Entry::Votes));
+    assert_eq!(all.map(|votes| votes.check(&roster).is_ok()), [true, true, false, true]);
+}

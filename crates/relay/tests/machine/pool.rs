@@ -139,3 +139,38 @@ fn a_block_whose_answers_have_stopped_keeps_the_log_ticking() {
     net.step(&[]);
     assert!(pool.has_work(&net.state));
 }
+
+#[test]
+fn only_a_voters_longest_votes_go_in_and_none_for_a_side_that_has_won() {
+    let mut net = Net::new(12, 2);
+    let mut pool = Pool::new(net.roster.clone());
+    let serials = [0, 1].map(|index| net.include(&chain(index)));
+    let [upholding, accusing] = [Verdict::Valid, Verdict::Invalid].map(|v| serials.map(|s| (s, v)));
+    net.step(&[net.votes(0, &accusing[..1]), net.votes(1, &accusing[1..])]);
+    for voter in 2..11 {
+        pool.add(&net.state, voter, net.votes(voter, &upholding[..1]));
+        pool.add(&net.state, voter, net.votes(voter, &upholding));
+    }
+    pool.add(&net.state, 11, net.votes(11, &accusing));
+    let winners = (2..10).map(|voter| net.votes(voter, &upholding));
+    let expected: Vec<_> = winners.chain([net.votes(11, &accusing)]).collect();
+    assert_eq!(lead(&mut net, &mut pool).0, expected);
+    assert!(net.state.is_disabled(11) && pool.is_empty());
+}
+
+#[test]
+fn the_fullest_certificate_of_a_block_goes_in() {
+    let mut net = Net::new(6, 1);
+    let mut pool = Pool::new(net.roster.clone());
+    let narrow = net.candidate(net.header(&chain(0), 0));
+    let (block, period) = (narrow.header.body.id(), narrow.saved.period);
+    let mut receipts = Receipts::new(block, period);
+    for (signer, keys) in (0..).zip(net.keys.iter()) {
+        receipts.add(signer, &Receipt::new(&net.roster, keys, block, period));
+    }
+    let wide = Candidate { saved: receipts.certify(&net.roster).unwrap(), ..narrow.clone() };
+    assert!(wide.saved.signers.len() > narrow.saved.signers.len());
+    pool.add(&net.state, 0, entry(narrow));
+    pool.add(&net.state, 1, entry(wide.clone()));
+    assert_eq!(lead(&mut net, &mut pool).0, [entry(wide)]);
+}
