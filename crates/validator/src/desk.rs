@@ -55,7 +55,7 @@ pub enum Chore {
 pub struct Desk {
     /// Milliseconds on a clock that never jumps. Only timers use it.
     pub now: u64,
-    /// The time that `now` has left out since the log last moved.
+    /// The time that `now` has left out. Each move of the log forgives a part of it.
     pub starved_ms: u64,
     /// The newest final state.
     pub state: Arc<State>,

@@ -75,7 +75,8 @@ impl Duties {
     pub fn on_log(&mut self, state: Arc<State>, mode: Mode) {
         let desk = &mut self.desk;
         let (was_synced, seen) = (desk.synced(), desk.state.next_serial());
-        (desk.state, desk.mode, desk.starved_ms) = (state.clone(), mode, 0);
+        (desk.state, desk.mode) = (state.clone(), mode);
+        desk.starved_ms = desk.starved_ms.min(desk.roster.params().patience_ms.into()) * 2 / 3;
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
             desk.peers.certified(&pending.holders, desk.now);
             self.repair.expect(desk, pending.id);

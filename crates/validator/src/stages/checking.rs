@@ -263,7 +263,7 @@ impl Checker {
     pub fn on_tick(&mut self, desk: &mut Desk) {
         for job in self.jobs.values_mut() {
             match &mut job.phase {
-                Phase::Fetching(fetch) => fetch.on_tick(desk),
+                Phase::Fetching(fetch) if !desk.is_starved() => fetch.on_tick(desk),
                 Phase::Resting(until) if desk.now >= *until => job.fetch(desk, Vec::new()),
                 _ => {}
             }
