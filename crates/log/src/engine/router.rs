@@ -217,6 +217,11 @@ impl Router {
             // A timer that fires late shows a machine short of CPU, which retries would starve more.
             let late_ms = (now_ms - waiting.due_ms).saturating_sub(TIMER_SLACK_MS);
             let respite_ms = (late_ms * 16).min(2 * self.timing.patience_ms);
+            if late_ms > 0 {
+                // Then the wait so far is no work of silent collectors, and time-outs should grow.
+                let waited_ms = now_ms.saturating_sub(waiting.sent_ms);
+                self.usual.observe(waited_ms.min(2 * self.timing.patience_ms));
+            }
             waiting.due_ms = now_ms + self.wait_ms(waiting.attempt) + respite_ms;
             self.waiting.insert(slot, waiting);
         }
