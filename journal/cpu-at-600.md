@@ -1,0 +1,76 @@
+# CPU at 600 validators on one machine
+
+Whatever every validator does costs 600 times over: one millisecond a second is 0.6 cores. The
+first `six-hundred` missed its p99 of 8 s, because the machine was full. A relay block took a whole
+pace to become final, so a chain's block needed five of them.
+
+Each row here is one run, on 32 cores that compilers were also using at a lower priority. Short runs
+are copies of the scenario with a smaller `duration_s`. Profiles are `perf record -a` for 12 s.
+
+| `six-hundred` | s | pace | p50 | p99 | checks | MB | cores |
+|---|---|---|---|---|---|---|---|
+| before | 30 | 937 | 5.53 | 8.97 (fails) | 62.4 | 49 | 25.0 |
+| cheaper certificates and signatures (7d36ace) | 36 | 937 | 3.17 | 5.27 | 62.5 | 50 | 20.9 |
+| a faster log (b4da4d0) | 36 | 600 | 3.86 | 6.57 | 63.6 | | 26.4 |
+| mimalloc (on 057a60b) | 36 | 937 | 2.64 | 4.41 | 63.1 | 63 | 20.6 |
+
+## What helped
+
+BLS was about 45% of the profile, and saved certificates were most of that. Each had its own 400
+signers, so each needed its own sum of keys and its own pairing. Certificates with *the same* signers
+can share both. So a backer still answers at 400 receipts, but *widens* its certificate once all have
+signed or receipts have stopped, and the leader takes the fullest. Nobody waits for that, and a
+narrow certificate is as valid as before. Every signature is still checked for its group, and the
+batch's weights still have 128 bits.
+
+Ed25519 signatures in a relay block are verified as one batch, with keys parsed once. The library
+follows ZIP 215, so a batch and single checks agree. A failed batch falls back on single checks.
+
+Together they took a candidate from 830 to 312 µs (`--example apply_cost`, where all certificates
+have the same signers). The same commit stopped the walk over all pending blocks at every tick.
+A sixth less CPU cut the wait by two fifths, because the beacon now lands in the next relay block.
+
+## What did not
+
+- **A faster pace** was slower. Each relay block has a fixed price, and the machine was full again.
+- **mimalloc** took the allocator from 3.4% of the profile to 2.2%, for 13 MB a validator. We put
+  its row's better wait down to a quieter machine: compilers had a third of it during the second row.
+- **Writing over zeros instead of appending.** We guessed that the disk was the limit, since 1,600
+  threads stood waiting for it. But 100 writers got 22,000 small syncs a second from it, several
+  times what we ask. Overwriting gave 30,000, at 133 µs of CPU against 172. It was not built.
+
+## What is left
+
+At 7d36ace: BLS 34%, kernel 20%, the chains' rules 11%, tokio 6%, Ed25519 5%, BLAKE3 4%, the rest
+20%. The BLS is spread over receipts, certificates, the engine and the beacon. Keeping a receipt's
+hash for its certificate might save 2% (an estimate). Claims make a relay block about 150 KB, and 600
+copies of it are most of the 200 MB a second that reach the disk. Link-time optimisation was not tried.
+
+## With too little CPU
+
+| `six-hundred` for 36 s at b4da4d0 | final | p99 | checks |
+|---|---|---|---|
+| on 14 cores | 360 of 360 | 35 s | 64 |
+| on 8 cores | 41 of 360 | never | 67 |
+
+Two thirds of the need only slows it. At 8 cores the log all but stopped, and **the 60 s promise was
+broken**. Checks did not cascade. Messages did: every timer took slowness for loss. Backers sent each
+chunk seven times, votes went again to 32 collectors, and a late bundle became 200 requests for
+chunks. New blocks kept coming in, too, and took the CPU that the log needed.
+
+A validator can tell that its own machine is starved, because its timers fire late. We act only on
+that, so a slow peer or a liar cannot set it off. To compare, `experiments/cpu-at-600/famine` gave a
+running network 8 cores for 35 s. The counts are each validator's mean, and include a moment after.
+
+| each row adds to the last | relay blocks | socket writes | chunks saved | checks | p99 |
+|---|---|---|---|---|---|
+| the stages' timers leave out starved time | 3.8 | 4,670 | 191 | 3 | 44.1 s (48.5 in a second run) |
+| no hand-ins, covers or repair; fewer votes repeated | 5.3 | 5,840 | 277 | 6 | 42.9 s |
+| no fetch gives up; starvation is forgotten gradually | 5.0 | 3,830 | 270 | 13 | 41.9 s |
+| the log's time-outs grow before views have failed | 6.4 | 3,640 | | | 41.8 s |
+
+This is a small gain, and the waits differ by less than two runs of one build do. The network does
+more with fewer messages, and clears the backlog soon after the CPU is back, but during the famine
+little becomes final. We have no famine run from before the first row, and did not repeat the run
+that has 8 cores throughout. The next thing to try is to stop hand-ins as soon as the *log* lags,
+which now takes 16 s at this pace. We held back because a few silent leaders would then stop them too.
