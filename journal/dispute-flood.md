@@ -18,7 +18,7 @@ No run finalized an invalid block or punished an honest validator.
 ## The first run failed
 
 The largest cost was not 600 checks of each disputed block, which took 15% of the machine. It was
-the votes: the thread that applies relay blocks took 36%, nearly all in Ed25519. Every validator
+the votes: the thread that applies relay blocks took 36%, mostly in Ed25519. Every validator
 verifies every vote, so one round is 360,000 verifications.
 
 It also fed on itself. A validator signed its new verdicts once a pace, by the clock. When relay

@@ -135,8 +135,8 @@ pub async fn start<E: Runtime>(
 fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
     let shared = &handle.0;
     Desk {
-        starved_ms: 0,
         now: TIMERS_START_MS,
+        starved_ms: 0,
         state: handle.state(),
         mode: Mode::Starting,
         roster: shared.roster.clone(),
