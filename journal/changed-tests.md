@@ -2,7 +2,7 @@
 
 The rule is to fix the system, not the test. A test that is itself wrong may be replaced by one as
 strict, and someone who did not write the change must check that. These are the checks, made from
-the history of every test, checker and scenario.
+the history of every test, checker and scenario up to 7559221. No scenario was ever changed.
 
 | change | was the old test wrong? | is the new one as strict? | what was done |
 |---|---|---|---|
@@ -17,4 +17,5 @@ the history of every test, checker and scenario.
 | **Liars stick to their story** (85125b8). | Yes: a liar's own gate stopped it, which says nothing about honest validators. | Yes. The liar lives longer. | Nothing. |
 | **The outside check closes its record before it stops the network** (02dcbaf). | Yes: its one failed fetch was cut off by its own shutdown, 0.2 s after the end. | Yes. | Nothing. |
 | **The outside check waits only for "synced"** after a fault that spares the disk (02dcbaf). | No. | **No.** Faults now come faster, which is harsher, but the 90 s in which to have every chunk again went with the wait. | The judge reads those 90 s from the record, counted from a validator's last fault. The recorded full run passes it. |
+| **The client's fuzzer rewords an assertion** (93f25a9). | No: it found a real bug, and the client was fixed. | Yes, it is the same condition. | Nothing. |
 | **A stalled upload keeps its seat** raced with the server's reading of the body. | Yes. | It now waits until the seat is taken, and asserts the same. | Changed by the author of this page, and checked by nobody else. |
