@@ -8,12 +8,13 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_erasure::Chunk;
-use lattice_protocol::{BlockId, Header, ValidatorIndex};
+use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, ValidatorIndex};
 use std::collections::BTreeMap;
 use tokio::sync::oneshot;
 
-/// For clients and for repair each.
-const MOST_REBUILDS: usize = 8;
+/// For clients and for repair each. A small bundle counts as the least.
+const MOST_BYTES: u32 = 8 * MAX_BUNDLE_BYTES;
+const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
 /// Repair tries again by itself, so it does not wait long for holders who keep silent.
@@ -44,8 +45,10 @@ impl Rebuilds {
 
     pub fn start(&mut self, desk: &mut Desk, header: Header, purpose: Purpose, reply: Reply) {
         let block = header.id();
-        let full =
-            self.0.values().filter(|other| other.purpose == purpose).count() >= MOST_REBUILDS;
+        let others = self.0.values().filter(|other| other.purpose == purpose);
+        let bytes =
+            |other: &Rebuild| other.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
+        let full = others.map(bytes).sum::<u32>() >= MOST_BYTES;
         match self.0.get_mut(&block) {
             Some(rebuild) if rebuild.waiters.len() < MOST_WAITERS => rebuild.waiters.push(reply),
             None if !full => {

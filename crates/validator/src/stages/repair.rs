@@ -13,7 +13,10 @@ use crate::{
 };
 use lattice_host::To;
 use lattice_protocol::{BlockId, Digest, ValidatorIndex};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
+};
 
 pub const INVENTORY_PAGE: usize = 512;
 /// A third of the validators are honest holders of any saved block, so this many inventories
@@ -24,7 +27,9 @@ const SPOT_CHECK_MS: u64 = 60_000;
 const MOST_PAGES: u32 = 8192;
 const PAGE_PATIENCE_MS: u64 = 2000;
 const MOST_MISSING: usize = 4096;
-const MOST_RESTORING: usize = 6;
+/// Blocks restored at once. One that was never saved costs only waiting, so each of those makes room
+/// for one more, or a producer could hold repair up for as long as it had been flooding.
+const RESTORING: RangeInclusive<usize> = 6..=32;
 /// The repair budget: 20 MB of bundles, or 100 small ones, a second.
 const BYTES_PER_MS: u64 = 20_000;
 const LEAST_PRICE_MS: u64 = 10;
@@ -77,6 +82,7 @@ pub struct Repair {
     /// will, so they come last, get one more try each time, and do not count as missing.
     doubtful: Recent<BlockId, ()>,
     budget: Bucket,
+    at_once: usize,
 }
 
 impl Default for Repair {
@@ -92,6 +98,7 @@ impl Default for Repair {
             given_up: Recent::new(GIVEN_UP_KEPT),
             doubtful: Recent::new(GIVEN_UP_KEPT),
             budget: Bucket::default(),
+            at_once: *RESTORING.start(),
         }
     }
 }
@@ -209,6 +216,12 @@ impl Repair {
         let Some(mut gap) = self.gaps.remove(&block) else { return };
         tracing::debug!(?block, ?result, ?gap.listers, gap.tries, "a repair has ended");
         self.budget.charge(desk.now, result.unwrap_or(0) / BYTES_PER_MS);
+        let at_once = match result {
+            Err(Missing::Scarce) => self.at_once + 1,
+            Err(Missing::Busy | Missing::Unavailable) => self.at_once / 2,
+            _ => self.at_once,
+        };
+        self.at_once = at_once.clamp(*RESTORING.start(), *RESTORING.end());
         match result {
             Ok(_) => _ = desk.meters.chunks_restored.inc(),
             Err(Missing::BadEncoding | Missing::Expired) => self.given_up.insert(block, (), 1),
@@ -242,7 +255,7 @@ impl Repair {
 
     fn restore(&mut self, desk: &mut Desk) {
         let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
-        while restoring < MOST_RESTORING && desk.synced() && !desk.is_starved() {
+        while restoring < self.at_once && desk.synced() && !desk.is_starved() {
             let due =
                 self.gaps.iter_mut().filter(|(_, gap)| !gap.restoring && gap.due_at <= desk.now);
             // A second try does not wait, because it is what finds a false inventory out.
