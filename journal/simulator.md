@@ -167,3 +167,12 @@ among the faulty (R12).
 |---|---|---|
 | 02d6b2c | 100000 to 109999 | 22 |
 | fb60aad, with all remedies but that for spot checks | the same | 1, the spot checks |
+| d7525d9 | 200000 to 209999 | 0 |
+| 7bfd66c, with juries | 300000 to 309999 and 400000 to 409999 | 1: seed 406633 |
+
+In that seed a producer had flooded for five minutes, and left hundreds of blocks that were never
+saved. A validator that came back tried each six times, waiting a second for a silent liar each
+time, six blocks at once. Two minutes later it still listed 406 as missing. Fewer tries would give
+up on real blocks whose holders are slow. So each such block now makes room for one more at once, up
+to 32, and rebuilds are bounded in bytes rather than in number. That repair now takes about 95 s, the
+real chunks under 60. It still grows with the length of the flood.
