@@ -15,6 +15,8 @@ use std::collections::BTreeSet;
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
+/// Two copies that differ in more bytes than this were torn.
+const MOST_ROTTEN_BYTES: usize = 10;
 
 pub struct Recovered<B> {
     pub index: Index,
@@ -119,6 +121,12 @@ async fn recover_last<E: Storage + Clock>(
     let (blob, len) = files.open(File::Segment(number)).await?;
     let len = u32::try_from(len).unwrap_or(u32::MAX);
     let mut contents = read_segment(&*blob, number, len).await?;
+    if let [.., first, second] = &contents.records[..]
+        && first.offset >= contents.synced
+        && are_rotten_twins(&*blob, first, second).await?
+    {
+        contents.synced = contents.end;
+    }
     if let Some(torn) = (0..contents.records.len()).find(|&nth| contents.is_torn(nth)) {
         contents.end = contents.records[torn].offset;
         contents.records.truncate(torn);
@@ -142,6 +150,27 @@ async fn recover_last<E: Storage + Clock>(
         return Ok(OpenSegment::new(number + 1, blob, []));
     }
     Ok(OpenSegment::new(number, blob, contents.records.iter().map(|record| record.header)))
+}
+
+/// Whether these are two bad copies of one value, each with a few other bits flipped. Both were
+/// then written whole, and may have been confirmed, so they are damage and not a torn tail.
+async fn are_rotten_twins(source: &dyn Source, a: &Record, b: &Record) -> Result<bool, Error> {
+    let what =
+        |Record { header, .. }: &Record| (header.key, header.value_bytes, header.value_checksum);
+    if a.is_sound || b.is_sound || what(a) != what(b) {
+        return Ok(false);
+    }
+    let read = |r: &Record| source.read(r.offset + HEADER_BYTES as u32, r.header.value_bytes);
+    let (one, other) = (read(a).await?, read(b).await?);
+    let differing = (0..one.len()).filter(|&at| one[at] != other[at]).take(MOST_ROTTEN_BYTES + 1);
+    let differing: Vec<_> = differing.collect();
+    let is_whole = |choice: usize| {
+        let mut mixed = one.to_vec();
+        let taken = differing.iter().enumerate().filter(|(nth, _)| choice >> nth & 1 == 1);
+        taken.for_each(|(_, &at)| mixed[at] = other[at]);
+        a.header.matches(&mixed)
+    };
+    Ok(differing.len() <= MOST_ROTTEN_BYTES && (0..1 << differing.len()).any(is_whole))
 }
 
 /// A sealed segment's records, if its index file accounts for every byte of it.

@@ -214,6 +214,13 @@ fn a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put() {
             let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
             assert_eq!(shelf.get(key(0)).await.unwrap(), Some(value(2, 20)), "bit {bit}");
         }
+        // A bit in each copy's value, whose headers take 57 bytes.
+        disk.restore(&image);
+        for bytes_from_end in [3, 20 + 57 + 5] {
+            disk.flip_bit_at(8 * (disk.used_bytes() - bytes_from_end));
+        }
+        let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        assert_eq!((shelf.damage_at_open(), shelf.contains(key(0))), (1, false));
     });
 }
 
