@@ -24,11 +24,12 @@ noted each confirmation.
 |---|---|---|
 | three machines cut, restarted, and about 10 s later all ten (commit 02d6b2c) | 2,311 blocks, 320 MB | 0 |
 | the same network after 15 s more of load; every block must now have a proof too | 3,215 blocks, 450 MB | 0 |
+| both steps again, on a new network (commit e1ab49b) | 1,600 blocks, then 2,524 | 0 |
 | control without syncs, all ten cut | 883 blocks, 130 MB | 883 |
 
 Each block was fetched from two validators and compared by SHA-256.
 
-While the three were off, no two confirmations were a second apart. They voted again 2 s after
+In the first run, while the three were off, no two confirmations were a second apart. They voted again 2 s after
 their start. Just before the second cut each still lacked some 900 chunks. After it all ten were
 voting within a second of their start, and none was fenced or logged a warning. The gateways, whose
 disks had lost power too, resumed 73 blocks, and a new block was final 2 s after their start.

@@ -160,8 +160,10 @@ For the double vote we weighed three other remedies, and built none. Syncing the
 wait of every vote. Fencing on any torn tail would let one blackout fence everybody. Mending one bit
 from the checksum would now and then "mend" a torn record into wrong bytes. The remedy changes the
 disk's layout, so those two seeds cannot show it: a store test flips every bit in turn instead.
-Damage to *both* copies straight after a power cut remains a rollback that nobody sees, and counts
-among the faulty (R12).
+We took damage to *both* copies to be too rare to matter, until seed 501912 did just that. Now two
+bad copies whose bytes can be mixed into a sound one count as damage, and fence the validator. Worse
+damage to both, straight after a power cut, remains a rollback that nobody sees, and counts among
+the faulty (R12).
 
 | commit | seeds | failed |
 |---|---|---|
@@ -169,8 +171,9 @@ among the faulty (R12).
 | fb60aad, with all remedies but that for spot checks | the same | 1, the spot checks |
 | d7525d9 | 200000 to 209999 | 0 |
 | 7bfd66c, with juries | 300000 to 309999 and 400000 to 409999 | 1: seed 406633 |
+| e1ab49b | 500000 to 509999 | 1: seed 501912 |
 
-In that seed a producer had flooded for five minutes, and left hundreds of blocks that were never
+In seed 406633 a producer had flooded for five minutes, and left hundreds of blocks that were never
 saved. A validator that came back tried each six times, waiting a second for a silent liar each
 time, six blocks at once. Two minutes later it still listed 406 as missing. Fewer tries would give
 up on real blocks whose holders are slow. So each such block now makes room for one more at once, up

@@ -1,0 +1,68 @@
+# An hour of churn, and four new scenarios
+
+## The hour
+
+`scenarios/churn-hour.toml` runs 25 validators, three of them liars, and twelve uneven chains, two
+of them malicious. Every minute has a kill, four pauses and two validators cut off. Every five
+minutes have a wipe and a rollback. This ran on one 8-core virtual machine, on commit 21a393d, and
+so before juries and the fixes in [simulator.md](simulator.md#ten-thousand-seeds).
+
+    lattice drill scenarios/churn-hour.toml --dir run --record record.json &
+    experiments/churn/sample.py run 3620 > samples.csv; wait
+    experiments/churn/plot.py samples.csv record.json churn.svg
+
+It passed. All 14,880 honest blocks became final, the longest wait was 4.9 s, and 15,667 saved
+blocks were rebuilt at the end. Of 108 processes, four ran for the whole hour.
+
+![Memory, file handles, disk and the wait](churn.svg)
+
+| minutes | MB, median | most | those never restarted | handles, median | most | wait, p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| 0 to 10 | 60 | 77 | 61 | 53 | 64 | 0.41 s | 2.71 s |
+| 10 to 20 | 71 | 84 | 71 | 54 | 65 | 0.50 s | 2.62 s |
+| 20 to 30 | 73 | 86 | 74 | 55 | 65 | 0.41 s | 2.69 s |
+| 30 to 40 | 76 | 87 | 76 | 56 | 67 | 0.41 s | 2.34 s |
+| 40 to 50 | 76 | 102 | 77 | 57 | 68 | 0.42 s | 2.09 s |
+| 50 to 60 | 81 | 100 | 82 | 58 | 70 | 0.42 s | 2.55 s |
+
+The wait is level. Memory and handles are nearly so, but not quite: after the first ten minutes
+they gain about 2.5 MB and one handle every ten. Nothing expires in the first hour, so some of that
+must be there. To see whether all of it must, `experiments/churn/hurried.toml` put 24,500 blocks
+through 13 validators in 20 minutes, twice:
+
+| mean MB in minute | 1 | 5 | 9 | 14 | 18 |
+|---|---|---|---|---|---|
+| as shipped | 74 | 87 | 92 | 94 | 97 |
+| glibc told to give back anything over 64 KiB | 55 | 60 | 63 | 63 | 65 |
+
+So 30 MB is what the allocator keeps after large bundles, and that levels off. The second run
+used 8% more CPU, though on another machine, and we changed nothing. The rest is 200 to 400 bytes a block, which fits the four index entries
+that a block has while it is retained. Handles fit too: a store keeps each of its segments open.
+Both should stop growing when retention ends. **No network has run for the day that would show it.**
+
+By the plot, a wiped validator's repair took under a minute early on, and about three at the end. It
+grows with what is retained.
+
+### What failed
+
+The first hour, on 02d6b2c, **failed**: after 55 minutes a restarted validator found its port taken,
+and stopped. The drill chose ports from 16,384 up, and that machine gives those to outgoing
+connections. Four shorter drills had failed to start for the same reason. Ports now lie below
+16,384. That hour's blocks all became final too, and its table was within 7 MB of this one.
+
+## The new scenarios
+
+Each was committed before its first run, and has not changed. Each ran alone on an 8-core virtual
+machine, and passed in every run in which the network started. That surprised us: the simulator,
+with its disk faults, found what they did not. These are the runs on e1ab49b.
+
+| scenario | validators | the idea | final | longest wait | recovery |
+|---|---|---|---|---|---|
+| `amnesia` | 22 | wipes and rollbacks during splits and before mass kills, beside double voters | 1,000 of 1,000 | 36.8 s | 15.7 s |
+| `flapping` | 28 | a bare quorum that changes every few seconds, under floods | 1,155 of 1,155 | 4.4 s | 4.1 s |
+| `interrupted-trials` | 31 | disputes cut short by splits and mass kills | 510 of 510 | 15.3 s | 5.0 s |
+| `split-jury` | 79 | the same, large enough for waves of jurors, with a full third lying | 300 of 300 | 14.8 s | 6.1 s |
+| `crashes`, on three machines at once | 61 | | 868 of 868 each | 48.3 to 48.5 s | 15.0 to 17.1 s |
+
+`crashes` also passed three times in a row on one such machine, on 21a393d. Its waits include 40 s
+without a quorum.
