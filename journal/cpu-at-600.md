@@ -4,7 +4,7 @@ Whatever every validator does costs 600 times over: one millisecond a second is 
 first `six-hundred` missed its p99 of 8 s, because the machine was full. A relay block took a whole
 pace to become final, so a chain's block needed five of them.
 
-Each row here is one run, on 32 cores that compilers were also using at a lower priority. Short runs
+Each row here is one run, on 32 cores that compilers were mostly using too, at a lower priority. Short runs
 are copies of the scenario with a smaller `duration_s`. Profiles are `perf record -a` for 12 s.
 
 | `six-hundred` | s | pace | p50 | p99 | checks | MB | cores |
@@ -13,6 +13,13 @@ are copies of the scenario with a smaller `duration_s`. Profiles are `perf recor
 | cheaper certificates and signatures (7d36ace) | 36 | 937 | 3.17 | 5.27 | 62.5 | 50 | 20.9 |
 | a faster log (b4da4d0) | 36 | 600 | 3.86 | 6.57 | 63.6 | | 26.4 |
 | mimalloc (on 057a60b) | 36 | 937 | 2.64 | 4.41 | 63.1 | 63 | 20.6 |
+| the whole scenario (362dc4c) | 120 | 937 | 3.39 | **8.63 (fails)** | 63.1 | 59 | 22.2 |
+| the same binary, on a quiet machine | 120 | 937 | 2.84 | 4.59 | 63.3 | 59 | 23.4 |
+
+Nearly all the slow blocks of the failed run were due in its first 48 s, while a release build ran.
+We ran it once more, and only once, to test that explanation. It fits, but so would chance, and
+shorter runs had passed beside compilers. The scenario needs three quarters of the machine, so it
+has little to spare.
 
 ## What helped
 
@@ -45,6 +52,19 @@ At 7d36ace: BLS 34%, kernel 20%, the chains' rules 11%, tokio 6%, Ed25519 5%, BL
 20%. The BLS is spread over receipts, certificates, the engine and the beacon. Keeping a receipt's
 hash for its certificate might save 2% (an estimate). Claims make a relay block about 150 KB, and 600
 copies of it are most of the 200 MB a second that reach the disk. Link-time optimisation was not tried.
+
+## The other scenarios
+
+| | s | p50 | p99 | checks, mean and most | fetch p99 | cores |
+|---|---|---|---|---|---|---|
+| `fetch-storm`, faults at 12 s (b4da4d0) | 48 | 4.05 | 7.95 | 86, 123 | 1.42 | 16.4 |
+| the same, just before 7559221 | 48 | 4.46 | 6.21 | 97, 143 | 0.44 | 14.8 |
+| `fetch-storm` (7559221) | 150 | 3.89 | 7.75 | 94, 137 | 1.55 | 15.7 |
+| `fetch-storm` (362dc4c) | 150 | 4.03 | 8.05 | 93, 136 | 1.42 | 16.7 |
+| `cascade`, just before 7559221 | 180 | 3.43 | 10.79 | 102, 204 | 1.53 | 8.4 |
+| `cascade` (362dc4c) | 180 | 2.12 | 11.67 | 117, 214 | 1.06 | 10.6 |
+
+All six passed.
 
 ## With too little CPU
 

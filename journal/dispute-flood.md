@@ -12,6 +12,7 @@ runs attack from 6 s instead of 60 and end at 78 s, so nearly all of their block
 | fewer and cheaper signatures (b4da4d0) | 78 | 7.6 | 12.5 | 160 | 10.3 | 8.4 |
 | jurors in waves (057a60b) | 78 | 9.0 | 12.9 | 164 | 10.3 | 4.7 |
 | more of the wire for disputes; starved validators back off | 78 | 7.8 | 13.4 | 158 | 7.9 | 4.9 |
+| the whole scenario (362dc4c) | 180 | 3.9 | 10.0 | 173 | 8.5 | 3.1 |
 
 No run finalized an invalid block or punished an honest validator.
 
