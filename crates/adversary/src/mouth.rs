@@ -137,7 +137,9 @@ impl Mouth {
             state.as_ref().and_then(|s| s.pending_at(serial)).is_some_and(|b| mind.is_allied(b))
         };
         match entry {
-            Entry::Approval(approval) if allied(approval.serial) => true,
+            Entry::Approval(one) if allied(one.serial) && mind.does(Behaviour::ApproveBlindly) => {
+                true
+            }
             Entry::Approval(_) if mind.does(Behaviour::NoShow) => false,
             Entry::Approval(approval) if mind.does(Behaviour::LateApproval) => {
                 let mut due = self.approvals_due.lock();
