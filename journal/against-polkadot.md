@@ -5,8 +5,8 @@
 [escalation.md](escalation.md) chose our rule on a model. Does it beat Polkadot's published rule in
 real validators, and do its guards earn their place?
 
-**When checkers claim and go quiet, ours takes a quarter of the median wait or less, and half the
-checks. When validators simply vanish, Polkadot's rule is cheaper and as fast. Without the guards,
+**When checkers claim and go quiet, ours takes about a quarter of the median wait or less, and half
+the checks. When validators simply vanish, Polkadot's rule is cheaper, and faster at the median. Without the guards,
 a harder scenario cascades and does not come back.**
 
 ## What was compared
@@ -40,6 +40,7 @@ differences mean nothing. Waits are in seconds. Checks and cores are those of ho
 |---|---|---|---|---|---|---|---|---|---|
 | cascade | ours | c5c07a1 | 2.2 | 19.3 | 24.5 | 2.7 | 126, 217 | 11.6 | met |
 | | ours | b38d023 | 3.5 | 16.2 | 27.5 | 3.4 | 113, 217 | 10.5 | met |
+| | ours, [stubborn liars](#a-flaw-in-the-attack) | e1ab49b | 2.1 | 26.3 | 28.6 | 3.9 | 120, 215 | 10.7 | met |
 | | Polkadot | c5c07a1 | 13.3 | 34.3 | 44.6 | **33.6** | 249, 401 | 14.7 | missed |
 | | Polkadot | b38d023 | 13.0 | 24.5 | 29.1 | 15.1 | 268, 401 | 14.5 | met |
 | | Polkadot, 18 s | fb60aad | 73.5 | - | **7 unfinished** | **47.1** | 145, 246 | 10.0 | missed |
@@ -59,7 +60,7 @@ Ours met the further targets in every run: no block checked over 240 times in `c
 
 **No-shows.** Under Polkadot's rule each no-show calls 6.7 validators, of whom 2.2 are no-shows again.
 That does not die out, so blocks end at about the 201 approvals that suffice alone. Even long after the
-slow spell, each block took 190 to 250 checks and the longest waits were 15 s or more. Ours counts
+slow spell, blocks took 190 to 250 checks on average and the longest waits were 15 s or more. Ours counts
 approvals and needs no particular checker's answer: 110 checks, and about 6 s.
 
 **Vanished validators.** Here we lose. Those who are gone never announce, so they are no no-shows, and
@@ -86,5 +87,9 @@ The guards were turned off together, so this does not say which of them matters 
 With the 18 s timer, blocks of the slow spell were approved after only 25 honest checks, which the rule
 does not allow unless liars approve. They do: a no-show liar approves any block that its allies alone
 backed, a habit meant for invalid blocks. That should be about one block in nine, and more in a slow
-spell, when the liars are the fast backers. So **every cascade row above faced a milder attack than its
-file describes**, whatever the rule. `stubborn.patch` closes the gap.
+spell, when the liars are the fast backers. So **all the cascade rows but one faced a milder attack
+than their file describes**, whatever the rule, and so does a plain `lattice drill`.
+
+`stubborn.patch` closes the gap. Our rule ran once with it: the p99 was worse, 26 s, and every target
+was still met. The other rules were not run with it. The patch belongs in `crates/adversary`; it was
+found after the code was frozen for the last checks.
