@@ -85,11 +85,11 @@ The guards were turned off together, so this does not say which of them matters 
 ## A flaw in the attack
 
 With the 18 s timer, blocks of the slow spell were approved after only 25 honest checks, which the rule
-does not allow unless liars approve. They do: a no-show liar approves any block that its allies alone
-backed, a habit meant for invalid blocks. That should be about one block in nine, and more in a slow
-spell, when the liars are the fast backers. So **all the cascade rows but one faced a milder attack
-than their file describes**, whatever the rule, and so does a plain `lattice drill`.
+does not allow unless liars approve. They did: a no-show liar approved any block that its allies alone
+had backed, a habit meant for invalid blocks. That should be about one block in nine, and more in a slow
+spell, when the liars are the fast backers. So **all the cascade and cascade-heavy rows but one faced a
+milder attack than their files describe**, whatever the rule.
 
-`stubborn.patch` closes the gap. Our rule ran once with it: the p99 was worse, 26 s, and every target
-was still met. The other rules were not run with it. The patch belongs in `crates/adversary`; it was
-found after the code was frozen for the last checks.
+Commit 9bc5a23 closed the gap. Our rule ran once against such stubborn liars, on e1ab49b with its
+`experiments/escalation/stubborn.patch`, which does the same in this scenario. The p99 was
+worse, 26 s, and every target was still met. The other rules and `cascade-heavy` were not run again.
