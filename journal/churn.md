@@ -54,15 +54,15 @@ connections. Four shorter drills had failed to start for the same reason. Ports 
 
 Each was committed before its first run, and has not changed. Each ran alone on an 8-core virtual
 machine, and passed in every run in which the network started. That surprised us: the simulator,
-with its disk faults, found what they did not. These are the runs on e1ab49b.
+with its disk faults, found what they did not. These are the last runs, on 0c6d301.
 
 | scenario | validators | the idea | final | longest wait | recovery |
 |---|---|---|---|---|---|
-| `amnesia` | 22 | wipes and rollbacks during splits and before mass kills, beside double voters | 1,000 of 1,000 | 36.8 s | 15.7 s |
-| `flapping` | 28 | a bare quorum that changes every few seconds, under floods | 1,155 of 1,155 | 4.4 s | 4.1 s |
-| `interrupted-trials` | 31 | disputes cut short by splits and mass kills | 510 of 510 | 15.3 s | 5.0 s |
-| `split-jury` | 79 | the same, large enough for waves of jurors, with a full third lying | 300 of 300 | 14.8 s | 6.1 s |
-| `crashes`, on three machines at once | 61 | | 868 of 868 each | 48.3 to 48.5 s | 15.0 to 17.1 s |
+| `amnesia` | 22 | wipes and rollbacks during splits and before mass kills, beside double voters | 1,000 of 1,000 | 36.4 s | 20.2 s |
+| `flapping` | 28 | a bare quorum that changes every few seconds, under floods | 1,155 of 1,155 | 4.3 s | 3.5 s |
+| `interrupted-trials` | 31 | disputes cut short by splits and mass kills | 510 of 510 | 17.1 s | 6.1 s |
+| `split-jury` | 79 | the same, large enough for waves of jurors, with a full third lying | 300 of 300 | 15.9 s | 6.6 s |
+| `crashes`, on three machines at once | 61 | | 868 of 868 each | 48.3 to 49.5 s | 16.1 to 20.7 s |
 
 `crashes` also passed three times in a row on one such machine, on 21a393d. Its waits include 40 s
 without a quorum.

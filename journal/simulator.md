@@ -172,6 +172,7 @@ the faulty (R12).
 | d7525d9 | 200000 to 209999 | 0 |
 | 7bfd66c, with juries | 300000 to 309999 and 400000 to 409999 | 1: seed 406633 |
 | e1ab49b | 500000 to 509999 | 1: seed 501912 |
+| 0c6d301, with its remedy | the same | 0 |
 
 In seed 406633 a producer had flooded for five minutes, and left hundreds of blocks that were never
 saved. A validator that came back tried each six times, waiting a second for a silent liar each
