@@ -94,3 +94,11 @@ more with fewer messages, and clears the backlog soon after the CPU is back, but
 little becomes final. We have no famine run from before the first row, and did not repeat the run
 that has 8 cores throughout. The next thing to try is to stop hand-ins as soon as the *log* lags,
 which now takes 16 s at this pace. We held back because a few silent leaders would then stop them too.
+
+## The compiler was not the whole story
+
+A third whole `six-hundred`, on 9bc5a23 with no build running, missed as well: p50 4.03 s, p99 8.76 s,
+26.6 cores against 23.4 in the run that passed. It was not profiled. The validator's only changes in
+between are in repair and in opening a store, which a healthy run should hardly touch, so we suspect
+the machine's varying speed, but have not shown it. Either way the margin is too thin: the scenario
+needs a real cut in CPU, and BLS and the kernel are the places to look.
