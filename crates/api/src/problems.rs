@@ -49,7 +49,7 @@ pub fn missing(missing: Missing) -> Problem {
         Missing::BadEncoding => {
             Code::InvalidBlock.because("its producer encoded it badly, so it has no bundle")
         }
-        Missing::Unavailable | Missing::Scarce => {
+        Missing::Unavailable | Missing::Scarce | Missing::Unsaved => {
             Code::Unavailable.because("too few of its holders answer")
         }
         Missing::NotSynced => not_synced(),

@@ -289,7 +289,11 @@ impl World {
             }
             match answer {
                 Err(
-                    Missing::Unavailable | Missing::Scarce | Missing::Busy | Missing::NotSynced,
+                    Missing::Unavailable
+                    | Missing::Scarce
+                    | Missing::Unsaved
+                    | Missing::Busy
+                    | Missing::NotSynced,
                 ) => {
                     self.run_for(1000).await;
                 }

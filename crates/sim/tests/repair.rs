@@ -1,11 +1,14 @@
 //! An operator wipes the next validator when repair says "done", so it must not say so early.
 
 use lattice_host::Lane;
-use lattice_protocol::{BlockId, Order, decode, encode};
+use lattice_protocol::{BlockId, Header, Order, decode, encode};
 use lattice_sim::{Fate, Packet, Setup, Truth, World, simulate};
-use lattice_validator::wire::Message;
+use lattice_validator::{
+    Record,
+    wire::{Message, Query},
+};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 const VICTIM: u16 = 3;
 
@@ -21,12 +24,17 @@ fn to_victim(packet: &Packet) -> Option<Message> {
     decode(&packet.bytes).ok().filter(|_| wanted)
 }
 
-/// A block that only inventories name: its parent is never handed in, so it is never included.
+/// Its parent is never handed in, so it is never included.
+fn orphan(world: &World) -> Arc<Truth> {
+    let producer = &world.producers[0];
+    producer.make(producer.make(producer.tip(), None).header.body.tip(), None)
+}
+
+/// A block that only inventories name.
 async fn saved_only(world: &mut World) -> Arc<Truth> {
     world.run_heights(1).await;
-    let producer = world.producers[0].clone();
-    let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
-    producer.hand_in(&truth);
+    let truth = orphan(world);
+    world.producers[0].hand_in(&truth);
     let before = world.checker().saved().len();
     world.expect("it is saved", 10_000, |world| world.checker().saved().len() > before).await;
     world.run_for(2000).await;
@@ -148,4 +156,129 @@ fn a_saved_block_outlives_its_producers_key() {
         world.expect_intact(VICTIM, &truth).await;
     })
     .unwrap();
+}
+
+fn is_done(world: &World) -> bool {
+    world.handle(VICTIM).is_some_and(|one| one.status().repair.missing == 0)
+}
+
+/// What is put in a packet's place.
+enum Forgery {
+    None,
+    Loss,
+    /// Sent instead, as if by the same validator.
+    Swap(Message),
+    /// Sent back, as if by the validator that the packet never reaches.
+    Reply(Message),
+}
+
+/// Lets `forger` see every message. The function that it returns sends what was forged.
+fn forge<F>(world: &World, mut forger: F) -> impl Fn(&World) + use<F>
+where
+    F: FnMut(u16, u16, Message) -> Forgery + Send + 'static,
+{
+    let forged = Arc::new(Mutex::new(Vec::new()));
+    let outbox = forged.clone();
+    world.net().surrender(move |&Packet { from, to, lane, ref bytes }| {
+        let message = decode(bytes).ok().filter(|_| matches!(lane, Lane::Duty | Lane::Bulk));
+        let (from, to, message) = match message.map(|message| forger(from, to, message)) {
+            None | Some(Forgery::None) => return Fate::Deliver,
+            Some(Forgery::Loss) => return Fate::Lose,
+            Some(Forgery::Swap(message)) => (from, to, message),
+            Some(Forgery::Reply(message)) => (to, from, message),
+        };
+        outbox.lock().push(Packet { from, to, lane, bytes: encode(&message).into() });
+        Fate::Lose
+    });
+    move |world| forged.lock().drain(..).for_each(|packet| _ = world.net().inject(packet))
+}
+
+/// Of six validators, the victim and a liar are the faulty third. Two more never got their chunks.
+/// The two honest holders' answers of the kind that is `slow` do not come until repair is done.
+fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
+    const LIAR: u16 = 4;
+    simulate(&Setup::new(18, 6), async |world| {
+        let over = Arc::new(Mutex::new(false));
+        let is_over = over.clone();
+        let send = forge(world, move |from, to, message| match (from, to, message) {
+            (_, 2 | 5, Message::Spread(_) | Message::Chunk { .. }) => Forgery::Loss,
+            (LIAR, VICTIM, Message::Chunk { block, .. }) => {
+                Forgery::Swap(Message::Lack { block, whole: false })
+            }
+            (LIAR, VICTIM, Message::Found { query, .. }) => {
+                Forgery::Swap(Message::Found { query, record: None })
+            }
+            (0 | 1, VICTIM, answer) if slow(&answer) && !*is_over.lock() => Forgery::Loss,
+            // As on a busy day, the block is not on the first page, where spot checks look.
+            (VICTIM, _, Message::AskInventory { before: None }) => {
+                Forgery::Reply(Message::Inventory { blocks: Vec::new(), next: Some(u64::MAX) })
+            }
+            _ => Forgery::None,
+        });
+        world.run_heights(1).await;
+        let truth = orphan(world);
+        world.producers[0].hand_in_to(&truth, vec![0, 1]);
+        world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+
+        wipe(world);
+        world.expect("repair is done", 120_000, |world| (send(world), is_done(world)).1).await;
+        world.require(!world.holds(VICTIM, &truth), "it could not wait for the block");
+        *over.lock() = true;
+        let back = |world: &World| (send(world), world.holds(VICTIM, &truth)).1;
+        world.expect("the chunk is back", 120_000, back).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_denied_block_comes_back_after_its_holders_chunks_were_slow() {
+    outlasts_slow_holders(|answer| matches!(answer, Message::Chunk { .. }));
+}
+
+#[test]
+fn a_denied_block_comes_back_after_its_holders_records_were_slow() {
+    outlasts_slow_holders(|answer| matches!(answer, Message::Found { .. }));
+}
+
+/// Validator 0's inventory never ends. Each page names `invented` blocks that only it knows, signed
+/// with a producer's key.
+fn outlasts_an_endless_inventory(invented: usize) {
+    simulate(&Setup::new(19, 4), async |world| {
+        let (truth, producer) = (saved_only(world).await, world.producers[0].clone());
+        let (model, mut headers) = (truth.header.body.clone(), BTreeMap::new());
+        let send = forge(world, move |from, to, message| match (from, to, message) {
+            (VICTIM, 0, Message::AskInventory { .. }) => {
+                let invent = |_| {
+                    let header = Header { number: 3 + headers.len() as u64, ..model.clone() };
+                    headers.insert(header.id(), header.clone());
+                    header.id()
+                };
+                let blocks = (0..invented).map(invent).collect();
+                Forgery::Reply(Message::Inventory { blocks, next: Some(1) })
+            }
+            (VICTIM, 0, Message::Lookup(query @ Query::Block(block))) => {
+                let record = headers.get(&block).map(|header| {
+                    let header = producer.sign(header.clone());
+                    Box::new(Record { header, proof: None, timeline: None, kept_until_ms: None })
+                });
+                Forgery::Reply(Message::Found { query, record })
+            }
+            _ => Forgery::None,
+        });
+        wipe(world);
+        world.expect("repair is done", 60_000, |world| (send(world), is_done(world)).1).await;
+        world.net().release();
+        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+    })
+    .unwrap();
+}
+
+#[test]
+fn endless_empty_pages_do_not_hold_repair_up() {
+    outlasts_an_endless_inventory(0);
+}
+
+#[test]
+fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
+    outlasts_an_endless_inventory(512);
 }

@@ -89,6 +89,31 @@ fn asking_for_receipts_keeps_no_chunk_past_its_day() {
     .unwrap();
 }
 
+#[test]
+fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
+        world.run_heights(1).await;
+        let producer = world.producers[0].clone();
+        let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+        producer.hand_in(&truth);
+        world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - 12 * HOUR_MS).await;
+        for holder in [2, 3] {
+            world.machine(holder).kill();
+            world.machine(holder).disk.wipe();
+            world.machine(holder).start();
+            world.expect_health(60_000).await;
+        }
+        sleep_until(world, day_over_ms - 60_000).await;
+        world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!(0..4).any(|one| world.holds(one, &truth)), "its space is freed");
+    })
+    .unwrap();
+}
+
 /// Proofs are kept for a second day.
 #[test]
 fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {

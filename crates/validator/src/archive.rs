@@ -13,13 +13,15 @@ use lattice_protocol::{
 };
 use lattice_store::{Key, Shelf};
 
-/// What one validator tells another about a block. The header and the proof are checked; the rest
+/// What one validator tells another about a block. The header and the proof are checked; the timeline
 /// is only for people.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub header: SignedHeader,
     pub proof: Option<Proof>,
     pub timeline: Option<Timeline>,
+    /// For a block without a ruling: when its chunks may be deleted.
+    pub kept_until_ms: Option<u64>,
 }
 
 impl Record {
@@ -51,8 +53,8 @@ impl Record {
 
     pub(crate) fn known(self, saved_ms: Option<u64>) -> Known {
         let stage = self.stage();
-        let Self { header, proof, timeline } = self;
-        Known { header, stage, timeline, saved_ms, proof, pending: None }
+        let Self { header, proof, timeline, kept_until_ms } = self;
+        Known { header, stage, timeline, saved_ms, kept_until_ms, proof, pending: None }
     }
 }
 
@@ -93,7 +95,7 @@ impl Archive {
                 seal: finalized.seal.clone(),
             };
             let (header, timeline) = (ruled.header.clone(), Some(ruled.timeline.clone()));
-            self.put(Record { header, proof: Some(proof), timeline })
+            self.put(Record { header, proof: Some(proof), timeline, kept_until_ms: None })
         });
         futures::future::try_join_all(writes).await.map(drop)
     }
@@ -128,7 +130,8 @@ impl Archive {
         match (self.get(query).await, query) {
             (None, Query::Block(block)) => {
                 let header = chunks.read(block).await?.header;
-                Some(Record { header, proof: None, timeline: None })
+                let kept_until_ms = chunks.kept_until(block);
+                Some(Record { header, proof: None, timeline: None, kept_until_ms })
             }
             (record, _) => record,
         }

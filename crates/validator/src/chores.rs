@@ -8,7 +8,7 @@ use crate::{
     gate::Recorded,
     judge::code,
     scheduler::Owner,
-    stages::repair::INVENTORY_PAGE,
+    stages::inventories::INVENTORY_PAGE,
     wire::{Message, Purpose, Query},
 };
 use bytes::Bytes;
@@ -138,8 +138,11 @@ impl Chores {
         let Ok(chunk) = self.work(Urgency::Check, cut).await? else {
             return Ok(Err(Missing::BadEncoding));
         };
-        // Counting from the ruling keeps repair from making a block immortal.
-        let from_ms = known.proof.as_ref().map_or(shared.latest_ms(), ruled_ms);
+        // Counting from the ruling, or as the other holders do, keeps repair from making a block
+        // immortal.
+        let held_ms = known.kept_until_ms.unwrap_or(u64::MAX);
+        let held_ms = held_ms.saturating_sub(life_ms(shared.roster.params()));
+        let from_ms = known.proof.as_ref().map_or(held_ms.min(shared.latest_ms()), ruled_ms);
         shared.chunks.hold(known.header, chunk, from_ms).await?;
         Ok(Ok(length as u64))
     }

@@ -52,6 +52,10 @@ impl Chunks {
         self.shelf.contains(block.0)
     }
 
+    pub fn count(&self) -> usize {
+        self.shelf.len()
+    }
+
     pub async fn read(&self, block: &BlockId) -> Option<Stored> {
         read(&self.shelf, block.0).await
     }
@@ -78,9 +82,13 @@ impl Chunks {
         (self.lasts(&block, from_ms) && self.reads_back(&block).await).then_some(Held(block))
     }
 
+    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
+        self.shelf.kept_until(block.0)
+    }
+
     /// Whether a chunk is here, and will be for the retention time from `from_ms`.
     pub fn lasts(&self, block: &BlockId, from_ms: u64) -> bool {
-        self.shelf.kept_until(block.0).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
+        self.kept_until(block).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
     }
 
     async fn reads_back(&self, block: &BlockId) -> bool {

@@ -3,7 +3,7 @@
 use crate::{
     Declined, HandIn, Known, Missing, Progress, Record, Stage, Status,
     archive::{Archive, ruled_ms},
-    chunks::{Chunks, life_ms},
+    chunks::{Chunks, life_ms, slack_ms},
     duties::Request,
     follower::Newest,
     gate::Gate,
@@ -179,23 +179,26 @@ impl Handle {
         if let Some(record) = self.0.archive.get(&Query::Block(block)).await {
             return Ok((record.known(saved_ms), true));
         }
+        let unruled = |header, stage| {
+            let (timeline, kept_until_ms, proof, pending) = (None, None, None, None);
+            Known { header, stage, timeline, saved_ms, kept_until_ms, proof, pending }
+        };
         if let Some(pending) = state.pending_block(&block).cloned() {
             let stage = match (pending.is_disputed(), pending.approved) {
                 (true, _) => Stage::Disputed,
                 (false, true) => Stage::Approved,
                 (false, false) => Stage::Included,
             };
-            let (header, timeline) = (pending.header.clone(), Some(pending.timeline()));
-            let known =
-                Known { header, stage, timeline, saved_ms, proof: None, pending: Some(pending) };
-            return Ok((known, true));
+            let (known, timeline) =
+                (unruled(pending.header.clone(), stage), Some(pending.timeline()));
+            return Ok((Known { timeline, pending: Some(pending), ..known }, true));
         }
         let backed = self.ask(|reply| Request::BackerStage(block, reply)).await.flatten();
         let held = stored.map(|stored| (stored.header, Stage::Received));
         let (header, stage) = backed.or(held).ok_or(Missing::Unknown)?;
         let chain = state.chain(&header.body.chain);
         let ahead = chain.is_some_and(|chain| header.body.number > chain.finalized.number);
-        Ok((Known { header, stage, timeline: None, saved_ms, proof: None, pending: None }, ahead))
+        Ok((unruled(header, stage), ahead))
     }
 
     /// Like [`Self::block`], but asks peers for what this validator lacks.
@@ -260,16 +263,20 @@ impl Handle {
             |life_ms| known.proof.as_ref().is_some_and(|p| ruled_ms(p) + life_ms < now_ms);
         let params = self.roster().params();
         let past_promise = older_than(params.retention_ms);
-        if older_than(life_ms(params)) || past_promise && purpose == Purpose::Repair {
+        let due_to_go = known.kept_until_ms.is_some_and(|ms| ms < now_ms + slack_ms(params));
+        if older_than(life_ms(params)) || (past_promise || due_to_go) && purpose == Purpose::Repair
+        {
             return Err(Missing::Expired);
         }
         let header = Box::new(known.header.body.clone());
         match self.ask(|reply| Request::Rebuild(header, purpose, reply)).await {
-            Some(Err(Missing::Unavailable | Missing::Scarce)) if past_promise => {
+            Some(Err(Missing::Unavailable | Missing::Scarce | Missing::Unsaved))
+                if past_promise =>
+            {
                 Err(Missing::Expired)
             }
             // The log holds its saved certificate, so enough holders will answer in the end (R3).
-            Some(Err(Missing::Scarce)) if known.stage >= Stage::Included => {
+            Some(Err(Missing::Scarce | Missing::Unsaved)) if known.stage >= Stage::Included => {
                 Err(Missing::Unavailable)
             }
             answer => answer.unwrap_or(Err(Missing::Busy)),

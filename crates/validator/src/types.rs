@@ -85,6 +85,8 @@ pub enum Missing {
     Unavailable,
     #[error("two thirds of the validators answered, and too few of them hold its chunks")]
     Scarce,
+    #[error("so many validators lack its chunks that it cannot have been saved")]
+    Unsaved,
     #[error("this validator is catching up")]
     NotSynced,
     #[error("this validator is answering too many requests")]
@@ -112,6 +114,9 @@ pub struct Known {
     pub timeline: Option<Timeline>,
     /// When a holder had its chunk on disk, by that holder's clock.
     pub saved_ms: Option<u64>,
+    /// For a block that only peers know, without a ruling: the latest that any of them keeps it,
+    /// if enough have answered.
+    pub kept_until_ms: Option<u64>,
     /// Proves that it is final, invalid or orphaned.
     pub proof: Option<Proof>,
     pub pending: Option<Arc<Pending>>,

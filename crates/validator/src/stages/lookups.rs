@@ -31,6 +31,8 @@ struct Lookup {
     witnesses_wanted: usize,
     /// A header without a ruling.
     best: Option<Record>,
+    /// The latest that any peer says it keeps its chunk.
+    kept_until_ms: Option<u64>,
     waiters: Vec<Reply>,
 }
 
@@ -68,6 +70,7 @@ impl Lookups {
                     silent: 0,
                     answers: 0,
                     best: None,
+                    kept_until_ms: None,
                     waiters,
                 };
                 lookup.ask(desk, &query, FIRST_WAVE);
@@ -95,6 +98,7 @@ impl Lookups {
             // Any key can sign a header, so one without a ruling must be from a producer, or be
             // known to many: a saved block outlives its producer's key.
             lookup.witnesses_wanted = lookup.witnesses_wanted.saturating_sub(1);
+            lookup.kept_until_ms = lookup.kept_until_ms.max(record.kept_until_ms);
             let chain = desk.state.chain(&record.header.body.chain);
             if record.proof.is_some() {
                 lookup.best = Some(record);
@@ -135,8 +139,13 @@ impl Lookup {
             return true;
         }
         let trusted = self.answers > self.silent + self.awaited.len();
-        let answer =
-            self.best.take().ok_or(if trusted { Missing::Unknown } else { Missing::Unavailable });
+        // An early deadline could lose the block, so an honest holder must have had its say.
+        let heard_enough = self.answers >= (desk.committee().two_thirds() - 1).min(PEERS);
+        let best = self.best.take().map(|best| {
+            let kept_until_ms = self.kept_until_ms.filter(|_| heard_enough && best.proof.is_none());
+            Record { kept_until_ms, ..best }
+        });
+        let answer = best.ok_or(if trusted { Missing::Unknown } else { Missing::Unavailable });
         self.waiters.drain(..).for_each(|waiter| drop(waiter.send(answer.clone())));
         false
     }

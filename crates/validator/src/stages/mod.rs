@@ -8,6 +8,7 @@ pub mod holding;
 pub mod draw;
 
 pub mod checking;
+pub mod inventories;
 mod jury;
 pub mod serving;
 pub mod voting;

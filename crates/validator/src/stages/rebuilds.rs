@@ -97,11 +97,13 @@ impl Rebuilds {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.0 {
             let Some(fetch) = &mut rebuild.fetch else { continue };
-            let scarce = fetch.doubtful(desk) || fetch.hopeless(desk);
+            let scarce = fetch.doubtful(desk);
             let stall_ms = if scarce { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
             let stalled =
                 rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + stall_ms;
-            if stalled || fetch.hopeless(desk) || desk.now > rebuild.began_at + LIFE_MS {
+            if fetch.hopeless(desk) {
+                failed.push((block, Missing::Unsaved));
+            } else if stalled || desk.now > rebuild.began_at + LIFE_MS {
                 failed.push((block, if scarce { Missing::Scarce } else { Missing::Unavailable }));
             } else {
                 fetch.on_tick(desk);
