@@ -194,7 +194,7 @@ where
 }
 
 /// Of six validators, the victim and a liar are the faulty third. Two more never got their chunks.
-/// The two honest holders' answers of the kind that is `slow` do not come until repair is done.
+/// The two honest holders' answers of the kind that is `slow` come only well after repair is done.
 fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
     const LIAR: u16 = 4;
     simulate(&Setup::new(18, 6), async |world| {
@@ -222,6 +222,10 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
 
         wipe(world);
         world.expect("repair is done", 120_000, |world| (send(world), is_done(world)).1).await;
+        let until_ms = world.now_ms() + 30_000;
+        world
+            .expect("time passes", 60_000, |world| (send(world), world.now_ms() > until_ms).1)
+            .await;
         world.require(!world.holds(VICTIM, &truth), "it could not wait for the block");
         *over.lock() = true;
         let back = |world: &World| (send(world), world.holds(VICTIM, &truth)).1;
