@@ -11,8 +11,22 @@ const IN_FLIGHT: usize = 48;
 pub(crate) const MAX_ASKED: usize = 24;
 /// Answers that make an unprovable, but harmless, claim worth repeating.
 const WITNESSES: usize = 4;
+/// Asked at once to confirm a denial.
+const CONFIRMING: usize = 12;
+
+/// Whether denials are confirmed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Care {
+    Thorough,
+    Hasty,
+}
 
 impl Client {
+    /// For a caller that neither acts on a denial nor passes it on, so that a few may give it.
+    pub(crate) fn hasty(&self) -> Self {
+        Self(self.0.clone(), Care::Hasty)
+    }
+
     /// Validators among whom one is certainly honest. Decisions need this many.
     pub(crate) fn certain(&self) -> usize {
         self.roster().committee().faulty() + 1
@@ -66,7 +80,7 @@ impl Client {
         }
     }
 
-    /// The first answer that `ask`, which must verify it, accepts. A denial needs witnesses.
+    /// The first answer that `ask`, which must verify it, accepts. A denial is confirmed.
     pub(crate) async fn first<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ask: impl Fn(ValidatorIndex) -> F,
@@ -80,12 +94,45 @@ impl Client {
         patience: Duration,
         ask: impl Fn(ValidatorIndex) -> F,
     ) -> Result<T, Error> {
-        let mut denials = self.denials();
+        match self.search((1, order), patience, self.denials(), &ask).await {
+            Err(denial) => self.confirm(denial, patience, ask).await,
+            found => found,
+        }
+    }
+
+    /// Whether `error`, as `voices` validators gave it, could be a lie that a caller would believe.
+    /// "Not final" only means "ask again", which any validator that lags may truly say.
+    pub(crate) fn is_doubtful(&self, error: &Error, voices: usize) -> bool {
+        let lasting = error.code().is_some_and(|code| !code.is_passing() && code != Code::NotFinal);
+        lasting && voices < self.certain() && self.1 == Care::Thorough
+    }
+
+    /// Asks on until an answer disproves one of [`Self::denials`], or `faulty + 1` give it.
+    pub(crate) async fn confirm<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        denial: Error,
+        patience: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        if !self.is_doubtful(&denial, self.denials().enough) {
+            return Err(denial);
+        }
+        let everyone = (CONFIRMING, self.some(usize::MAX));
+        self.search(everyone, patience, Denials::new(self.certain()), ask).await
+    }
+
+    async fn search<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        reach: (usize, Vec<ValidatorIndex>),
+        patience: Duration,
+        mut denials: Denials,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
         let judge = |answer| match answer {
             Ok(value) => Some(Ok(value)),
             Err(error) => denials.add(error).map(Err),
         };
-        let found = self.canvass((1, order), patience, ask, judge).await;
+        let found = self.canvass(reach, patience, ask, judge).await;
         found.unwrap_or_else(|| Err(denials.undecided()))
     }
 
@@ -114,7 +161,7 @@ impl Client {
         found.unwrap_or_else(|| Err(denials.undecided()))
     }
 
-    /// A denial cannot be proven, and to ask hundreds for each would invite floods.
+    /// A denial cannot be proven. Hundreds are asked only once this many have given it.
     pub(crate) fn denials(&self) -> Denials {
         Denials::new(self.certain().min(MAX_ASKED / 2))
     }

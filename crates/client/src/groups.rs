@@ -1,6 +1,6 @@
 //! Each chain's backing group, kept fresh and probed so that a hand-in waits for neither.
 
-use crate::{Client, Error, Shared, peers::Recent};
+use crate::{Client, Error, Shared, canvass::Care, peers::Recent};
 use futures::future::join_all;
 use lattice_protocol::{ChainName, ValidatorIndex};
 use std::{
@@ -109,7 +109,9 @@ impl Client {
 async fn tend(shared: Weak<Shared>, chain: ChainName) {
     loop {
         tokio::time::sleep(PROBE_EVERY).await;
-        let Some(client) = shared.upgrade().map(Client) else { return };
+        let Some(client) = shared.upgrade().map(|shared| Client(shared, Care::Thorough)) else {
+            return;
+        };
         let params = client.roster().params();
         let period =
             Duration::from_millis(params.period_heights.saturating_mul(params.pace_ms.into()));

@@ -34,7 +34,7 @@ const IDLE_TIME: Duration = Duration::from_secs(10);
 
 /// A connection to one network. Clones share connections, and what they have learned.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, canvass::Care);
 
 struct Shared {
     roster: Arc<Roster>,
@@ -61,7 +61,7 @@ impl Client {
                 .build()
                 .expect("these settings need nothing from the machine")
         };
-        Self(Arc::new(Shared {
+        let shared = Shared {
             peers: Mutex::new(peers::Peers::new(roster.committee())),
             roster,
             http: http(),
@@ -69,7 +69,8 @@ impl Client {
             groups: Mutex::default(),
             lineage: Mutex::default(),
             runner: Runner::default(),
-        }))
+        };
+        Self(Arc::new(shared), canvass::Care::Thorough)
     }
 
     pub fn roster(&self) -> &Arc<Roster> {

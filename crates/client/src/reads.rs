@@ -50,14 +50,19 @@ impl Client {
 
     /// A chain as a few validators agree it is. Its final tip is verified.
     pub async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
-        let info = self.agreed(self.witnesses(), |at| self.chain_at(at, name)).await?;
+        let info = match self.agreed(self.witnesses(), |at| self.chain_at(at, name)).await {
+            Err(denial) if self.is_doubtful(&denial, self.witnesses()) => {
+                return self.certain_chain(name).await;
+            }
+            info => info?,
+        };
         if self.witnesses() == self.certain() {
             return Ok(info);
         }
         let mut registered = self.roster().genesis().chains.iter();
         let proven = match info.finalized.number {
             0 => registered.any(|chain| chain.name == *name && chain.origin() == info.finalized),
-            _ => self.proof(info.finalized.id).await.is_ok_and(|proof| {
+            _ => self.hasty().proof(info.finalized.id).await.is_ok_and(|proof| {
                 proof.header.chain == *name && proof.header.tip() == info.finalized
             }),
         };
@@ -138,7 +143,15 @@ impl Client {
             (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
             // The header is genuine, but too few vouch for its stage.
             (_, Some(status)) => Ok(BlockStatus::new(&status.header, Stage::Received)),
-            (Some(Err(error)), None) => Err(error),
+            (Some(Err(denial)), None) => {
+                let status = self.confirm(denial, self.silence(), ask).await?;
+                let is_proven = status.stage.is_end();
+                Ok(if is_proven {
+                    status
+                } else {
+                    BlockStatus::new(&status.header, Stage::Received)
+                })
+            }
             _ => Err(denials.undecided()),
         }
     }
@@ -231,8 +244,13 @@ impl Client {
     /// Gives an order to enough validators that an honest one sees it onto the log, or learns why
     /// it is rejected. [`Client::chain`] shows when it has taken effect.
     pub async fn order(&self, order: &SignedOrder) -> Result<(), Error> {
-        let enough = self.certain().min(8);
-        self.agreed(enough, |at| self.post(at, "/v1/orders", order)).await
+        let (enough, post) = (self.certain().min(8), |at| self.post(at, "/v1/orders", order));
+        match self.agreed(enough, post).await {
+            Err(denial) if self.is_doubtful(&denial, enough) => {
+                self.agreed(self.certain(), post).await
+            }
+            answer => answer,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ impl Client {
         leads: Leads,
     ) -> Option<Result<Proof, Undelivered>> {
         let header = &draft.header.body;
-        if let Ok(proof) = self.final_block(&header.chain, header.number).await {
+        if let Ok(proof) = self.hasty().final_block(&header.chain, header.number).await {
             return Some(against_final(header, proof));
         }
         if leads.parent && self.parent_is_dead(header).await {
@@ -61,10 +61,10 @@ impl Client {
         if header.number <= 1 {
             return false;
         }
-        match self.final_block(&header.chain, header.number - 1).await {
+        match self.hasty().final_block(&header.chain, header.number - 1).await {
             Ok(proof) => !header.extends(&proof.header.tip()),
             Err(_) => {
-                let ruling = self.ruling(header.parent).await;
+                let ruling = self.hasty().ruling(header.parent).await;
                 ruling.is_ok_and(|proof| proof.ruling.kind != RulingKind::Final)
             }
         }
@@ -74,7 +74,8 @@ impl Client {
     pub(super) async fn flaw(&self, draft: &Draft) -> Result<Option<String>, ()> {
         let Draft { header, bundle } = draft.clone();
         let header = header.body;
-        let rules = self.rules(&header.chain, header.number, header.rules).await.map_err(drop)?;
+        let rules =
+            self.hasty().rules(&header.chain, header.number, header.rules).await.map_err(drop)?;
         let client = self.clone();
         blocking(move || {
             if !describes(client.roster(), &header, &bundle) {

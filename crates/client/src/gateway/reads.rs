@@ -46,7 +46,9 @@ impl Gateway {
         let resumed = own.number <= self.ledger.borrow().resumed;
         let asked = match own.stage {
             Stage::Received if !resumed => None,
-            _ => timeout(DETAIL_TIME, self.client.block(id)).await.ok().and_then(Result::ok),
+            _ => {
+                timeout(DETAIL_TIME, self.client.hasty().block(id)).await.ok().and_then(Result::ok)
+            }
         };
         let ended = asked.as_ref().is_some_and(|status| status.stage.is_end());
         if ended || own.number <= self.ledger.borrow().final_number() {
@@ -75,13 +77,13 @@ impl Reads for Gateway {
         if let Some(own) = own {
             return Ok(self.detailed(id, own).await);
         }
-        loop {
-            let status = self.client.block(id).await;
-            if status.as_ref().is_ok_and(|status| status.stage >= until) || Instant::now() >= end {
-                return Ok(status?);
+        while Instant::now() < end {
+            match self.client.hasty().block(id).await {
+                Ok(status) if status.stage >= until => return Ok(status),
+                _ => sleep(DETAIL_TIME / 2).await,
             }
-            sleep(DETAIL_TIME / 2).await;
         }
+        Ok(self.client.block(id).await?)
     }
 
     async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem> {
@@ -106,9 +108,15 @@ impl Reads for Gateway {
             return Ok(self.noted(proof));
         }
         let own = self.ledger.borrow().status(id);
-        match (self.client.ruling(id).await, own) {
+        let is_alive = own.as_ref().is_some_and(|own| !own.stage.is_end());
+        let client = if is_alive { self.client.hasty() } else { self.client.clone() };
+        match (client.ruling(id).await, own) {
             (Ok(proof), _) => Ok(self.noted(proof)),
-            (Err(error), Some(own)) if error.code() == Some(Code::UnknownBlock) => {
+            (Err(error), Some(own))
+                if error.code().is_some_and(|code| {
+                    code == Code::UnknownBlock || is_alive && !code.is_passing()
+                }) =>
+            {
                 Err(Code::NotFinal.because(format!("the block is {}", own.stage)))
             }
             (Err(error), _) => Err(error.into()),
