@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
 use lattice_client::{
     Code, Problem,
-    http::Reads,
+    http::{Caller, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, ValidatorStatus},
 };
 use lattice_log::{Finalized, Mode};
@@ -171,9 +171,9 @@ impl Reads for Api {
         Ok(status_of(self.validator.roster(), self.known(id, until, wait).await?))
     }
 
-    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem> {
+    async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         self.caught_up()?;
-        self.validator.bundle(id).await.or_else(|missing| {
+        self.validator.bundle(id, caller.0).await.or_else(|missing| {
             self.readiness()?;
             Err(problems::missing(missing))
         })

@@ -1,11 +1,15 @@
 //! Slow clients against a real listener.
 
-use axum::{Router, body::Body, routing::post};
+use axum::{Extension, Router, body::Body, routing::post};
 use lattice_client::{
     Code, Problem,
-    http::{Limits, Seats, receive, send, serve},
+    http::{Caller, Limits, Seats, receive, send, serve},
 };
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -98,4 +102,17 @@ async fn a_client_that_sends_everything_first_still_reads_why_it_was_refused() {
     let mut problem = String::new();
     stream.read_to_string(&mut problem).await.unwrap();
     assert!(problem.contains("too-large"), "{problem}");
+}
+
+#[tokio::test]
+async fn a_route_is_told_its_callers_address() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = listener.local_addr().unwrap();
+    let route = post(async |Extension(Caller(address))| address.to_string());
+    tokio::spawn(serve(listener, Router::new().route("/", route)));
+    assert_eq!(ping(server).await.text().await.unwrap(), "127.0.0.1");
+
+    let caller = |address: &str| Caller::from(address.parse::<IpAddr>().unwrap());
+    assert_eq!(caller("2001:db8::1"), caller("2001:db8::2"));
+    assert_ne!(caller("::ffff:192.0.2.1"), caller("::ffff:192.0.2.2"));
 }

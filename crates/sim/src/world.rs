@@ -285,7 +285,10 @@ impl World {
         let mut answer = Err(Missing::Unavailable);
         for _ in 0..10 {
             if let Some(handle) = self.handle(validator) {
-                answer = self.within(30_000, handle.bundle(block)).await.unwrap_or(answer);
+                answer = self
+                    .within(30_000, handle.bundle(block, [127, 0, 0, 1].into()))
+                    .await
+                    .unwrap_or(answer);
             }
             match answer {
                 Err(

@@ -8,8 +8,8 @@ use crate::{
     gate::Recorded,
     judge::code,
     scheduler::Owner,
-    stages::inventories::INVENTORY_PAGE,
-    wire::{Message, Purpose, Query},
+    stages::{inventories::INVENTORY_PAGE, rebuilds::Asker},
+    wire::{Message, Query},
 };
 use bytes::Bytes;
 use lattice_erasure::{Chunk, RebuildError};
@@ -124,7 +124,7 @@ impl Chores {
         let shared = &self.handle.0;
         let rebuilt = async {
             let known = self.handle.find_near(block, hint).await?;
-            let bundle = self.handle.rebuild(&known, Purpose::Repair).await?;
+            let bundle = self.handle.rebuild(&known, Asker::Repair).await?;
             Ok((known, bundle))
         };
         let (known, bundle) = match rebuilt.await {

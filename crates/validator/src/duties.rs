@@ -12,12 +12,12 @@ use crate::{
         draw::Draw,
         holding::Holder,
         lookups::{self, Lookups},
-        rebuilds::{self, Rebuilds},
+        rebuilds::{self, Asker, Rebuilds},
         repair::Repair,
         serving::Server,
         voting::Voter,
     },
-    wire::{Message, Purpose, Query},
+    wire::{Message, Query},
 };
 use bytes::Bytes;
 use lattice_log::Mode;
@@ -34,7 +34,7 @@ pub enum Request {
     HandIn(Box<HandIn>, backing::Reply),
     BackerStage(BlockId, oneshot::Sender<Option<(SignedHeader, Stage)>>),
     Lookup(Query, Option<ValidatorIndex>, lookups::Reply),
-    Rebuild(Box<Header>, Purpose, rebuilds::Reply),
+    Rebuild(Box<Header>, Asker, rebuilds::Reply),
     ChecksBegun(oneshot::Sender<Vec<Serial>>),
 }
 
@@ -179,8 +179,8 @@ impl Duties {
             Request::HandIn(hand_in, reply) => self.backer.on_hand_in(desk, *hand_in, reply),
             Request::BackerStage(block, reply) => drop(reply.send(self.backer.stage(&block))),
             Request::Lookup(query, hint, reply) => self.lookups.start(desk, query, hint, reply),
-            Request::Rebuild(header, purpose, reply) => {
-                self.rebuilds.start(desk, *header, purpose, reply);
+            Request::Rebuild(header, asker, reply) => {
+                self.rebuilds.start(desk, *header, asker, reply);
             }
             Request::ChecksBegun(reply) => drop(reply.send(self.checker.begun())),
         }

@@ -8,8 +8,8 @@ use crate::{
     follower::Newest,
     gate::Gate,
     meters::Meters,
-    stages::backing,
-    wire::{Purpose, Query},
+    stages::{backing, rebuilds::Asker},
+    wire::Query,
 };
 use bytes::Bytes;
 use lattice_host::Links;
@@ -20,7 +20,7 @@ use lattice_protocol::{
 };
 use lattice_relay::{Rejection, State};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 pub(crate) struct Shared {
@@ -249,27 +249,27 @@ impl Handle {
     }
 
     /// The bundle of a saved block, rebuilt from its chunks and checked against its header.
-    pub async fn bundle(&self, block: BlockId) -> Result<Bytes, Missing> {
+    /// Clients share the places for that by their addresses.
+    pub async fn bundle(&self, block: BlockId, client: IpAddr) -> Result<Bytes, Missing> {
         let known = match self.local(block).await {
             Ok((known, _)) => known,
             Err(_) => self.find(block).await?,
         };
-        self.rebuild(&known, Purpose::Client).await
+        self.rebuild(&known, Asker::Client(client)).await
     }
 
-    pub(crate) async fn rebuild(&self, known: &Known, purpose: Purpose) -> Result<Bytes, Missing> {
+    pub(crate) async fn rebuild(&self, known: &Known, asker: Asker) -> Result<Bytes, Missing> {
         let now_ms = self.0.local_ms().min(self.state().time_ms());
         let older_than =
             |life_ms| known.proof.as_ref().is_some_and(|p| ruled_ms(p) + life_ms < now_ms);
         let params = self.roster().params();
         let past_promise = older_than(params.retention_ms);
         let due_to_go = known.kept_until_ms.is_some_and(|ms| ms < now_ms + slack_ms(params));
-        if older_than(life_ms(params)) || (past_promise || due_to_go) && purpose == Purpose::Repair
-        {
+        if older_than(life_ms(params)) || (past_promise || due_to_go) && asker == Asker::Repair {
             return Err(Missing::Expired);
         }
         let header = Box::new(known.header.body.clone());
-        match self.ask(|reply| Request::Rebuild(header, purpose, reply)).await {
+        match self.ask(|reply| Request::Rebuild(header, asker, reply)).await {
             Some(Err(Missing::Unavailable | Missing::Scarce | Missing::Unsaved))
                 if past_promise =>
             {

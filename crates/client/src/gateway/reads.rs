@@ -3,7 +3,7 @@
 use super::{Gateway, ledger::Ledger};
 use crate::{
     Code, Problem,
-    http::Reads,
+    http::{Caller, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use async_trait::async_trait;
@@ -86,7 +86,7 @@ impl Reads for Gateway {
         Ok(self.client.block(id).await?)
     }
 
-    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem> {
+    async fn bundle(&self, id: BlockId, _: Caller) -> Result<Bytes, Problem> {
         let _turn = self.fetches.acquire().await;
         let queued = self.ledger.borrow().alive(id).map(|block| block.header.clone());
         if let Some(header) = queued

@@ -1,6 +1,6 @@
 //! The reads that validators and gateways both answer, and their part of the OpenAPI document.
 
-use super::{Limits, Path, Query, events, send};
+use super::{Caller, Limits, Path, Query, events, send};
 use crate::{
     Code, Problem,
     reads::only_final,
@@ -8,7 +8,7 @@ use crate::{
 };
 use async_trait::async_trait;
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::State,
     http::{Method, Uri, header},
     response::{IntoResponse, Response},
@@ -36,7 +36,7 @@ pub trait Reads: Send + Sync + 'static {
         until: Stage,
         wait: Duration,
     ) -> Result<BlockStatus, Problem>;
-    async fn bundle(&self, id: BlockId) -> Result<Bytes, Problem>;
+    async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem>;
     /// The proof that the block is final, invalid or orphaned.
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
@@ -186,8 +186,12 @@ async fn block(
 #[utoipa::path(get, path = "/v1/blocks/{id}/bundle", params(("id" = BlockId, Path)),
     responses((status = 200, description = "Its bundle", body = Binary,
         content_type = "application/octet-stream")))]
-async fn bundle(State(site): State<Site>, Path(id): Path<BlockId>) -> Result<Response, Problem> {
-    send(&site.limits, site.seated(site.reads.bundle(id)).await?)
+async fn bundle(
+    State(site): State<Site>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<BlockId>,
+) -> Result<Response, Problem> {
+    send(&site.limits, site.seated(site.reads.bundle(id, caller)).await?)
 }
 
 /// A block's finality proof, for `lattice verify`.

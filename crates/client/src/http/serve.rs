@@ -10,7 +10,12 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::{IpAddr, Ipv6Addr},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
@@ -23,13 +28,27 @@ const BUFFER_BYTES: usize = 128 << 10;
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const LINGER_TIME: Duration = Duration::from_secs(10);
 
+/// Where a request came from. [`serve`] puts it among each request's extensions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller(pub IpAddr);
+
+impl From<IpAddr> for Caller {
+    /// In IPv6 one machine has a whole /64 to choose from.
+    fn from(address: IpAddr) -> Self {
+        match address.to_canonical() {
+            IpAddr::V6(long) => Self(Ipv6Addr::from_bits(long.to_bits() >> 64 << 64).into()),
+            short => Self(short),
+        }
+    }
+}
+
 /// Serves `router` until the future is dropped.
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
     let seats = Seats::new("connections", CONNECTIONS, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, caller) = match listener.accept().await {
+            Ok((stream, from)) => (stream, Caller::from(from.ip())),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -40,7 +59,8 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
         let Ok(seat) = seats.take(1).map(Arc::new) else { continue };
         let _ = stream.set_nodelay(true);
         let (routes, active) = (TowerToHyperService::new(router.clone()), seat.clone());
-        let service = service_fn(move |request| {
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(caller);
             active.renew();
             routes.call(request)
         });

@@ -1,4 +1,7 @@
 //! Rebuilds: a bundle put together from its chunks, for a client or for repair.
+//!
+//! One client may use all the places while nobody else wants one. It then gives them up one by one,
+//! until it has no more than the newcomer.
 
 use crate::{
     Missing,
@@ -9,12 +12,13 @@ use crate::{
 use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, ValidatorIndex};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::IpAddr};
 use tokio::sync::oneshot;
 
 /// For clients and for repair each. A small bundle counts as the least.
 const MOST_BYTES: u32 = 8 * MAX_BUNDLE_BYTES;
 const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
+/// For each block and asker. The HTTP server bounds them all together.
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
 /// Repair tries again by itself, so it does not wait long for holders who keep silent.
@@ -24,15 +28,28 @@ const DOUBTFUL_STALL_MS: u64 = 1000;
 
 pub type Reply = oneshot::Sender<Result<Bytes, Missing>>;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Asker {
+    Repair,
+    Client(IpAddr),
+}
+
+impl Asker {
+    fn purpose(self) -> Purpose {
+        if self == Self::Repair { Purpose::Repair } else { Purpose::Client }
+    }
+}
+
 struct Rebuild {
     header: Header,
-    purpose: Purpose,
+    /// Whose share it takes.
+    owner: Asker,
     /// `None` while a worker decodes.
     fetch: Option<Fetch>,
     began_at: u64,
     /// When it began, or last got a chunk.
     moved_at: u64,
-    waiters: Vec<Reply>,
+    waiters: Vec<(Asker, Reply)>,
 }
 
 #[derive(Default)]
@@ -43,25 +60,40 @@ impl Rebuilds {
         self.0.len()
     }
 
-    pub fn start(&mut self, desk: &mut Desk, header: Header, purpose: Purpose, reply: Reply) {
+    pub fn start(&mut self, desk: &mut Desk, header: Header, owner: Asker, reply: Reply) {
         let block = header.id();
-        let others = self.0.values().filter(|other| other.purpose == purpose);
-        let bytes =
-            |other: &Rebuild| other.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
-        let full = others.map(bytes).sum::<u32>() >= MOST_BYTES;
-        match self.0.get_mut(&block) {
-            Some(rebuild) if rebuild.waiters.len() < MOST_WAITERS => rebuild.waiters.push(reply),
-            None if !full => {
-                let fetch = Some(Fetch::start(desk, header.clone(), purpose, Vec::new()));
-                let (began_at, waiters) = (desk.now, vec![reply]);
-                let moved_at = began_at;
-                self.0
-                    .insert(block, Rebuild { header, purpose, fetch, began_at, moved_at, waiters });
+        if let Some(Rebuild { waiters, .. }) = self.0.get_mut(&block) {
+            waiters.retain(|(_, waiter)| !waiter.is_closed());
+            if waiters.iter().filter(|(asker, _)| *asker == owner).count() < MOST_WAITERS {
+                return waiters.push((owner, reply));
             }
-            _ => {
-                desk.meters.dropped("rebuilds_full");
-                let _ = reply.send(Err(Missing::Busy));
+        } else if self.make_room(desk, owner) {
+            let fetch = Some(Fetch::start(desk, header.clone(), owner.purpose(), Vec::new()));
+            let (began_at, moved_at, waiters) = (desk.now, desk.now, vec![(owner, reply)]);
+            self.0.insert(block, Rebuild { header, owner, fetch, began_at, moved_at, waiters });
+            return;
+        }
+        desk.meters.dropped("rebuilds_full");
+        let _ = reply.send(Err(Missing::Busy));
+    }
+
+    /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
+    fn make_room(&mut self, desk: &Desk, asker: Asker) -> bool {
+        let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
+        loop {
+            let rivals = || self.0.iter().filter(|(_, one)| one.owner.purpose() == asker.purpose());
+            let mut shares = BTreeMap::from([(asker, 0)]);
+            rivals().for_each(|(_, one)| *shares.entry(one.owner).or_default() += bytes(one));
+            if shares.values().sum::<u32>() < MOST_BYTES {
+                return true;
             }
+            let spare = rivals().filter(|(_, one)| {
+                one.fetch.is_some() && shares[&one.owner] > shares[&asker] + bytes(one)
+            });
+            let newest = spare.max_by_key(|(_, one)| (shares[&one.owner], one.began_at));
+            let Some((&block, _)) = newest else { return false };
+            desk.meters.dropped("rebuild_evicted");
+            self.finish(&block, Err(Missing::Busy));
         }
     }
 
@@ -90,7 +122,7 @@ impl Rebuilds {
 
     pub fn finish(&mut self, block: &BlockId, answer: Result<Bytes, Missing>) {
         let waiters = self.0.remove(block).into_iter().flat_map(|rebuild| rebuild.waiters);
-        waiters.for_each(|waiter| drop(waiter.send(answer.clone())));
+        waiters.for_each(|(_, waiter)| drop(waiter.send(answer.clone())));
     }
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
@@ -99,8 +131,7 @@ impl Rebuilds {
             let Some(fetch) = &mut rebuild.fetch else { continue };
             let scarce = fetch.doubtful(desk);
             let stall_ms = if scarce { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
-            let stalled =
-                rebuild.purpose == Purpose::Repair && desk.now > rebuild.moved_at + stall_ms;
+            let stalled = rebuild.owner == Asker::Repair && desk.now > rebuild.moved_at + stall_ms;
             if fetch.hopeless(desk) {
                 failed.push((block, Missing::Unsaved));
             } else if stalled || desk.now > rebuild.began_at + LIFE_MS {

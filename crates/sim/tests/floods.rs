@@ -1,0 +1,133 @@
+//! Floods of cheap requests, which must leave room for everybody else's.
+
+use futures::{FutureExt, future::join_all};
+use lattice_host::Lane;
+use lattice_protocol::{BlockId, decode, encode};
+use lattice_sim::{Fate, Packet, Setup, World, simulate};
+use lattice_validator::{
+    Missing,
+    wire::{Message, Purpose},
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+const VICTIM: u16 = 3;
+
+/// Saves blocks that are never included, so that none is pending.
+async fn old_blocks(world: &mut World, count: usize) -> Vec<BlockId> {
+    world.run_heights(1).await;
+    let producer = world.producers[0].clone();
+    let missing = producer.make(producer.tip(), None).header.body.tip();
+    while world.checker().saved().len() < count {
+        producer.hand_in(&producer.make(missing, None));
+        world.run_for(1000).await;
+    }
+    world.checker().saved().iter().map(|truth| truth.id()).collect()
+}
+
+/// Empties the victim's caches.
+async fn restart(world: &mut World) {
+    world.machine(VICTIM).kill();
+    world.machine(VICTIM).start();
+    world.expect_health(60_000).await;
+}
+
+fn read(lane: Lane, bytes: &[u8]) -> Option<Message> {
+    decode(bytes).ok().filter(|_| matches!(lane, Lane::Duty | Lane::Bulk))
+}
+
+fn lose(world: &World, lost: fn(Message) -> bool) {
+    world.net().surrender(move |packet| {
+        if read(packet.lane, &packet.bytes).is_some_and(lost) { Fate::Lose } else { Fate::Deliver }
+    });
+}
+
+/// Gives the victim all the requests at once. Returns the blocks of the chunks or receipts it sends.
+async fn flood(world: &mut World, requests: Vec<(u16, Message)>) -> Vec<BlockId> {
+    let answers = Arc::new(Mutex::new(Vec::new()));
+    let heard = answers.clone();
+    world.net().tap(move |from, lane, bytes| match read(lane, bytes).filter(|_| from == VICTIM) {
+        Some(Message::Chunk { block, .. }) => heard.lock().push(block),
+        Some(Message::Receipt(receipt)) => heard.lock().push(receipt.block),
+        _ => {}
+    });
+    for (from, request) in requests {
+        let bytes = encode(&request).into();
+        assert!(world.net().inject(Packet { from, to: VICTIM, lane: Lane::Duty, bytes }));
+    }
+    world.run_for(500).await;
+    std::mem::take(&mut answers.lock())
+}
+
+#[test]
+fn wants_for_old_chunks_leave_disk_reads_for_a_pending_block() {
+    simulate(&Setup::new(21, 4), async |world| {
+        let old = old_blocks(world, 40).await;
+        // Without a beacon it stays pending.
+        lose(world, |message| matches!(message, Message::Share(_) | Message::Beacon(_)));
+        let pending = world.producers[0].make(world.producers[0].tip(), None);
+        world.include(0, &pending).await;
+        restart(world).await;
+
+        let want = |&block| (0, Message::Want { block, purpose: Purpose::Approval, whole: false });
+        let served = flood(world, old.iter().chain([&pending.id()]).map(want).collect()).await;
+        assert!(served.contains(&pending.id()));
+        assert_eq!(served.len(), 32 + 1);
+    })
+    .unwrap();
+}
+
+#[test]
+fn asks_for_receipts_are_dear_and_get_a_quarter_of_the_queue() {
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(22, 4) }, async |world| {
+        let old = old_blocks(world, 90).await;
+        let asks = |peers: u16| {
+            let ask = |period| old.iter().map(move |&block| Message::AskReceipt { block, period });
+            (0..peers).cycle().zip(ask(0).chain(ask(1))).collect()
+        };
+        restart(world).await;
+        let signed = flood(world, asks(1)).await.len();
+        assert!((60..80).contains(&signed), "one peer got {signed} of 180");
+
+        // Each of three is within its budget.
+        restart(world).await;
+        let signed = flood(world, asks(3)).await.len();
+        assert!((128..140).contains(&signed), "three peers got {signed} of 180");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_client_that_has_every_rebuild_place_must_share_them() {
+    simulate(&Setup::new(23, 4), async |world| {
+        let blocks = old_blocks(world, 56).await;
+        // No rebuild ends while the clients ask.
+        world.net().surrender(|packet| match read(packet.lane, &packet.bytes) {
+            Some(Message::Chunk { .. }) => Fate::Hold,
+            _ => Fate::Deliver,
+        });
+        let handle = world.handle(VICTIM).unwrap();
+        let ask = |client: u8, blocks: &[BlockId]| {
+            let bundles = blocks.iter().map(|&id| handle.bundle(id, [10, 0, 0, client].into()));
+            join_all(bundles).boxed().shared()
+        };
+        // The hog fills the 32 places, and the queue of one block. Then it tries to get them back.
+        let (hogged, wanted) = blocks.split_at(36);
+        let turns = [
+            ask(1, &hogged[..1].repeat(16)),
+            ask(1, &hogged[1..32]),
+            ask(2, wanted),
+            ask(1, &hogged[32..]),
+            ask(3, &hogged[..1]),
+        ];
+        for turn in &turns {
+            futures::future::select(turn.clone(), world.run_for(100).boxed_local()).await;
+        }
+        world.net().release();
+        let answers = join_all(turns).await;
+        assert!(answers.iter().flatten().all(|one| matches!(one, Ok(_) | Err(Missing::Busy))));
+        let served = answers.iter().map(|turn| turn.iter().flatten().count());
+        assert_eq!(served.collect::<Vec<_>>(), [16, 15, 16, 0, 1]);
+    })
+    .unwrap();
+}
