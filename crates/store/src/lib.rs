@@ -12,6 +12,7 @@ mod index;
 mod record;
 mod recover;
 mod shelf;
+mod tail;
 mod writer;
 
 pub use shelf::Shelf;

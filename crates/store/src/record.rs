@@ -81,7 +81,7 @@ impl Header {
         })
     }
 
-    fn decode_exactly(bytes: &[u8; HEADER_BYTES], at: Position) -> Option<Self> {
+    pub fn decode_exactly(bytes: &[u8; HEADER_BYTES], at: Position) -> Option<Self> {
         let (mut body, checksum) = bytes.split_at(HEADER_BYTES - 4);
         if at.checksum(body).to_le_bytes() != checksum {
             return None;

@@ -7,6 +7,7 @@ use crate::{
     files::{File, Files, Source},
     index::Index,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
+    tail,
     writer::OpenSegment,
 };
 use bytes::Bytes;
@@ -41,6 +42,10 @@ struct Contents {
 }
 
 impl Contents {
+    fn first_torn(&self) -> Option<usize> {
+        (0..self.records.len()).find(|&nth| self.is_torn(nth))
+    }
+
     /// Nothing is lost with a bad record that the very next one replaces.
     fn is_torn(&self, nth: usize) -> bool {
         let record = &self.records[nth];
@@ -75,7 +80,10 @@ impl Replay {
     }
 }
 
-pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E::Blob>, Error> {
+pub async fn recover<E: Storage + Clock>(
+    files: &Files<E>,
+    only_key: Option<Key>,
+) -> Result<Recovered<E::Blob>, Error> {
     let (mut numbers, mut indexed) = (Vec::new(), BTreeSet::new());
     for file in files.list().await? {
         match file {
@@ -107,7 +115,7 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         replay.index.add_segment(number, blob);
         replay.apply(&contents);
     }
-    let open = recover_last(files, last, &mut replay).await?;
+    let open = recover_last(files, last, only_key, &mut replay).await?;
     let damage = replay.holes + replay.damaged.len() as u64;
     Ok(Recovered { index: replay.index, open, indexed, damage })
 }
@@ -116,6 +124,7 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
 async fn recover_last<E: Storage + Clock>(
     files: &Files<E>,
     number: u32,
+    only_key: Option<Key>,
     replay: &mut Replay,
 ) -> Result<OpenSegment<E::Blob>, Error> {
     let (blob, len) = files.open(File::Segment(number)).await?;
@@ -127,7 +136,14 @@ async fn recover_last<E: Storage + Clock>(
     {
         contents.synced = contents.end;
     }
-    if let Some(torn) = (0..contents.records.len()).find(|&nth| contents.is_torn(nth)) {
+    let bad = contents.first_torn().map_or(contents.end, |nth| contents.records[nth].offset);
+    if let Some(key) = only_key.filter(|_| bad < len) {
+        let at = Position { segment: number, offset: bad };
+        if tail::is_damage(&blob.read(bad, len - bad).await?, at, &key) {
+            contents.synced = contents.synced.max(len);
+        }
+    }
+    if let Some(torn) = contents.first_torn() {
         contents.end = contents.records[torn].offset;
         contents.records.truncate(torn);
     }

@@ -64,11 +64,29 @@ impl Shelf {
         context: E,
         config: Config,
     ) -> Result<Self, Error> {
+        Self::start(context, config, None).await
+    }
+
+    /// Opens a shelf that only ever gets [`put_twice`](Self::put_twice) for `key`, one at a time.
+    /// Knowing that, it tells far more kinds of damage from a torn write.
+    pub async fn open_for_one<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        key: Key,
+    ) -> Result<Self, Error> {
+        Self::start(context, config, Some(key)).await
+    }
+
+    async fn start<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        only_key: Option<Key>,
+    ) -> Result<Self, Error> {
         let name = config.name.clone();
         let context = context.child("shelf").with_attribute("shelf", &name);
         let files = Files { context: context.child("files"), partition: name.clone() };
         let Recovered { index, open, indexed, damage } =
-            recover(&files).await.map_err(|cause| Error::disk(&name, &cause))?;
+            recover(&files, only_key).await.map_err(|cause| Error::disk(&name, &cause))?;
         let metrics = ShelfMetrics {
             syncs: context.counter("syncs", "Group commits"),
             damaged: context.counter("damaged", "Records lost to damage"),

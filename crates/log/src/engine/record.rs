@@ -128,7 +128,7 @@ impl RecordFile {
     pub async fn open(context: impl Runtime) -> Result<Self, Error> {
         let name = "log-record".into();
         let config = lattice_store::Config { name, segment_bytes: 512 << 10, segment_ms: u64::MAX };
-        Ok(Self(Shelf::open(context, config).await?))
+        Ok(Self(Shelf::open_for_one(context, config, KEY).await?))
     }
 
     pub fn exists(&self) -> bool {
