@@ -8,7 +8,7 @@ use lattice_client::{
 use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -67,7 +67,9 @@ async fn a_stalled_upload_keeps_its_seat_only_for_its_fair_time() {
         let (server, limits) = echo(fair_time).await;
         let (mut stream, _) = begin(server, BYTES).await;
         stream.write_all(&vec![0; BYTES - 1]).await.unwrap();
+        let began = Instant::now();
         while limits.uploads.taken() < BYTES {
+            assert!(began.elapsed() < Duration::from_secs(60), "the upload never takes its seat");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         (server, stream)
