@@ -27,23 +27,36 @@ Each has a test. All but the two marked † were seen to fail without their fix.
 A wrong guess: two of the repair tests at first passed without their fixes. A wiped validator had
 replayed the short log and found the block there. They now use blocks that only inventories name.
 
-Two more of the same shape were then found by reading, and fixed without a test of their own.
+Two more of the same shape were then found by reading, and fixed. `sim/tests/floods.rs` now holds both.
 Requests for old chunks could take every disk read and flush the cache, by calling themselves
 approvals; now the log's state says what is urgent. And asking for receipts of old blocks could fill
 the queue for new chunks and cost a signature each; asks now get a quarter of it, at ten times the price.
+
+## Fixed later
+
+That reading left five weaknesses open. Each fix has a test that was seen to fail without it.
+
+| weakness | fix | test |
+|---|---|---|
+| Repair could give up a saved block that liars denied while its holders were slow. | [Its listers are read again for a day.](repair.md) | `sim/tests/repair.rs` |
+| One liar's inventory could hold up "done" for hours. | Each peer is read by itself, and stragglers are not awaited. | `sim/tests/repair.rs` |
+| A block that was only saved got a new day at each repair. | It gets its holders' deadline. | `sim/tests/retention.rs` |
+| One client could keep all of a validator's places for rebuilding. | When they are full, the address with most loses its newest rebuild. A fixed quota would have slowed a lone client. | `sim/tests/floods.rs` |
+| A client took "unknown" and "expired" from twelve validators, and "no such chain" from four. | It then asks on, until one disproves that or `faulty` + 1 agree. | `client/tests/denials.rs` |
+
+At 600 a true denial now costs about 215 requests, not 12 (a count, not a measurement). So "not final
+yet", which only means "ask again", is still taken from twelve, and deliveries and polls, which act
+only on what they find, do not confirm.
 
 ## Still open
 
 These were found by reading, and not reproduced.
 
-- A liar can keep a wiped validator's repair from saying "done" for hours: with thousands of slow
-  pages of inventory or, if it has a producer's key, with blocks that were never saved. The real chunks
-  are restored meanwhile, but more slowly. We preferred that to a "done" that might be false.
-- A block that was saved but never included can still be given up by a repair, if a third falsely say
-  that they lack it while its honest holders are slow.
-- Such a block gets a new day each time it is repaired. In a very small network, two wiped holders
-  could keep it alive for ever.
-- A validator rebuilds eight bundles at a time for all its clients together. One client can keep
-  those places busy, and others then get 429. Checks and repair have places of their own.
-- "Unknown" and "expired" have no proof. A client takes them from `faulty` + 1 validators, but from
-  no more than twelve.
+- Repair can say "done" without a block that was saved but never included, while liars deny it and its
+  holders are slow. The chunk comes back later, but an operator may wipe the next disk meanwhile.
+  [repair.md](repair.md) has this and repair's other limits.
+- Among `faulty` + 1 who say "unknown" one is honest, but it may itself have been unable to reach the
+  holders of a block that was saved and never included.
+- A client with many addresses gets many shares of the places for rebuilding.
+- Damage that *zeroes or cuts off* the last votes, straight after a power cut,
+  [cannot be seen](store.md#what-one-sync-cannot-tell).

@@ -161,9 +161,8 @@ wait of every vote. Fencing on any torn tail would let one blackout fence everyb
 from the checksum would now and then "mend" a torn record into wrong bytes. The remedy changes the
 disk's layout, so those two seeds cannot show it: a store test flips every bit in turn instead.
 We took damage to *both* copies to be too rare to matter, until seed 501912 did just that. Now two
-bad copies whose bytes can be mixed into a sound one count as damage, and fence the validator. Worse
-damage to both, straight after a power cut, remains a rollback that nobody sees, and counts among
-the faulty (R12).
+bad copies whose bytes can be mixed into a sound one count as damage, and fence the validator. So does
+[almost all worse damage](store.md#what-one-sync-cannot-tell).
 
 | commit | seeds | failed |
 |---|---|---|

@@ -36,6 +36,25 @@ record, and each of those is reported.
 Damage is reported at every opening, not just the first. Otherwise a crash just after opening would
 let a validator forget that it should be fenced.
 
+## What one sync cannot tell
+
+Two copies of each vote were not enough. Heavy damage to both looked torn. Testing that showed worse:
+two flipped bits in *one* header past the note hid every later record, and all of them counted as the
+torn tail.
+
+The record of votes has one key and one write under way, and a torn append leaves each byte as written,
+zero or absent. So its tail (`tail.rs`) is now damage if a later header says that it was synced, if a
+header has a byte that is neither zero nor what its twin implies, or if the two values differ where
+neither is zero. That takes no sync. None of 2,000 simulated tears is reported. A disk that tears into
+*garbage* would now fence its validator, which is safe, but stops the log if it strikes over a third.
+
+Damage that only zeroes or cuts off the last write, or alters both values alike, stays unseen. Zeros
+cannot be helped. Cut the power during a write, or let the write finish, send the vote and then zero
+it: the two disks are the same, byte for byte. Whatever the first sync writes can be undone with it,
+so only a second sync, made elsewhere before the vote leaves, could tell them apart. Nor can a validator
+play safe by sitting out the view whenever its last write may be missing: after a blackout that is
+everybody, and the view would never end. That case is left to R11, and then counts among the faulty.
+
 ## Pruning
 
 The first idea was to delete any segment whose deadlines had all passed. On paper that brings old
