@@ -2,7 +2,7 @@
 //!
 //! Unless a field says otherwise, times are milliseconds from the start of the scenario's clock.
 
-use crate::scenario::Scenario;
+use crate::{plan::NEVER, scenario::Scenario};
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
 };
@@ -42,6 +42,7 @@ pub struct Settings {
     pub cores: usize,
     pub pace_ms: u32,
     pub patience_ms: u32,
+    pub retention_ms: u64,
     /// Threads of each validator for checks, and for its event loop.
     pub checkers: usize,
     pub threads: usize,
@@ -85,6 +86,15 @@ impl Sent {
     /// How a record names a bundle's bytes.
     pub fn hash(bundle: &[u8]) -> Digest {
         Digest(*blake3::hash(bundle).as_bytes())
+    }
+
+    /// R3: from when its retention counts, given its last inclusion and the clock's start.
+    /// [`NEVER`] while it is pending.
+    pub fn retained_from_ms(&self, included: Option<&Included>, started_ms: u64) -> u64 {
+        match included {
+            Some(block) => block.end.map_or(NEVER, |end| end.1.saturating_sub(started_ms)),
+            None => self.saved_ms.unwrap_or(NEVER),
+        }
     }
 }
 
@@ -175,6 +185,8 @@ pub struct Rebuild {
     pub bundle: Result<Digest, String>,
     /// For an included block: whether these bytes pass R1 when the audit runs them.
     pub valid: Option<bool>,
+    /// When the answer came, if it was that the block has expired or is not known.
+    pub gone_ms: Option<u64>,
 }
 
 /// What validators were seen to sign. See [`Witness`](crate::audit::Witness).

@@ -10,7 +10,7 @@ use lattice_relay::State;
 use lattice_store::{Config, Key, Shelf};
 use std::sync::Arc;
 
-/// How long, in log time, a block is kept.
+/// How long, in log time, a block is kept, unless the network's retention is shorter still.
 const KEEP_MS: u64 = 3_600_000;
 const SNAPSHOT: Key = [0; 32];
 
@@ -52,16 +52,18 @@ impl Tip {
 pub struct Archive {
     blocks: Shelf,
     snapshots: Shelf,
+    keep_ms: u64,
 }
 
 impl Archive {
-    pub async fn open(context: impl Runtime) -> Result<Self, Error> {
+    pub async fn open(context: impl Runtime, roster: &Roster) -> Result<Self, Error> {
         let open = |name: &str, segment_bytes, segment_ms| {
             let config = Config { name: name.into(), segment_bytes, segment_ms };
             Shelf::open(context.child("store"), config)
         };
-        let blocks = open("log-blocks", 64 << 20, KEEP_MS / 6).await?;
-        Ok(Self { blocks, snapshots: open("log-snapshots", 1 << 20, u64::MAX).await? })
+        let keep_ms = KEEP_MS.min(roster.params().retention_ms);
+        let blocks = open("log-blocks", 64 << 20, keep_ms.div_ceil(6)).await?;
+        Ok(Self { blocks, snapshots: open("log-snapshots", 1 << 20, u64::MAX).await?, keep_ms })
     }
 
     fn seal_key(height: u64) -> Key {
@@ -106,13 +108,13 @@ impl Archive {
 
     /// Returns once the block is synced.
     pub async fn put_block(&self, header: &RelayHeader, block: Bytes) -> Result<(), Error> {
-        Ok(self.blocks.put(header.digest().0, block, Self::deadline_ms(header)).await?)
+        Ok(self.blocks.put(header.digest().0, block, self.deadline_ms(header)).await?)
     }
 
     /// Not synced: the next block's sync covers it, and peers can give it again.
     pub async fn put_sealed(&self, sealed: &SealedBlock) -> Result<(), Error> {
         let Some(header) = sealed.seal.headers.first() else { return Ok(()) };
-        let (digest, until_ms) = (header.digest(), Self::deadline_ms(header));
+        let (digest, until_ms) = (header.digest(), self.deadline_ms(header));
         if !self.has_block(digest) {
             self.blocks.put_unsynced(digest.0, sealed.block.clone(), until_ms).await?;
         }
@@ -120,8 +122,8 @@ impl Archive {
         Ok(self.blocks.put_unsynced(Self::seal_key(header.height), seal, until_ms).await?)
     }
 
-    fn deadline_ms(header: &RelayHeader) -> u64 {
-        header.time_ms.saturating_add(KEEP_MS)
+    fn deadline_ms(&self, header: &RelayHeader) -> u64 {
+        header.time_ms.saturating_add(self.keep_ms)
     }
 
     /// Makes `state` the one to restart from, and clears away what that makes needless.

@@ -103,7 +103,7 @@ pub async fn start(
     config: Config,
 ) -> Result<(Log, mpsc::Receiver<Update>), Error> {
     let Config { roster, keys, me, links, workers, engine_inbox, log_inbox } = config;
-    let archive = Archive::open(context.child("archive")).await?;
+    let archive = Archive::open(context.child("archive"), &roster).await?;
     let tip = archive.newest_snapshot(&roster).await?;
     let shared = Arc::new(Shared::new(&context, roster, me, links, workers, archive));
 

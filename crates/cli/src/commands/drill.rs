@@ -34,6 +34,9 @@ pub struct Fit {
     /// How long, beyond the pace, a leader is waited for
     #[arg(long, env = "LATTICE_PATIENCE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
     patience_ms: Option<u32>,
+    /// How long saved blocks are kept [default: 24 hours]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1000..1 << 48))]
+    retention_ms: Option<u64>,
     /// Each validator's threads for checks
     #[arg(long, env = "LATTICE_CHECKERS")]
     checkers: Option<usize>,
@@ -43,8 +46,8 @@ pub struct Fit {
 }
 
 impl From<Fit> for Tuning {
-    fn from(Fit { pace_ms, patience_ms, checkers, threads }: Fit) -> Self {
-        Self { pace_ms, patience_ms, checkers, threads }
+    fn from(Fit { pace_ms, patience_ms, retention_ms, checkers, threads }: Fit) -> Self {
+        Self { pace_ms, patience_ms, retention_ms, checkers, threads }
     }
 }
 

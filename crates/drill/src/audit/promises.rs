@@ -3,7 +3,7 @@
 use super::{Evidence, certificate::Certificates};
 use crate::record::{Flaw, Included, Record};
 use lattice_protocol::RulingKind::{Final, Invalid};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// With a quorum honest and connected, no block waits this long.
 pub const MAX_LAG_MS: u64 = 60_000;
@@ -95,7 +95,8 @@ fn right_verdicts(evidence: &Evidence) -> Vec<String> {
 
 /// R3.
 fn saved_blocks_rebuild(evidence: &Evidence) -> Vec<String> {
-    let included: BTreeSet<_> = evidence.blocks().map(|block| block.header.id()).collect();
+    let included: BTreeMap<_, _> = evidence.blocks().map(|b| (b.header.id(), b)).collect();
+    let Record { started_ms, settings, .. } = evidence.first();
     let finals: BTreeSet<_> = evidence.finals().collect();
     let owed = evidence.plan.owes_bundles(evidence.ended_ms());
     let mut broken = Vec::new();
@@ -108,11 +109,17 @@ fn saved_blocks_rebuild(evidence: &Evidence) -> Vec<String> {
         if sent.flaw == Some(Flaw::BadEncoding) {
             continue;
         }
-        let saved = sent.saved_ms.is_some() || included.contains(id);
-        match evidence.rebuilds.get(id).map(|rebuild| (&rebuild.bundle, rebuild.valid)) {
+        let saved = sent.saved_ms.is_some() || included.contains_key(id);
+        let from_ms = sent.retained_from_ms(included.get(id).copied(), *started_ms);
+        let rebuild = evidence.rebuilds.get(id);
+        let gone_ms = rebuild.and_then(|rebuild| rebuild.gone_ms);
+        let expired = gone_ms.is_some_and(|ms| ms.saturating_sub(from_ms) > settings.retention_ms);
+        match rebuild.map(|rebuild| (&rebuild.bundle, rebuild.valid)) {
             Some((Ok(got), _)) if *got != sent.bundle => report("was rebuilt with other bytes"),
             Some((Ok(_), None)) if finals.contains(id) => report("could not be run again"),
-            Some((Err(why), _)) if owed => report(&format!("could not be rebuilt: {why}")),
+            Some((Err(why), _)) if owed && !expired => {
+                report(&format!("could not be rebuilt: {why}"))
+            }
             None if owed && saved => report("was not rebuilt"),
             _ => {}
         }

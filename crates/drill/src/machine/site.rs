@@ -20,6 +20,7 @@ const FOUNDING_THREADS: usize = 16;
 pub struct Tuning {
     pub pace_ms: Option<u32>,
     pub patience_ms: Option<u32>,
+    pub retention_ms: Option<u64>,
     pub checkers: Option<usize>,
     pub threads: Option<usize>,
 }
@@ -39,6 +40,7 @@ impl Tuning {
             cores,
             pace_ms,
             patience_ms: self.patience_ms.unwrap_or(Params::paced(pace_ms).patience_ms),
+            retention_ms: self.retention_ms.unwrap_or(Params::default().retention_ms),
             checkers: self.checkers.unwrap_or((cores / local).clamp(2, 8)),
             threads: self.threads.unwrap_or((cores / local).clamp(1, 2)),
             soundness_bits: SOUNDNESS_BITS,
@@ -49,7 +51,8 @@ impl Tuning {
 
 impl Settings {
     pub(crate) fn params(&self) -> Params {
-        Params { patience_ms: self.patience_ms, ..Params::paced(self.pace_ms) }
+        let Self { pace_ms, patience_ms, retention_ms, .. } = *self;
+        Params { patience_ms, retention_ms, ..Params::paced(pace_ms) }
     }
 }
 

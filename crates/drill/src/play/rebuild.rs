@@ -2,12 +2,13 @@
 
 use super::{Stage, blocking};
 use crate::record::{Flaw, Included, LogFacts, Rebuild, Sent};
-use anyhow::{Result, anyhow};
+use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use lattice_client::Code::{Expired, UnknownBlock};
 use lattice_erasure::Code;
 use lattice_executor::{Executor, Limits, Outcome, Program};
-use lattice_protocol::{BlockId, Digest, Header, Roster, Rules};
+use lattice_protocol::{Digest, Header, Roster, Rules};
 use std::{
     collections::BTreeMap,
     sync::{
@@ -57,16 +58,20 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     let examiner = Arc::new(Examiner::new(&stage.net.roster, &log.blocks)?);
     let included: BTreeMap<_, _> = log.blocks.iter().map(|b| (b.header.id(), b)).collect();
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
-    let rebuild = async |id: BlockId| {
-        let block = included.get(&id);
-        match fetch(stage, id, block.copied(), &last_success_ms).await {
-            Err(error) => Rebuild { id, bundle: Err(format!("{error:#}")), valid: None },
+    let rebuild = async |sent: &Sent| {
+        let (id, block) = (sent.id, included.get(&sent.id));
+        match fetch(stage, sent, block.copied(), &last_success_ms).await {
+            Err(error) => {
+                let gone_ms = is_gone(&error).then(|| stage.clock.now_ms());
+                Rebuild { id, bundle: Err(format!("{error:#}")), valid: None, gone_ms }
+            }
             Ok(bundle) => {
                 let (examiner, header) = (examiner.clone(), block.map(|b| b.header.clone()));
                 blocking(move || Rebuild {
                     id,
                     bundle: Ok(Sent::hash(&bundle)),
                     valid: header.and_then(|header| examiner.is_valid(&header, bundle)),
+                    gone_ms: None,
                 })
                 .await
             }
@@ -74,18 +79,28 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     };
     let saved =
         sent.iter().filter(|sent| sent.saved_ms.is_some() || included.contains_key(&sent.id));
-    let ids: Vec<_> = saved.filter(|s| s.flaw != Some(Flaw::BadEncoding)).map(|s| s.id).collect();
+    let mut saved: Vec<_> = saved.filter(|sent| sent.flaw != Some(Flaw::BadEncoding)).collect();
+    // Oldest first, to catch those that are nearest to the end of their retention.
+    saved.sort_by_key(|sent| sent.due_ms);
     let at_once = crate::machine::cores().clamp(4, 16);
-    Ok(stream::iter(ids).map(rebuild).buffer_unordered(at_once).collect().await)
+    Ok(stream::iter(saved).map(rebuild).buffer_unordered(at_once).collect().await)
+}
+
+/// An expired block is known as such for one more retention, and then forgotten.
+fn is_gone(error: &Error) -> bool {
+    let code = error.downcast_ref().and_then(lattice_client::Error::code);
+    matches!(code, Some(Expired | UnknownBlock))
 }
 
 async fn fetch(
     stage: &Stage,
-    id: BlockId,
+    sent: &Sent,
     block: Option<&Included>,
     last_success_ms: &AtomicU64,
 ) -> Result<Bytes> {
     let (net, clock) = (&stage.net, stage.clock);
+    let from_ms = sent.retained_from_ms(block, clock.started_ms);
+    let until_ms = from_ms.saturating_add(net.roster.params().retention_ms);
     loop {
         let mut sources = net.sources(clock.now_ms());
         // A backer might answer from its memory, and not from the holders' chunks.
@@ -93,14 +108,16 @@ async fn fetch(
             sources.retain(|source| !block.backers.contains(source));
         }
         let fetched = match sources.get(rand::random_range(0..sources.len().max(1))) {
-            Some(&source) => net.probe.bundle(source, id).await,
+            Some(&source) => net.probe.bundle(source, sent.id).await,
             None => Err(anyhow!("no honest validator runs")),
         };
-        if fetched.is_ok() {
+        let answered =
+            fetched.as_ref().err().is_none_or(|e| is_gone(e) && clock.now_ms() > until_ms);
+        if answered {
             last_success_ms.store(clock.now_ms(), Relaxed);
         }
         let hopeful = clock.now_ms() < last_success_ms.load(Relaxed) + PATIENCE_MS;
-        if fetched.is_ok() || !hopeful || !net.plan.owes_bundles(clock.now_ms()) {
+        if answered || !hopeful || !net.plan.owes_bundles(clock.now_ms()) {
             return fetched;
         }
         tokio::time::sleep(Duration::from_millis(500)).await;

@@ -63,6 +63,8 @@ pub struct Blocks {
     pub invalid_final: usize,
     /// Saved blocks of any producer that came back byte for byte.
     pub rebuilt: usize,
+    /// Saved blocks that a validator called expired or unknown. Within the retention that fails.
+    pub gone: usize,
     pub executed_again: usize,
     pub included: usize,
     pub orphaned: usize,

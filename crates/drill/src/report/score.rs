@@ -103,6 +103,7 @@ fn blocks(evidence: &Evidence, all: &[Wait]) -> Blocks {
         rebuilt: rebuilds()
             .filter(|r| r.bundle.as_ref().is_ok_and(|got| Some(got) == sent(&r.id)))
             .count(),
+        gone: rebuilds().filter(|rebuild| rebuild.gone_ms.is_some()).count(),
         executed_again: rebuilds().filter(|rebuild| rebuild.valid.is_some()).count(),
         included: evidence.blocks().count(),
         orphaned: evidence.blocks().filter(|block| block.ended_as(Orphaned)).count(),

@@ -71,9 +71,10 @@ impl Report {
             disputes.opened, disputes.valid, disputes.invalid, disputes.moot, disputes.unfinished
         );
         let audited = format!(
-            "{} blocks rebuilt, {} run again; {} statements overheard, {} attackers two-faced",
+            "{} blocks rebuilt, {} run again, {} gone; {} statements overheard, {} attackers two-faced",
             blocks.rebuilt,
             blocks.executed_again,
+            blocks.gone,
             self.witnessed.statements,
             self.witnessed.two_faced
         );

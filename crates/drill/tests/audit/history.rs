@@ -135,8 +135,12 @@ pub fn record() -> Record {
         refusal: None,
     };
     let sent: Vec<_> = (0..).zip(&log.blocks).map(sent).collect();
-    let rebuild =
-        |s: &Sent| Rebuild { id: s.id, bundle: Ok(s.bundle), valid: Some(s.flaw.is_none()) };
+    let rebuild = |s: &Sent| Rebuild {
+        id: s.id,
+        bundle: Ok(s.bundle),
+        valid: Some(s.flaw.is_none()),
+        gone_ms: None,
+    };
     let height = log.digests.len() as u64;
     let view = |&validator: &ValidatorIndex| View {
         validator,
@@ -149,7 +153,7 @@ pub fn record() -> Record {
         scenario,
         genesis: Digest::ZERO,
         place: 0,
-        settings: Settings { hosts: 1, ..Settings::default() },
+        settings: Settings { hosts: 1, retention_ms: 60_000, ..Settings::default() },
         started_ms: 0,
         ended_ms: 102_000,
         views: honest.iter().map(view).collect(),

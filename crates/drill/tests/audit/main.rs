@@ -6,7 +6,7 @@ use history::{Log, SCENARIO};
 use lattice_drill::{
     Record, Report,
     audit::{Evidence, Witness},
-    record::{DisputeFacts, Fetch, Flaw},
+    record::{DisputeFacts, Fetch, Flaw, Rebuild},
     report,
 };
 use lattice_log::wire::{About, Kind, LogMessage};
@@ -91,6 +91,30 @@ fn saved_blocks_must_come_back() {
     caught("could not be run again", |r| r.rebuilds[0].valid = None);
     let wrong = Fetch { took_ms: Some(1), bundle: Some(Digest::ZERO) };
     caught("reached a client with other bytes", |r| r.sent[0].fetch = Some(wrong));
+}
+
+#[test]
+fn a_block_may_be_gone_only_after_its_retention() {
+    let gone = |r: &mut Record, gone_ms| {
+        r.log.blocks[0].end = Some((RulingKind::Final, 2000));
+        r.rebuilds[0] =
+            Rebuild { id: r.sent[0].id, bundle: Err("no".into()), valid: None, gone_ms };
+    };
+    assert!(report_after(|r| gone(r, Some(62_001))).passed);
+    caught("could not be rebuilt", |r| gone(r, Some(62_000)));
+    caught("could not be rebuilt", |r| gone(r, None));
+    // A pending block never expires.
+    caught("could not be rebuilt", |r| {
+        gone(r, Some(1 << 40));
+        r.log.blocks[0].end = None;
+    });
+    // One that was never included counts from when it was saved, at 12.1 s.
+    let left_out = |r: &mut Record, gone_ms| {
+        r.log.blocks.pop();
+        (r.rebuilds[2].bundle, r.rebuilds[2].gone_ms) = (Err("no".into()), Some(gone_ms));
+    };
+    assert!(report_after(|r| left_out(r, 72_101)).passed);
+    caught("could not be rebuilt", |r| left_out(r, 72_100));
 }
 
 #[test]
