@@ -10,7 +10,7 @@ use super::{
     restart::{Handshake, Sightings},
     router::{Router, Sends},
     scheme::Voice,
-    surroundings::EngineTime,
+    time::EngineTime,
 };
 use crate::{
     Error,

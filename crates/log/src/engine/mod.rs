@@ -6,7 +6,7 @@ mod record;
 mod restart;
 mod router;
 mod scheme;
-mod surroundings;
+mod time;
 
 use crate::{Error, handle::Shared, timing::Timing, wire};
 use commonware_codec::Decode;
@@ -24,11 +24,12 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration, channel::oneshot};
 use desk::{Desk, Note};
 use lattice_host::{Inbox, Runtime};
 use lattice_protocol::{Digest, EngineDigest, Finalization, Roster, ValidatorKeys};
+use lattice_store::disk::{SimDisk, WithDisk};
 use ports::{Channel, Inlet, Outlet, Port};
 use record::{Record, RecordFile};
 use scheme::Voice;
 use std::{sync::Arc, time::Duration};
-use surroundings::{EngineTime, Surroundings};
+use time::EngineTime;
 use tokio::sync::mpsc;
 
 const JOURNAL: &str = "engine";
@@ -112,7 +113,8 @@ pub async fn start(
     let file = RecordFile::open(context.child("record")).await?;
     let record = file.read().await?;
     let time = EngineTime::new(context.current());
-    let memory = Surroundings::new(context.child("simplex"), time.clone());
+    // Its journal is in memory, and made anew from the record.
+    let memory = WithDisk::with_dial(context.child("simplex"), SimDisk::new(0), time.clone());
     let floor = replay(memory.child("replay"), &shared.roster, &record).await?;
 
     let (desk, notes) = mpsc::unbounded_channel();

@@ -26,28 +26,47 @@ pub trait Overseer: Send + Sync + 'static {
     fn oversee(&self, waker: &Waker, step: &mut dyn FnMut());
 }
 
-/// The context `E`, but storing on a [`SimDisk`], and with a clock that may be wrong.
+/// How a context's clock differs from the runtime's. Clones share the clock.
+pub trait Dial: Clone + Send + Sync + 'static {
+    /// What it shows when the runtime's clock shows `real`.
+    fn at(&self, real: SystemTime) -> SystemTime;
+
+    /// How long a wait takes, by the runtime's clock, that takes `nominal` by this one.
+    fn real_length(&self, nominal: Duration) -> Duration;
+}
+
+/// A clock that is some milliseconds ahead or behind.
+#[derive(Clone, Default)]
+pub struct Skew(Arc<AtomicI64>);
+
+impl Dial for Skew {
+    fn at(&self, real: SystemTime) -> SystemTime {
+        let ms = self.0.load(Ordering::Relaxed);
+        let by = Duration::from_millis(ms.unsigned_abs());
+        let shifted = if ms < 0 { real.checked_sub(by) } else { real.checked_add(by) };
+        shifted.unwrap_or(real).max(UNIX_EPOCH)
+    }
+
+    fn real_length(&self, nominal: Duration) -> Duration {
+        nominal
+    }
+}
+
+/// The context `E`, but storing on a [`SimDisk`], and telling the time by the dial `D`.
 ///
 /// It serves one run of a validator: after the disk's next crash all its storage calls fail, so a
 /// task that outlives the crash can do no harm.
-pub struct WithDisk<E> {
+pub struct WithDisk<E, D = Skew> {
     inner: E,
     disk: SimDisk,
-    skew_ms: Arc<AtomicI64>,
+    dial: D,
     overseer: Option<Arc<dyn Overseer>>,
 }
 
 impl<E> WithDisk<E> {
     /// Wraps `inner`.
     pub fn new(inner: E, disk: SimDisk) -> Self {
-        let run = Some(disk.state.lock().run);
-        Self { inner, disk: SimDisk { run, ..disk }, skew_ms: Arc::default(), overseer: None }
-    }
-
-    /// Puts every task spawned from now on under `overseer`.
-    #[must_use]
-    pub fn with_overseer(self, overseer: Arc<dyn Overseer>) -> Self {
-        Self { overseer: Some(overseer), ..self }
+        Self::with_dial(inner, disk, Skew::default())
     }
 
     /// Starts with the clock `ms` ahead, or behind if negative.
@@ -59,7 +78,21 @@ impl<E> WithDisk<E> {
 
     /// Sets the clock of this context and all its relatives. Sleeps under way are not affected.
     pub fn set_skew_ms(&self, ms: i64) {
-        self.skew_ms.store(ms, Ordering::Relaxed);
+        self.dial.0.store(ms, Ordering::Relaxed);
+    }
+}
+
+impl<E, D> WithDisk<E, D> {
+    /// Wraps `inner`, and replaces its clock too.
+    pub fn with_dial(inner: E, disk: SimDisk, dial: D) -> Self {
+        let run = Some(disk.state.lock().run);
+        Self { inner, disk: SimDisk { run, ..disk }, dial, overseer: None }
+    }
+
+    /// Puts every task spawned from now on under `overseer`.
+    #[must_use]
+    pub fn with_overseer(self, overseer: Arc<dyn Overseer>) -> Self {
+        Self { overseer: Some(overseer), ..self }
     }
 
     /// The wrapped context.
@@ -83,13 +116,7 @@ async fn overseen<T>(overseer: Option<Arc<dyn Overseer>>, task: impl Future<Outp
     .await
 }
 
-fn shift(time: SystemTime, ms: i64) -> SystemTime {
-    let by = Duration::from_millis(ms.unsigned_abs());
-    let shifted = if ms < 0 { time.checked_sub(by) } else { time.checked_add(by) };
-    shifted.unwrap_or(time).max(UNIX_EPOCH)
-}
-
-impl<E: Supervisor> Supervisor for WithDisk<E> {
+impl<E: Supervisor, D: Dial> Supervisor for WithDisk<E, D> {
     fn name(&self) -> Name {
         self.inner.name()
     }
@@ -97,7 +124,7 @@ impl<E: Supervisor> Supervisor for WithDisk<E> {
     fn child(&self, label: &'static str) -> Self {
         let inner = self.inner.child(label);
         let overseer = self.overseer.clone();
-        Self { inner, disk: self.disk.clone(), skew_ms: self.skew_ms.clone(), overseer }
+        Self { inner, disk: self.disk.clone(), dial: self.dial.clone(), overseer }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -105,7 +132,7 @@ impl<E: Supervisor> Supervisor for WithDisk<E> {
     }
 }
 
-impl<E: Spawner> Spawner for WithDisk<E> {
+impl<E: Spawner, D: Dial> Spawner for WithDisk<E, D> {
     fn shared(self, blocking: bool) -> Self {
         self.map(|inner| inner.shared(blocking))
     }
@@ -120,9 +147,9 @@ impl<E: Spawner> Spawner for WithDisk<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, disk, skew_ms, overseer } = self;
+        let Self { inner, disk, dial, overseer } = self;
         inner.spawn(move |inner| {
-            overseen(overseer.clone(), Box::pin(task(Self { inner, disk, skew_ms, overseer })))
+            overseen(overseer.clone(), Box::pin(task(Self { inner, disk, dial, overseer })))
         })
     }
 
@@ -135,7 +162,7 @@ impl<E: Spawner> Spawner for WithDisk<E> {
     }
 }
 
-impl<E: Metrics> Metrics for WithDisk<E> {
+impl<E: Metrics, D: Dial> Metrics for WithDisk<E, D> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -150,21 +177,24 @@ impl<E: Metrics> Metrics for WithDisk<E> {
     }
 }
 
-impl<E: Clock> Clock for WithDisk<E> {
+impl<E: Clock, D: Dial> Clock for WithDisk<E, D> {
     fn current(&self) -> SystemTime {
-        shift(self.inner.current(), self.skew_ms.load(Ordering::Relaxed))
+        self.dial.at(self.inner.current())
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        self.inner.sleep(duration)
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, D> {
+        self.inner.sleep(self.dial.real_length(duration))
     }
 
-    fn sleep_until(&self, time: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        self.inner.sleep_until(shift(time, -self.skew_ms.load(Ordering::Relaxed)))
+    fn sleep_until(
+        &self,
+        time: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<E, D> {
+        self.sleep(time.duration_since(self.current()).unwrap_or_default())
     }
 }
 
-impl<E: Clock> governor::clock::Clock for WithDisk<E> {
+impl<E: Clock, D: Dial> governor::clock::Clock for WithDisk<E, D> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -172,9 +202,9 @@ impl<E: Clock> governor::clock::Clock for WithDisk<E> {
     }
 }
 
-impl<E: Clock> governor::clock::ReasonablyRealtime for WithDisk<E> {}
+impl<E: Clock, D: Dial> governor::clock::ReasonablyRealtime for WithDisk<E, D> {}
 
-impl<E: TryRng> TryRng for WithDisk<E> {
+impl<E: TryRng, D: Dial> TryRng for WithDisk<E, D> {
     type Error = E::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, E::Error> {
@@ -190,9 +220,9 @@ impl<E: TryRng> TryRng for WithDisk<E> {
     }
 }
 
-impl<E: TryCryptoRng> TryCryptoRng for WithDisk<E> {}
+impl<E: TryCryptoRng, D: Dial> TryCryptoRng for WithDisk<E, D> {}
 
-impl<E: Send + Sync + 'static> Storage for WithDisk<E> {
+impl<E: Send + Sync + 'static, D: Dial> Storage for WithDisk<E, D> {
     type Blob = SimBlob;
 
     async fn open_versioned(

@@ -9,7 +9,7 @@ mod file;
 mod state;
 mod storage;
 
-pub use context::{Overseer, WithDisk};
+pub use context::{Dial, Overseer, Skew, WithDisk};
 pub use storage::SimBlob;
 
 use file::File;
