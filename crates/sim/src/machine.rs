@@ -56,10 +56,9 @@ pub struct Machine {
     pub index: ValidatorIndex,
     pub keys: ValidatorKeys,
     pub disk: SimDisk,
-    /// Whether its disk has been made to fail, so that it may stop by itself.
+    /// Whether its disk has been made to fail or rot, so that it may stop with an error. Nothing
+    /// excuses a panic.
     pub disk_fails: bool,
-    /// Whether bits have flipped on its disk, so that it may stop with an error.
-    pub disk_rots: bool,
     /// Whether it is started again when it stops by itself.
     pub supervised: bool,
     site: Arc<Site>,
@@ -90,7 +89,6 @@ impl Machine {
             disk,
             judge,
             disk_fails: false,
-            disk_rots: false,
             supervised: true,
             site,
             plot,
@@ -195,7 +193,7 @@ impl Machine {
         }
         let Some(death) = self.run.as_ref().and_then(|run| run.process.death()) else { return };
         tracing::info!(validator = self.index, ?death, "SIM died");
-        if !(self.disk_fails || self.disk_rots && matches!(death, Death::Error(_))) {
+        if !(self.disk_fails && matches!(death, Death::Error(_))) {
             self.site.checker.report(Violation::Died(self.index, death.to_string()));
         }
         // A crash, since after a failed sync the cache holds what no disk does.

@@ -148,7 +148,7 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
             if restart {
                 machine.kill();
             }
-            machine.disk_rots = true;
+            machine.disk_fails = true;
             checker.about_to_rot(victim);
             for _ in 0..bits {
                 machine.disk.flip_bit();
