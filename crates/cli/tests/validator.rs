@@ -45,8 +45,9 @@ fn it_refuses_to_start_wrongly_and_says_why() {
 fn a_lost_disk_is_never_founded_again_and_no_secret_leaves_the_key_file() {
     let network = Network::found();
     let mut running = network.start_all();
-    for validator in &mut running[..2] {
-        assert!(validator.terminate().success());
+    for (n, validator) in running[..2].iter_mut().enumerate() {
+        let status = validator.terminate();
+        assert!(status.success(), "{status}: {}", fs::read_to_string(network.log(n)).unwrap());
     }
     // Three can answer it, but without its vote nothing is final, so its fence must hold.
     let config = &network.configs[0];
@@ -92,6 +93,8 @@ fn a_panic_in_any_task_ends_the_process() {
     network.configs[0].save(&config).unwrap();
     let mut test = Command::new(env::current_exe().unwrap());
     test.arg("a_panic_in_any_task").env("BUGGY_VALIDATOR", config);
-    let mut buggy = Running(test.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    assert_eq!(eventually("it ends", || buggy.0.try_wait().unwrap()).code(), Some(70));
+    let log = fs::File::create(network.log(0)).unwrap();
+    let mut buggy = Running(test.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    let code = eventually("it ends", || buggy.0.try_wait().unwrap()).code();
+    assert_eq!(code, Some(70), "{}", fs::read_to_string(network.log(0)).unwrap());
 }

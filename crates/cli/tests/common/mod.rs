@@ -50,9 +50,9 @@ pub fn get(address: SocketAddr, path: &str) -> Option<String> {
     Some(answer.split_once("\r\n\r\n")?.1.into())
 }
 
-/// Below the ports that the system hands out by itself.
+/// Below the ports that the system hands out by itself, and those that drills and devnets take.
 fn free_address() -> SocketAddr {
-    let address = || SocketAddr::from(([127, 0, 0, 1], rand::random_range(10_000..32_000)));
+    let address = || SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..7000)));
     eventually("a port is free", || TcpListener::bind(address()).ok()?.local_addr().ok())
 }
 
