@@ -52,8 +52,7 @@ impl Behaviour {
     ];
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug)]
 pub struct Plot {
     pub behaviours: Vec<Behaviour>,
     /// All malicious validators, in the same order for each of them.

@@ -38,7 +38,7 @@ function drawFigures(view) {
   const figures = [
     ["Relay height", count(view.height)],
     ["Final in the last minute", count(blocks)],
-    ["Longest wait of those", blocks ? seconds(Math.max(...recent.map((w) => w.max_ms))) : "–"],
+    ["Longest since inclusion", blocks ? seconds(Math.max(...recent.map((w) => w.max_ms))) : "–"],
     ["Checkers for each", blocks ? (sum((wait) => wait.claims) / blocks).toFixed(1) : "–"],
     ["Under way", count(pending.length)],
     ["Open disputes", count(open), open ? "open" : ""],

@@ -14,7 +14,7 @@ pub mod report;
 pub mod rogue;
 pub mod scenario;
 
-pub use machine::{Tuning, stop_signal};
+pub use machine::Tuning;
 pub use plan::Plan;
 pub use play::{Hosts, Run};
 pub use record::Record;

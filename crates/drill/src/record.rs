@@ -7,6 +7,7 @@ use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -114,6 +115,8 @@ pub struct LogFacts {
     /// The blocks of this host's chains, in the order of their inclusion.
     pub blocks: Vec<Included>,
     pub disabled: Vec<ValidatorIndex>,
+    /// All who signed on the losing side of a dispute.
+    pub losers: BTreeSet<ValidatorIndex>,
     /// Seals, signatures and commitments that did not hold.
     pub defects: Vec<String>,
 }
@@ -147,7 +150,7 @@ pub struct Included {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DisputeFacts {
     pub opened_ms: u64,
-    /// Validators who said so in a genuine statement on the log.
+    /// Validators with a genuine vote for that on the log.
     pub valid: usize,
     pub invalid: usize,
     /// Whether the log ruled that the block is valid.
@@ -193,6 +196,8 @@ pub struct Rebuild {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
     pub statements: u64,
+    /// Tapes that were full or torn, and so end before the run does.
+    pub short_tapes: usize,
     /// The first contradiction of each validator that made one.
     pub contradictions: Vec<(ValidatorIndex, String)>,
 }

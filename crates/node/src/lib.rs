@@ -14,5 +14,5 @@ pub mod tape;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};
-pub use process::{found, run};
+pub use process::{found, run, stop_signal};
 pub use seams::{Parts, Seams};

@@ -67,16 +67,26 @@ pub fn run(config: Config, seams: impl Seams) -> anyhow::Result<()> {
         if began.elapsed() > SLOW_START {
             tracing::warn!("the disk held up the start for {:.1?}; is it shared?", began.elapsed());
         }
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = stop_signal()?;
         let result = tokio::select! {
             result = serve(context, &config, identity, seams) => result,
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
+            () = stop => Ok(()),
         };
         tracing::info!("stopping");
         exit_if_stuck(result.as_ref().err().map(|error| format!("{error:#}")));
         result
+    })
+}
+
+/// Resolves on SIGINT or SIGTERM. Both are caught from this call on.
+pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
     })
 }
 

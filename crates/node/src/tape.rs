@@ -74,6 +74,13 @@ fn signed(lane: Lane, message: &[u8]) -> bool {
         }
 }
 
+/// Whether a tape is neither full nor torn.
+pub fn is_whole(tape: &[u8]) -> bool {
+    let items = read(tape).map(|(sender, lane, message)| encode(&(sender, lane as u8, message)));
+    (tape.len() as u64) < MAX_TAPE_BYTES
+        && items.map(|item| item.len()).sum::<usize>() == tape.len()
+}
+
 /// The items of a tape, up to the first that is torn.
 pub fn read(mut tape: &[u8]) -> impl Iterator<Item = (ValidatorIndex, Lane, Bytes)> {
     std::iter::from_fn(move || {

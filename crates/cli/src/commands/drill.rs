@@ -100,7 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         anyhow::Ok(record)
     };
     let record: Record = tokio::runtime::Runtime::new()?.block_on(async {
-        let stop = lattice_drill::stop_signal()?;
+        let stop = lattice_node::stop_signal()?;
         tokio::select! {
             record = play => record,
             () = stop => bail!("the drill was interrupted"),

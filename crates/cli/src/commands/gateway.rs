@@ -3,10 +3,7 @@ use anyhow::{Context, ensure};
 use lattice_client::gateway;
 use lattice_protocol::ChainName;
 use std::{net::SocketAddr, path::PathBuf};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::net::TcpListener;
 
 /// Serve a chain's team: take bundles over plain HTTP, sign them, and see them to finality
 #[derive(clap::Args)]
@@ -45,12 +42,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let listener = TcpListener::bind(args.listen).await.with_context(|| {
             format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
         })?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let stop = lattice_node::stop_signal()?;
         // All that it has accepted is on disk, so it may stop at any moment.
         tokio::select! {
             ended = gateway::serve(config, listener) => Ok(ended?),
-            _ = tokio::signal::ctrl_c() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = stop => Ok(()),
         }
     })
 }

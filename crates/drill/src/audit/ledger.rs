@@ -34,6 +34,7 @@ struct Tally {
     height: u64,
     claims: BTreeMap<ValidatorIndex, (Level, Digest)>,
     approvers: BTreeSet<ValidatorIndex>,
+    /// R7 counts votes alone, and neither backings nor approvals.
     valid: BTreeSet<ValidatorIndex>,
     invalid: BTreeSet<ValidatorIndex>,
     accuser: Option<ValidatorIndex>,
@@ -155,8 +156,7 @@ impl Ledger {
         let producers = self.producers.get(&header.body.chain);
         let registered = producers.is_some_and(|keys| keys.contains(&header.key));
         let serial = self.facts.blocks.len() as Serial;
-        let valid = backers.iter().copied().collect();
-        self.pending.insert(serial, Tally { height: relay.height, valid, ..Tally::default() });
+        self.pending.insert(serial, Tally { height: relay.height, ..Tally::default() });
         self.facts.blocks.push(Included {
             header: header.body.clone(),
             serial,
@@ -193,7 +193,6 @@ impl Ledger {
         let &(tranche, lock) = tally.claims.get(&approval.validator)?;
         let genuine = allowed && approval.lock(&self.roster) == lock;
         (genuine && tally.approvers.insert(approval.validator)).then(|| {
-            tally.valid.insert(approval.validator);
             self.facts.blocks[approval.serial as usize].approvals.push(tranche);
         })
     }
@@ -230,6 +229,14 @@ impl Ledger {
             dispute.upheld = ruling.kind == RulingKind::Upheld;
         }
         tally.accuser = None;
+        match ruling.kind {
+            RulingKind::Upheld => self.facts.losers.extend(&tally.invalid),
+            RulingKind::Invalid => {
+                let for_it = block.backers.iter().chain(&tally.approvers).chain(&tally.valid);
+                self.facts.losers.extend(for_it);
+            }
+            RulingKind::Final | RulingKind::Orphaned => {}
+        }
         if ruling.kind == RulingKind::Final {
             let last = self.finals.insert(block.header.chain.clone(), block.header.tip());
             let child = &block.header;

@@ -9,7 +9,7 @@ mod promises;
 mod witness;
 
 pub use ledger::Ledger;
-pub use promises::{MAX_LAG_MS, PROMISES, Promise};
+pub use promises::MAX_LAG_MS;
 pub use witness::Witness;
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
     record::{Included, Rebuild, Record, Sent},
 };
 use lattice_protocol::{BlockId, ChainName, RulingKind, ValidatorIndex};
+use promises::PROMISES;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,

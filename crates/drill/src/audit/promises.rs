@@ -1,8 +1,8 @@
 //! One function for each promise. Each returns what broke it.
 
 use super::{Evidence, certificate::Certificates};
-use crate::record::{Flaw, Included, Record};
-use lattice_protocol::RulingKind::{Final, Invalid};
+use crate::record::{Fetch, Flaw, Included, Record};
+use lattice_protocol::RulingKind::{Final, Invalid, Orphaned};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// With a quorum honest and connected, no block waits this long.
@@ -71,9 +71,15 @@ fn earned_finality(evidence: &Evidence) -> Vec<String> {
 /// R1 and R7.
 fn right_verdicts(evidence: &Evidence) -> Vec<String> {
     let validators = evidence.plan.committee.size();
-    let mut broken = Vec::new();
+    let (mut broken, mut dropped) = (Vec::new(), BTreeSet::new());
     for block in evidence.blocks() {
         let id = block.header.id();
+        // A chain's blocks come in the order of their inclusion, and an orphan may come again.
+        if block.ended_as(Invalid) || block.ended_as(Orphaned) {
+            dropped.insert(id);
+        } else {
+            dropped.remove(&id);
+        }
         let flawed = evidence.is_invalid(&id);
         let against = block.dispute.as_ref().map_or(0, |dispute| dispute.invalid);
         let upheld = block.dispute.as_ref().is_some_and(|dispute| dispute.upheld);
@@ -84,6 +90,10 @@ fn right_verdicts(evidence: &Evidence) -> Vec<String> {
             (
                 block.ended_as(Invalid) && against < validators - validators / 3,
                 "was thrown out by too few votes",
+            ),
+            (
+                block.ended_as(Orphaned) && !dropped.contains(&block.header.parent),
+                "was orphaned, though its parent was not dropped",
             ),
             (!evidence.sent.contains_key(&id), "is on the log, though no producer made it"),
         ];
@@ -111,6 +121,13 @@ fn saved_blocks_rebuild(evidence: &Evidence) -> Vec<String> {
         }
         let saved = sent.saved_ms.is_some() || included.contains_key(id);
         let from_ms = sent.retained_from_ms(included.get(id).copied(), *started_ms);
+        let until_ms = evidence.ended_ms().min(from_ms.saturating_add(settings.retention_ms));
+        if let Some((Fetch { took_ms: None, .. }, final_ms)) = sent.fetch.zip(sent.final_ms)
+            && owed
+            && evidence.quorate_ms(final_ms..until_ms) >= MAX_LAG_MS
+        {
+            report("never reached the client that asked for it");
+        }
         let rebuild = evidence.rebuilds.get(id);
         let gone_ms = rebuild.and_then(|rebuild| rebuild.gone_ms);
         let expired = gone_ms.is_some_and(|ms| ms.saturating_sub(from_ms) > settings.retention_ms);
@@ -174,8 +191,13 @@ fn disputes_end(evidence: &Evidence) -> Vec<String> {
 
 /// R9.
 fn no_honest_punished(evidence: &Evidence) -> Vec<String> {
-    let punished = evidence.disabled().into_iter().filter(|&v| evidence.plan.is_honest(v));
-    punished.map(|validator| format!("validator {validator} was disabled")).collect()
+    let lost = |validator| evidence.records.iter().any(|r| r.log.losers.contains(&validator));
+    let wrong = |validator| match (evidence.plan.is_honest(validator), lost(validator)) {
+        (true, _) => Some(format!("validator {validator} was disabled")),
+        (false, false) => Some(format!("attacker {validator} was disabled, but lost no dispute")),
+        (false, true) => None,
+    };
+    evidence.disabled().into_iter().filter_map(wrong).collect()
 }
 
 /// R10 to R12.
@@ -203,6 +225,14 @@ fn bounded_lag(evidence: &Evidence) -> Vec<String> {
                 lag_ms / 1000,
                 refusal.map(|why| format!(" (last refusal: {why})")).unwrap_or_default(),
             ));
+        }
+    }
+    // Whoever produced it, and valid or not. Open disputes have a check of their own.
+    for Record { log, ended_ms, .. } in evidence.records {
+        for block in log.blocks.iter().filter(|block| block.end.is_none() && !block.is_disputed()) {
+            if evidence.quorate_ms(evidence.on_clock(block.included_ms)..*ended_ms) >= MAX_LAG_MS {
+                broken.push(format!("{} was included, and never ended", name(block)));
+            }
         }
     }
     broken

@@ -77,7 +77,7 @@ impl Witness {
             (validator, what)
         };
         let contradictions = self.contradictions.iter().map(describe).collect();
-        Testimony { statements: self.answers.len() as u64, contradictions }
+        Testimony { statements: self.answers.len() as u64, short_tapes: 0, contradictions }
     }
 
     /// An entry counts against a validator only if that is known to be its author.

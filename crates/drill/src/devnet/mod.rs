@@ -115,7 +115,7 @@ fn say(line: String) {
 
 /// Founds or resumes a devnet, and runs it until SIGINT or SIGTERM.
 pub async fn run(options: Options) -> Result<()> {
-    let stop = machine::stop_signal()?;
+    let stop = lattice_node::stop_signal()?;
     machine::raise_file_limit();
     let folder = Folder::open(&options)?;
     let site = folder.site.clone();
@@ -206,7 +206,7 @@ async fn narrate(roster: &Roster, probe: &Probe, fleet: &Fleet, toys: &[ChainNam
 
 /// Plays a scenario on a new network, and leaves that up until SIGINT or SIGTERM.
 pub async fn watch(options: Options, scenario: Scenario) -> Result<()> {
-    let stop = machine::stop_signal()?;
+    let stop = lattice_node::stop_signal()?;
     let folder = Folder::open(&options)?;
     let dir = tempfile::Builder::new().prefix("scenario-").tempdir_in(&folder.site.root)?;
     let show = async {

@@ -8,6 +8,6 @@ mod site;
 
 pub use fleet::{Fleet, Launch};
 pub use meter::Meter;
-pub use os::{cores, raise_file_limit, stop_signal, thread_cpu_time};
+pub use os::{cores, raise_file_limit, thread_cpu_time};
 pub use ports::Ports;
 pub use site::{Site, Tuning};

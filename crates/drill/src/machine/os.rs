@@ -8,7 +8,6 @@ use std::{
     process::{Child, Command},
     time::Duration,
 };
-use tokio::signal::unix::{SignalKind, signal};
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -24,18 +23,6 @@ pub fn raise_file_limit() {
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }
-}
-
-/// Resolves on SIGINT or SIGTERM. Both are caught from this call on.
-pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 pub fn thread_cpu_time() -> Duration {

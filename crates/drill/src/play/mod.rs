@@ -28,7 +28,7 @@ use inspect::Inspector;
 use lattice_protocol::BlockId;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -230,10 +230,10 @@ async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
 
 /// All but the malicious producers' attempts that came to nothing.
 fn worth_recording(stage: &Stage, log: &LogFacts) -> Vec<Sent> {
-    let included: Vec<_> = log.blocks.iter().map(|block| block.header.id()).collect();
+    let included: BTreeSet<_> = log.blocks.iter().map(|block| block.header.id()).collect();
     let honest: Vec<_> = stage.net.plan.chains.iter().filter(|chain| chain.is_honest()).collect();
     let matters = |sent: &&Sent| {
-        sent.saved_ms.is_some()
+        sent.saved_ms.or(sent.final_ms).is_some()
             || honest.iter().any(|chain| chain.name == sent.chain)
             || included.contains(&sent.id)
     };
@@ -243,12 +243,16 @@ fn worth_recording(stage: &Stage, log: &LogFacts) -> Vec<Sent> {
 /// Two votes of one view go to the same collectors, so each host can read its own tapes alone.
 fn testimony(net: &Network) -> Testimony {
     let mut witness = net.witness.lock();
-    for validator in net.honest() {
-        // There is no tape if nobody was to be overheard.
-        let tape = std::fs::read(net.site.file(validator, network::TAPE)).unwrap_or_default();
+    let (taped, mut short_tapes) = (!network::overheard(&net.plan).is_empty(), 0);
+    for validator in net.honest().filter(|_| taped) {
+        let Ok(tape) = std::fs::read(net.site.file(validator, network::TAPE)) else {
+            net.mishap(format!("validator {validator}'s tape cannot be read"));
+            continue;
+        };
+        short_tapes += usize::from(!lattice_node::tape::is_whole(&tape));
         for (sender, lane, message) in lattice_node::tape::read(&tape) {
             witness.overhear(sender, lane, &message);
         }
     }
-    witness.testimony()
+    Testimony { short_tapes, ..witness.testimony() }
 }

@@ -112,7 +112,7 @@ impl Network {
 
 /// The validators whose messages every other keeps a tape of. There are none in a run without
 /// faults or attackers, whose costs should be those of a real network.
-fn overheard(plan: &Plan) -> Vec<ValidatorIndex> {
+pub fn overheard(plan: &Plan) -> Vec<ValidatorIndex> {
     let troubled = !plan.strikes.is_empty() || !plan.attackers.is_empty();
     let all = troubled && plan.committee.size() <= OVERHEAR_ALL;
     let returns =

@@ -62,7 +62,9 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
         let (id, block) = (sent.id, included.get(&sent.id));
         match fetch(stage, sent, block.copied(), &last_success_ms).await {
             Err(error) => {
-                let gone_ms = is_gone(&error).then(|| stage.clock.now_ms());
+                // An expired block is known as such for one more retention, and then forgotten.
+                let gone = matches!(code(&error), Some(Expired | UnknownBlock));
+                let gone_ms = gone.then(|| stage.clock.now_ms());
                 Rebuild { id, bundle: Err(format!("{error:#}")), valid: None, gone_ms }
             }
             Ok(bundle) => {
@@ -86,10 +88,8 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     Ok(stream::iter(saved).map(rebuild).buffer_unordered(at_once).collect().await)
 }
 
-/// An expired block is known as such for one more retention, and then forgotten.
-fn is_gone(error: &Error) -> bool {
-    let code = error.downcast_ref().and_then(lattice_client::Error::code);
-    matches!(code, Some(Expired | UnknownBlock))
+fn code(error: &Error) -> Option<lattice_client::Code> {
+    error.downcast_ref().and_then(lattice_client::Error::code)
 }
 
 async fn fetch(
@@ -111,8 +111,11 @@ async fn fetch(
             Some(&source) => net.probe.bundle(source, sent.id).await,
             None => Err(anyhow!("no honest validator runs")),
         };
-        let answered =
-            fetched.as_ref().err().is_none_or(|e| is_gone(e) && clock.now_ms() > until_ms);
+        // "Expired" is never asked again: said too soon, it is a wrong answer.
+        let answered = fetched.as_ref().err().is_none_or(|error| match code(error) {
+            Some(UnknownBlock) => clock.now_ms() > until_ms,
+            other => other == Some(Expired),
+        });
         if answered {
             last_success_ms.store(clock.now_ms(), Relaxed);
         }

@@ -19,6 +19,8 @@ pub struct Report {
     pub name: String,
     pub passed: bool,
     pub violations: Vec<String>,
+    /// What this run could not check, though it may have passed.
+    pub unchecked: Vec<String>,
     /// Of the first host.
     pub settings: Settings,
     pub validators: usize,

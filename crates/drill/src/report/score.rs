@@ -27,6 +27,7 @@ impl Report {
             name: evidence.first().scenario.name.clone(),
             passed: false,
             violations: evidence.violations(),
+            unchecked: Vec::new(),
             settings: evidence.first().settings.clone(),
             validators: evidence.plan.committee.size(),
             scored_from_s: Figure(seconds(Some(from_ms))),
@@ -50,8 +51,31 @@ impl Report {
             drill_cores: mean_load(evidence, |load| load.drill_cores),
         };
         report.hold_to_expectations(evidence);
+        report.unchecked = report.blind_spots(evidence, &scored);
         report.passed = report.violations.is_empty();
         report
+    }
+
+    fn blind_spots(&self, evidence: &Evidence, scored: &[Wait]) -> Vec<String> {
+        let (expect, ended_ms) = (&evidence.first().scenario.expect, evidence.ended_ms());
+        let short: usize = evidence.records.iter().map(|r| r.testimony.short_tapes).sum();
+        let spots = [
+            (
+                !evidence.plan.owes_bundles(ended_ms),
+                "that saved blocks come back: more than a third were faulty".into(),
+            ),
+            (
+                !evidence.quorate.iter().any(|span| span.contains(&ended_ms)),
+                "that all catches up and ends: the run ended without a quorum".into(),
+            ),
+            (expect.p99_s.is_some() && scored.is_empty(), "p99_s: no block was scored".into()),
+            (
+                expect.recover_within_s.is_some() && self.recover_s.is_none(),
+                "recover_within_s: no fault was undone with a quorum to follow".into(),
+            ),
+            (short > 0, format!("the later votes on {short} tapes that were full or torn")),
+        ];
+        spots.into_iter().filter(|spot| spot.0).map(|spot| spot.1).collect()
     }
 
     fn hold_to_expectations(&mut self, evidence: &Evidence) {

@@ -28,6 +28,9 @@ impl fmt::Display for Report {
         for (label, text) in self.progress_rows().into_iter().chain(self.audit_rows()) {
             writeln!(f, "  {label:<10}{text}")?;
         }
+        for spot in &self.unchecked {
+            writeln!(f, "  UNCHECKED {spot}")?;
+        }
         for violation in &self.violations {
             writeln!(f, "  BROKEN    {violation}")?;
         }

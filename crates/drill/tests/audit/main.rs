@@ -36,7 +36,12 @@ fn a_sound_run_passes_and_is_scored() {
     let records = [serde_json::from_str(&serde_json::to_string(&*SOUND).unwrap()).unwrap()];
     let evidence = Evidence::new(&records).unwrap();
     let report = Report::new(&evidence);
-    assert!(report.passed, "{report}");
+    assert!(report.passed && report.unchecked.is_empty(), "{report}");
+    // A backing is no vote.
+    assert_eq!(
+        records[0].log.blocks[2].dispute.as_ref().map(|d| (d.valid, d.invalid)),
+        Some((0, 7))
+    );
     let json = serde_json::to_value(&report).unwrap();
     let figures = [
         ("/blocks/due", 2.0),
@@ -80,6 +85,7 @@ fn verdicts_must_be_right() {
         (r.sent[2].flaw, r.rebuilds[2].valid) = (None, Some(true));
     });
     caught("too few votes", |r| r.log.blocks[2].dispute.as_mut().unwrap().invalid = 6);
+    caught("parent was not dropped", |r| r.log.blocks[2].end = Some((RulingKind::Orphaned, 0)));
     caught("no producer made it", |r| drop(r.sent.pop()));
 }
 
@@ -91,6 +97,10 @@ fn saved_blocks_must_come_back() {
     caught("could not be run again", |r| r.rebuilds[0].valid = None);
     let wrong = Fetch { took_ms: Some(1), bundle: Some(Digest::ZERO) };
     caught("reached a client with other bytes", |r| r.sent[0].fetch = Some(wrong));
+    caught("never reached the client", |r| {
+        (r.settings.retention_ms, r.sent[0].fetch) =
+            (1 << 30, Some(Fetch { took_ms: None, bundle: None }));
+    });
 }
 
 #[test]
@@ -142,6 +152,7 @@ fn hosts_must_agree_and_all_report() {
 #[test]
 fn honest_validators_must_come_to_no_harm() {
     caught("was disabled", |r| r.log.disabled.push(r.views[0].validator));
+    caught("lost no dispute", |r| _ = r.log.losers.pop_first());
     caught("signed both", |r| {
         r.testimony.contradictions.push((r.views[0].validator, "both".into()))
     });
@@ -155,12 +166,13 @@ fn waiting_is_bounded_only_while_there_is_a_quorum() {
     let stuck = |r: &mut Record| (r.log.blocks[2].end, r.sent[1].final_ms) = (None, None);
     caught("still open", stuck);
     caught("waited 96 s", stuck);
+    caught("never ended", |r| (r.log.blocks[2].end, r.log.blocks[2].dispute) = (None, None));
     caught("waited 60 s", |r| r.sent[1].final_ms = Some(66_000));
     let excused = report_after(|r| {
         stuck(r);
         with(r, "[[faults]]\nat_s = 5\naction = 'kill'\ncount = 1");
     });
-    assert!(excused.passed, "{excused}");
+    assert!(excused.passed && excused.unchecked.len() == 2, "{excused}");
     assert_eq!((excused.blocks.r#final, excused.disputes.unfinished), (1, 1));
     assert_eq!(serde_json::to_value(&excused).unwrap()["wait_s"]["p99"], report::FOR_EVER_S);
 }
@@ -169,6 +181,8 @@ fn waiting_is_bounded_only_while_there_is_a_quorum() {
 fn expectations_are_held() {
     caught("p99_s = 2.9", |r| with(r, "[expect]\np99_s = 2.9"));
     assert!(report_after(|r| with(r, "[expect]\np99_s = 3\nmax_lag_s = 3")).passed);
+    let idle = report_after(|r| with(r, "from_s = 7\n[expect]\np99_s = 0\nrecover_within_s = 0"));
+    assert_eq!(idle.unchecked.len(), 2, "{idle}");
     // The percentiles begin with the attack, but the longest wait is of any block.
     let early = |r: &mut Record| {
         with(r, "from_s = 5\n[expect]\np99_s = 3\nmax_lag_s = 8");
