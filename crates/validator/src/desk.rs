@@ -8,6 +8,7 @@ use crate::{
     peers::Peers,
     recent::Recent,
     scheduler::{Owner, Scheduler},
+    throttle::Throttle,
     wire::{Message, Query},
 };
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use lattice_protocol::{
     SignedHeader, ValidatorIndex, Verdict, encode,
 };
 use lattice_relay::{Registered, State};
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 pub enum Effect {
@@ -71,6 +73,8 @@ pub struct Desk {
     pub scheduler: Scheduler,
     /// Small bundles that this validator found valid, for peers who want them whole.
     pub bundles: Recent<BlockId, Bytes>,
+    /// The stages feed it, and the handle asks it before a bundle is read.
+    pub throttle: Arc<Mutex<Throttle>>,
     pub meters: Meters,
     pub effects: Vec<Effect>,
 }

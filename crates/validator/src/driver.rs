@@ -72,7 +72,7 @@ impl Driver {
             }
             if ticked {
                 (tick, ticks) = (sleep(), ticks + 1);
-                self.duties.on_tick();
+                self.duties.on_tick(local_ms);
                 if ticks.is_multiple_of(TICKS_PER_MEASURE) {
                     self.chores.handle.publish(self.duties.measure());
                 }

@@ -77,6 +77,7 @@ impl Duties {
         let (was_synced, seen) = (desk.synced(), desk.state.next_serial());
         (desk.state, desk.mode) = (state.clone(), mode);
         desk.starved_ms = desk.starved_ms.min(desk.roster.params().patience_ms.into()) * 2 / 3;
+        desk.throttle.lock().on_log(&state);
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
             desk.peers.certified(&pending.holders, desk.now);
             self.repair.expect(desk, pending.id);
@@ -107,8 +108,9 @@ impl Duties {
         }
     }
 
-    pub fn on_tick(&mut self) {
+    pub fn on_tick(&mut self, local_ms: u64) {
         let desk = &mut self.desk;
+        desk.throttle.lock().on_tick(&desk.state, local_ms, desk.starved_ms);
         self.backer.on_tick(desk);
         self.draw.reconcile(desk);
         self.checker.on_tick(desk);
@@ -232,6 +234,9 @@ impl Duties {
     pub fn measure(&self) -> (usize, Progress) {
         let (meters, repair) = (&self.desk.meters, self.repair.progress(&self.desk));
         meters.queued("backing", self.backer.count());
+        let throttle = self.desk.throttle.lock();
+        meters.queued("under_way", throttle.under_way() as usize);
+        meters.throttled.set(throttle.is_on().into());
         meters.queued("holding", self.holder.count());
         meters.queued("checking", self.checker.count());
         meters.queued("workers", self.desk.scheduler.count());

@@ -10,6 +10,7 @@ use crate::{
     meters::Meters,
     stages::{backing, rebuilds::Asker},
     wire::Query,
+    throttle::Throttle,
 };
 use bytes::Bytes;
 use lattice_host::Links;
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub gate: Arc<Gate>,
     pub chunks: Chunks,
     pub archive: Archive,
+    pub throttle: Arc<Mutex<Throttle>>,
     pub meters: Meters,
     pub clock: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Every ruling up to this state is in the archive, unless a snapshot skipped it.
@@ -135,7 +137,11 @@ impl Handle {
         if self.0.local_ms() > state.time_ms() + self.roster().params().stall_ms() {
             return Err(Declined::NotSynced);
         }
-        backing::admit(self.roster(), &state, self.0.me, header)
+        backing::admit(self.roster(), &state, self.0.me, header)?;
+        let refusal = self.0.throttle.lock().refuses(&state, &header.body);
+        let Some(retry_after_ms) = refusal else { return Ok(()) };
+        self.0.meters.dropped("hand_in_throttled");
+        Err(Declined::Busy { retry_after_ms })
     }
 
     /// Resolves once the block is backed twice and saved. Handing a block in again is harmless.

@@ -22,6 +22,7 @@ mod recent;
 mod scheduler;
 mod stages;
 mod start;
+mod throttle;
 mod types;
 pub mod wire;
 

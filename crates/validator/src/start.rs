@@ -16,6 +16,7 @@ use crate::{
     peers::Peers,
     recent::Recent,
     scheduler::Scheduler,
+    throttle::Throttle,
 };
 use futures::future::select;
 use lattice_host::{Network, Runtime, Workers};
@@ -102,6 +103,7 @@ pub async fn start<E: Runtime>(
 
     let (requests, requested) = mpsc::channel(REQUESTS);
     let clock = context.child("clock");
+    let throttle = Arc::new(Mutex::new(Throttle::new(params, lattice_host::now_ms(&clock))));
     let handle = Handle(Arc::new(Shared {
         roster,
         me,
@@ -110,6 +112,7 @@ pub async fn start<E: Runtime>(
         gate,
         chunks,
         archive,
+        throttle,
         meters: Meters::new(&context),
         clock: Box::new(move || lattice_host::now_ms(&clock)),
         newest: Mutex::new(newest.clone()),
@@ -148,6 +151,7 @@ fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
         peers: Peers::new(shared.roster.committee(), shared.me, shared.links.clone()),
         scheduler: Scheduler::new(checkers),
         bundles: Recent::new(Desk::BUNDLES_BYTES),
+        throttle: shared.throttle.clone(),
         meters: shared.meters.clone(),
         effects: Vec::new(),
     }

@@ -173,7 +173,7 @@ impl Backer {
             own += if other.body.chain == chain.name { bytes } else { 0 };
         }
         match self.buckets.wait(desk.now, chain, &header.key) {
-            0 if all < MOST_BYTES && own < MOST_BYTES / 3 && !desk.is_starved() => {
+            0 if all < MOST_BYTES && own < MOST_BYTES / 3 => {
                 Ok(chain.rules_at(header.body.number).clone())
             }
             0 => Err(Declined::Busy { retry_after_ms: 500 }),

@@ -72,6 +72,7 @@ impl Holder {
             }
             self.buckets.charge(desk.now, chain);
         }
+        desk.throttle.lock().on_block(&desk.state, &header.body);
         self.writing.insert((block, period), backers.into_iter().collect());
         desk.chore(Chore::Hold { block, period, new: Some(Box::new((header, chunk.clone()))) });
         Some((block, chunk))
