@@ -34,6 +34,8 @@ const EARLY_RECEIPTS: usize = 32;
 const EARLY_BACKINGS: usize = 128;
 /// A block is given up after this long. Its producer then hands it in again.
 const LIFE_MS: u64 = 30_000;
+/// Once a hand-in has waited this long for a worker, each chain may have only one waiting.
+const WORKERS_BEHIND_MS: u64 = 3000;
 const INVALID_KEPT: usize = 1024;
 const BACKING_PRICE_US: u64 = 2000;
 
@@ -64,6 +66,7 @@ struct Opening {
     header: SignedHeader,
     backers: Vec<ValidatorIndex>,
     reply: Reply,
+    came_at: u64,
 }
 
 struct Work {
@@ -153,7 +156,8 @@ impl Backer {
         self.next_check += 1;
         let check = desk.judge.begin(case);
         desk.scheduler.add(Owner::HandIn(self.next_check), Share::Backing, desk.now, check);
-        self.openings.insert(self.next_check, Opening { header, backers, reply });
+        self.openings
+            .insert(self.next_check, Opening { header, backers, reply, came_at: desk.now });
     }
 
     /// The block's rules, if there is room for it and its chain has a token.
@@ -172,8 +176,10 @@ impl Backer {
             all += bytes;
             own += if other.body.chain == chain.name { bytes } else { 0 };
         }
+        let crowded = self.openings.values().any(|o| desk.now > o.came_at + WORKERS_BEHIND_MS)
+            && self.openings.values().any(|o| o.header.body.chain == chain.name);
         match self.buckets.wait(desk.now, chain, &header.key) {
-            0 if all < MOST_BYTES && own < MOST_BYTES / 3 => {
+            0 if all < MOST_BYTES && own < MOST_BYTES / 3 && !crowded => {
                 Ok(chain.rules_at(header.body.number).clone())
             }
             0 => Err(Declined::Busy { retry_after_ms: 500 }),
@@ -234,7 +240,7 @@ impl Backer {
 
     /// The bundle is the header's: spread its chunks while the rules run.
     fn open(&mut self, desk: &mut Desk, check: u64, opening: Opening, encoding: Arc<Encoding>) {
-        let Opening { header, backers, reply } = opening;
+        let Opening { header, backers, reply, .. } = opening;
         let block = header.body.id();
         if self.works.contains_key(&block) {
             desk.scheduler.remove(Owner::HandIn(check));

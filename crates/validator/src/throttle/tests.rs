@@ -65,6 +65,7 @@ impl Model {
                 header.extends(&chain.included)
                     && chain.next_token_ms() <= self.second * 1000
                     && chain.included.number < chain.finalized.number + 2
+                    && net.state.admit(&net.sign(header.clone())).is_ok()
             };
             for header in self.unincluded.extract_if(.., is_next) {
                 entries.push(Entry::Candidate(Box::new(net.candidate(header))));
