@@ -60,12 +60,13 @@ impl Model {
             let beacons = net.state.awaited_beacons();
             entries.extend(beacons.into_iter().map(|height| Entry::Beacon(net.beacon(height))));
             entries.extend(net.books_due());
+            let next = net.state.apply(&net.roster, self.second * 1000, &[]).unwrap().state;
             let is_next = |header: &mut Header| {
                 let chain = net.state.chain(&header.chain).unwrap();
                 header.extends(&chain.included)
                     && chain.next_token_ms() <= self.second * 1000
                     && chain.included.number < chain.finalized.number + 2
-                    && net.state.admit(&net.sign(header.clone())).is_ok()
+                    && next.admit(&net.sign(header.clone())).is_ok()
             };
             for header in self.unincluded.extract_if(.., is_next) {
                 entries.push(Entry::Candidate(Box::new(net.candidate(header))));
