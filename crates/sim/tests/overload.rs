@@ -19,25 +19,36 @@ fn is_throttled(world: &World) -> bool {
     matches!(answer, Err(Declined::Busy { .. }))
 }
 
+fn setup() -> Setup {
+    Setup { chains: vec![Conduct::Honest; CHAINS], pace_ms: 1000, ..Setup::new(1, 4) }
+}
+
 #[test]
-fn work_goes_on_and_the_surplus_is_refused() {
-    let setup = Setup { chains: vec![Conduct::Honest; CHAINS], pace_ms: 1000, ..Setup::new(1, 4) };
-    simulate(&setup, async |world| {
+fn backers_whose_workers_are_behind_still_finish_blocks() {
+    simulate(&setup(), async |world| {
         world.machines.iter().for_each(|machine| machine.set_check_ms(600));
         world.produce();
         world.run_for(40_000).await;
         let before = finals(world);
         world.run_for(20_000).await;
         world.require(finals(world) >= before + 50, "the workers' time goes to blocks that end");
+    })
+    .unwrap();
+}
 
-        // Now the checkers of included blocks fall behind too.
-        world.machines.iter().for_each(|machine| machine.set_check_ms(6000));
-        world.expect("the throttle is on", 60_000, is_throttled).await;
-
+#[test]
+fn a_jam_turns_the_throttle_on_and_its_end_turns_it_off() {
+    simulate(&setup(), async |world| {
+        world.run_heights(1).await;
+        world.produce();
+        world.run_for(3000).await;
+        world.require(!is_throttled(world), "a healthy network refuses nothing");
         world.producers.iter().for_each(|producer| producer.retire());
-        world.machines.iter().for_each(|machine| machine.set_check_ms(5));
+        (2..4).for_each(|validator| world.machine(validator).pause());
+        world.expect("the throttle is on", 15_000, is_throttled).await;
+        (2..4).for_each(|validator| world.machine(validator).resume());
         world.expect("every block is final", 30_000, |world| world.checker().is_settled()).await;
-        world.expect("the throttle is off", 20_000, |world| !is_throttled(world)).await;
+        world.expect("the throttle is off", 15_000, |world| !is_throttled(world)).await;
     })
     .unwrap();
 }

@@ -98,10 +98,15 @@ fn overload_is_refused_and_shared_and_soon_over() {
     assert!(shares.iter().sum::<u64>() >= 54, "the capacity of 60 went unused: {shares:?}");
     assert!(shares.iter().all(|share| (2..=4).contains(share)), "unfair: {shares:?}");
 
-    model.run(25, usize::MAX);
-    let refusals = model.refusals;
-    model.run(1, usize::MAX);
-    assert_eq!(model.refusals, refusals);
+    model.run(15, usize::MAX);
+    let before: u64 = model.finals().iter().sum();
+    model.run(10, usize::MAX);
+    assert!(model.finals().iter().sum::<u64>() > before + 50, "it catches up once there is CPU");
+
+    // The producers drop their backlogs.
+    model.chains.iter_mut().for_each(|(tip, due)| *due = tip.number);
+    model.run(45, usize::MAX);
+    assert!(!model.throttle.is_on());
 }
 
 #[test]
