@@ -9,8 +9,8 @@ use crate::{
     gate::Gate,
     meters::Meters,
     stages::{backing, rebuilds::Asker},
-    wire::Query,
     throttle::Throttle,
+    wire::Query,
 };
 use bytes::Bytes;
 use lattice_host::Links;

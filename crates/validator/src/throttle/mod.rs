@@ -1,7 +1,7 @@
 //! The throttle: under overload, backers take only as many blocks as the network gets through.
 //!
 //! Every validator is sent a chunk of every block, so each can count the blocks *under way*, from
-//! their chunks to their finality, and all come to much the same count. The *window* is how many
+//! their chunks to their finality, and all come to much the same count. The *allowance* is how many
 //! the network has lately finished in a *span*. With that many under way, each takes about a span.
 //!
 //! The throttle is off until there is a jam. It decides only when a producer is served.
@@ -16,12 +16,12 @@ use std::collections::{BTreeMap, VecDeque};
 /// The span, in seconds or in paces, whichever is longer.
 const SPAN: u64 = 12;
 /// So that a network which has finished nothing lately can start again.
-const LEAST_WINDOW: u64 = 8;
+const LEAST_ALLOWANCE: u64 = 8;
 /// A block that the log has passed over this often is not waiting for the log. It may be invalid.
 const UNINCLUDED_HEIGHTS: u64 = 8;
 /// Timers that have been this late show a machine that is short of CPU.
 const STARVED_MS: u64 = 100;
-/// The window may open at any moment, so nobody is sent away for long.
+/// The allowance may open at any moment, so nobody is sent away for long.
 const RETRY_MS: [u64; 2] = [500, 2000];
 
 struct Seen {
@@ -45,7 +45,7 @@ impl Flow {
         1 + self.finished.len() as u64
     }
 
-    /// A chain that gets nothing finished must not fill the window for the others.
+    /// A chain that gets nothing finished must not fill the allowance for the others.
     fn load(&self) -> u64 {
         (self.under_way.len() as u64).min(self.reach() + 1)
     }
@@ -80,11 +80,11 @@ impl Throttle {
     }
 
     /// Blocks often end together, however long they took. So a slow one counts for less than one,
-    /// and a quick one for up to two, which also opens the window fast when the CPU is back.
-    fn window(&self) -> u64 {
+    /// and a quick one for up to two, which also opens the allowance fast when the CPU is back.
+    fn allowance(&self) -> u64 {
         let finished = self.flows.values().flat_map(|flow| &flow.finished);
         let percent = |(_, took_ms): &(u64, u64)| (100 * self.span_ms / took_ms.max(&1)).min(200);
-        (finished.map(percent).sum::<u64>() / 100).max(LEAST_WINDOW)
+        (finished.map(percent).sum::<u64>() / 100).max(LEAST_ALLOWANCE)
     }
 
     /// A block's chunk has come, under its producer's signature.
@@ -137,7 +137,7 @@ impl Throttle {
         let is_late = |seen: &Seen| now >= seen.at + span_ms;
         let late = self.flows.values().filter(|flow| flow.under_way.values().any(is_late));
         let jammed = choked || late.count() * 2 > self.flows.len();
-        if (is_on || jammed) && self.under_way() * 2 > self.window() {
+        if (is_on || jammed) && self.under_way() * 2 > self.allowance() {
             self.needed_at = Some(now);
         }
         self.needed_at.take_if(|at| now >= *at + span_ms);
@@ -156,16 +156,16 @@ impl Throttle {
         if header.number > finalized + flow.reach() {
             return Some(RETRY_MS[1]);
         }
-        // Chains take turns. Up to half a window there is no wait, and at a whole one a chain waits
+        // Chains take turns. Up to half an allowance there is no wait, and at a whole one a chain waits
         // for as long as it takes to serve them all. From one and a half nobody is served.
-        let window = self.window();
-        let excess = (2 * self.under_way()).saturating_sub(window);
-        if excess >= 2 * window {
+        let allowance = self.allowance();
+        let excess = (2 * self.under_way()).saturating_sub(allowance);
+        if excess >= 2 * allowance {
             return Some(RETRY_MS[1]);
         }
-        let round_ms = self.span_ms * self.flows.len() as u64 / window;
+        let round_ms = self.span_ms * self.flows.len() as u64 / allowance;
         // A chain that has been idle goes first.
-        let turn_at = known?.served_at + round_ms * excess / window;
+        let turn_at = known?.served_at + round_ms * excess / allowance;
         (turn_at > self.now).then(|| (turn_at - self.now).clamp(RETRY_MS[0], RETRY_MS[1]))
     }
 }
