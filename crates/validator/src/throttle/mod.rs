@@ -156,8 +156,8 @@ impl Throttle {
         if header.number > finalized + flow.reach() {
             return Some(RETRY_MS[1]);
         }
-        // Chains take turns. Up to half an allowance there is no wait, and at a whole one a chain waits
-        // for as long as it takes to serve them all. From one and a half nobody is served.
+        // Chains take turns. Up to half the allowance there is no wait. At the whole of it a chain
+        // waits for as long as it takes to serve them all. From one and a half nobody is served.
         let allowance = self.allowance();
         let excess = (2 * self.under_way()).saturating_sub(allowance);
         if excess >= 2 * allowance {
