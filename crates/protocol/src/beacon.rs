@@ -9,8 +9,8 @@ use commonware_math::algebra::Field;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-fn message(roster: &Roster, height: u64) -> Digest {
-    roster.message("beacon", &height)
+fn message(roster: &Roster, height: u64) -> bls::Hashed {
+    roster.hashed("beacon", &height)
 }
 
 #[derive(
@@ -23,8 +23,8 @@ pub struct Beacon {
 
 impl Beacon {
     pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
-        let message = message(roster, self.height);
-        let holds = roster.remembering(&(message, self.signature), || {
+        let holds = roster.remembering(&roster.message("whole beacon", self), || {
+            let message = message(roster, self.height);
             // One point must have one spelling, or a leader could choose between draws.
             let point = self.signature.point().filter(|point| point.compress() == self.signature.0);
             point.is_some_and(|point| bls::verify(roster.beacon_key(), &message, &point))

@@ -1,12 +1,14 @@
-//! BLS signatures on one message by many validators: receipts and beacon shares.
+//! BLS signatures on one message by many validators: receipts, beacon shares and votes.
 
 use crate::{Digest, ValidatorIndex, digest::hex_bytes};
 pub(crate) use blst::min_sig::{PublicKey, SecretKey, Signature};
-use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, p1_affines};
+use blst::{
+    MultiPoint, blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar, p1_affines,
+};
 use std::sync::LazyLock;
 
 /// Differs from the engine's, so that no statement of ours can pass for one of its votes.
-const DST: &[u8] = b"LATTICE-RELAY-V1_BLS12381G1_XMD:SHA-256_SSWU_RO_";
+pub(crate) const DST: &[u8] = b"LATTICE-RELAY-V1_BLS12381G1_XMD:SHA-256_SSWU_RO_";
 
 /// The strength of the weights that stop bad signatures from cancelling each other.
 const WEIGHT_BITS: usize = 128;
@@ -34,8 +36,32 @@ impl BlsSignature {
     }
 }
 
-pub(crate) fn sign(key: &SecretKey, message: &Digest) -> BlsSignature {
-    BlsSignature(key.sign(&message.0, DST, &[]).compress())
+/// A message as a point of the curve. Getting there is a third of the work of signing it.
+#[derive(Clone, Copy)]
+pub(crate) struct Hashed(blst_p1);
+
+impl Hashed {
+    pub fn of(message: &Digest) -> Self {
+        Self::under(DST, &message.0)
+    }
+
+    #[allow(unsafe_code)]
+    pub fn under(dst: &[u8], message: &[u8]) -> Self {
+        let mut point = blst_p1::default();
+        let (bytes, tag, none) = (message.as_ptr(), dst.as_ptr(), std::ptr::null());
+        // SAFETY: each pointer is to a live value, and comes with that value's length.
+        unsafe { blst::blst_hash_to_g1(&mut point, bytes, message.len(), tag, dst.len(), none, 0) };
+        Self(point)
+    }
+}
+
+/// What [`SecretKey::sign`] does after hashing.
+#[allow(unsafe_code)]
+pub(crate) fn sign(key: &SecretKey, message: &Hashed) -> BlsSignature {
+    let (mut point, key) = (blst_p1_affine::default(), <&blst_scalar>::from(key));
+    // SAFETY: the pointers are to live values, and a null one asks for no bytes to be written.
+    unsafe { blst::blst_sign_pk2_in_g2(std::ptr::null_mut(), &mut point, &message.0, key) };
+    BlsSignature(Signature::from(point).compress())
 }
 
 /// With this as its key, a signature goes on the same side of the equation as its message.
@@ -46,17 +72,6 @@ static MINUS_GENERATOR: LazyLock<PublicKey> = LazyLock::new(|| {
     generator[0] ^= SIGN_BIT;
     PublicKey::uncompress(&generator).expect("every point has a negative")
 });
-
-#[allow(unsafe_code)]
-fn hash_to_curve(message: &Digest) -> blst_p1 {
-    let (mut point, message) = (blst_p1::default(), &message.0);
-    // SAFETY: each pointer is to a live value, and comes with that value's length.
-    unsafe {
-        let (dst, none) = (DST.as_ptr(), std::ptr::null());
-        blst::blst_hash_to_g1(&mut point, message.as_ptr(), message.len(), dst, DST.len(), none, 0);
-    }
-    point
-}
 
 /// Whether `signature` is the sum of signatures by each of `keys` on its point in `hashes`.
 fn pairs_up(keys: &[PublicKey], mut hashes: Vec<blst_p1>, signature: blst_p1) -> bool {
@@ -70,44 +85,60 @@ fn pairs_up(keys: &[PublicKey], mut hashes: Vec<blst_p1>, signature: blst_p1) ->
         && blst_fp12::miller_loop_n(&keys, points.as_slice()).final_exp() == blst_fp12::default()
 }
 
-pub(crate) fn verify(key: &PublicKey, message: &Digest, signature: &Signature) -> bool {
-    signature.validate(true).is_ok()
-        && pairs_up(&[*key], vec![hash_to_curve(message)], [*signature].add().into())
+pub(crate) fn verify(key: &PublicKey, message: &Hashed, signature: &Signature) -> bool {
+    verify_sum(&[(*key, vec![(*message, *signature)])])
 }
 
 /// A key, and messages with its signatures on them.
-pub(crate) type ByOneKey = (PublicKey, Vec<(Digest, Signature)>);
+pub(crate) type ByOneKey = (PublicKey, Vec<(Hashed, Signature)>);
 
-/// Checks many signatures as one weighted sum. Only each further key costs a pairing.
-pub(crate) fn verify_all(groups: &[ByOneKey]) -> bool {
-    match groups {
-        [] => return true,
-        [(key, signed)] if signed.len() == 1 => return verify(key, &signed[0].0, &signed[0].1),
-        _ => {}
+fn signatures(groups: &[ByOneKey]) -> Vec<Signature> {
+    groups.iter().flat_map(|(_, signed)| signed).map(|signed| signed.1).collect()
+}
+
+/// Checks the signatures' sum as one aggregate signature. That proves that each key signed each of
+/// its messages, though not that the signatures are good one by one.
+pub(crate) fn verify_sum(groups: &[ByOneKey]) -> bool {
+    if groups.is_empty() {
+        return true;
     }
-    // The weights are a hash of everything checked, so nobody can choose signatures to suit them.
-    let mut hasher = blake3::Hasher::new_derive_key("lattice-relay batch weights");
-    let mut signatures = Vec::new();
-    for (key, signed) in groups {
-        let key = key.compress();
-        for (message, signature) in signed {
-            hasher.update(&key).update(&message.0).update(&signature.compress());
-            signatures.push(*signature);
-        }
+    let sum = signatures(groups).add();
+    let (keys, hashes): (Vec<_>, _) = groups.iter().map(|one| (one.0, points(one).add())).unzip();
+    sum.to_signature().validate(true).is_ok() && pairs_up(&keys, hashes, sum.into())
+}
+
+fn points((_, signed): &ByOneKey) -> p1_affines {
+    p1_affines::from(&signed.iter().map(|(message, _)| message.0).collect::<Vec<_>>())
+}
+
+/// Checks that every signature is good by itself, as one weighted sum.
+pub(crate) fn verify_each(groups: &[ByOneKey]) -> bool {
+    let signatures = signatures(groups);
+    if signatures.len() <= 1 {
+        return verify_sum(groups);
     }
     if !signatures.iter().all(|signature| signature.validate(true).is_ok()) {
         return false;
     }
+    // The weights are a hash of everything checked, so nobody can choose signatures to suit them.
+    let mut hasher = blake3::Hasher::new_derive_key("lattice-relay batch weights");
+    let messages: Vec<_> = groups.iter().map(points).collect();
+    for ((key, signed), messages) in groups.iter().zip(&messages) {
+        let key = key.compress();
+        for (&message, (_, signature)) in messages.as_slice().iter().zip(signed) {
+            let message = Signature::from(message).compress();
+            hasher.update(&key).update(&message).update(&signature.compress());
+        }
+    }
     let mut weights = vec![0; signatures.len() * WEIGHT_BITS / 8];
     hasher.finalize_xof().fill(&mut weights);
     let mut unused = &weights[..];
-    let weighted_hash = |(_, signed): &ByOneKey| {
-        let hashes: Vec<_> = signed.iter().map(|(message, _)| hash_to_curve(message)).collect();
+    let weighted = |messages: &p1_affines| {
         let own;
-        (own, unused) = unused.split_at(signed.len() * WEIGHT_BITS / 8);
-        p1_affines::from(&hashes).mult(own, WEIGHT_BITS)
+        (own, unused) = unused.split_at(messages.as_slice().len() * WEIGHT_BITS / 8);
+        messages.mult(own, WEIGHT_BITS)
     };
-    let hashes = groups.iter().map(weighted_hash).collect();
+    let hashes = messages.iter().map(weighted).collect();
     let keys: Vec<_> = groups.iter().map(|group| group.0).collect();
     pairs_up(&keys, hashes, signatures.mult(&weights, WEIGHT_BITS).into())
 }
@@ -116,7 +147,7 @@ pub(crate) fn verify_all(groups: &[ByOneKey]) -> bool {
 pub(crate) type Part = (ValidatorIndex, PublicKey, Signature);
 
 /// The signers of those `parts` that are not signatures on `message`, found by halving.
-pub(crate) fn culprits(message: &Digest, parts: &[Part]) -> Vec<ValidatorIndex> {
+pub(crate) fn culprits(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> {
     if parts.is_empty() || weighted_sum_holds(message, parts) {
         return Vec::new();
     }
@@ -127,7 +158,7 @@ pub(crate) fn culprits(message: &Digest, parts: &[Part]) -> Vec<ValidatorIndex> 
     [culprits(message, left), culprits(message, right)].concat()
 }
 
-fn weighted_sum_holds(message: &Digest, parts: &[Part]) -> bool {
+fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {
     let keys: Vec<_> = parts.iter().map(|part| part.1).collect();
     let signatures: Vec<_> = parts.iter().map(|part| part.2).collect();
     if !signatures.iter().all(Signature::subgroup_check) {
@@ -151,7 +182,7 @@ mod tests {
 
     fn group(seed: u8, count: u8) -> ByOneKey {
         let key = SecretKey::key_gen(&[seed; 32], &[]).unwrap();
-        let messages = (0..count).map(|index| Digest([index; 32]));
+        let messages = (0..count).map(|index| Hashed::of(&Digest([index; 32])));
         (key.sk_to_pk(), messages.map(|m| (m, sign(&key, &m).point().unwrap())).collect())
     }
 
@@ -163,7 +194,7 @@ mod tests {
         let mut accepted = 0;
         for key in keys {
             for signature in [signed[0].1, signed[1].1, infinity] {
-                let library = signature.verify(true, &signed[0].0.0, DST, &[], &key, false);
+                let library = signature.verify(true, &[0; 32], DST, &[], &key, false);
                 assert_eq!(verify(&key, &signed[0].0, &signature), library == BLST_SUCCESS);
                 accepted += usize::from(library == BLST_SUCCESS);
             }
@@ -174,15 +205,29 @@ mod tests {
     #[test]
     fn no_two_errors_cancel_within_a_key_or_across_keys() {
         let good = [group(1, 3), group(2, 1), group(3, 2)];
-        assert!(verify_all(&good));
+        assert!(verify_each(&good) && verify_sum(&good));
         let places = [(0, 0), (0, 2), (1, 0), (2, 1)];
         for (at, &(a, i)) in places.iter().enumerate() {
             for &(b, j) in &places[at + 1..] {
                 // A swap leaves the plain sum as it was.
                 let mut swapped = good.clone();
                 (swapped[a].1[i].1, swapped[b].1[j].1) = (good[b].1[j].1, good[a].1[i].1);
-                assert!(!verify_all(&swapped));
+                assert!(!verify_each(&swapped));
             }
+        }
+    }
+
+    #[test]
+    fn a_sum_holds_only_if_every_key_signed_every_message() {
+        let good = [group(1, 3), group(2, 1), group(3, 2)];
+        for (at, place) in [(0, 0), (0, 2), (1, 0), (2, 1)] {
+            let mut other_signer = good.clone();
+            other_signer[at].1[place].1 = group(4, 3).1[place].1;
+            let mut other_message = good.clone();
+            other_message[at].1[place].0 = Hashed::of(&Digest([9; 32]));
+            let mut unsigned = good.clone();
+            unsigned[at].1[place].1 = blst_p1_affine::default().into();
+            assert!(![other_signer, other_message, unsigned].iter().any(|bad| verify_sum(bad)));
         }
     }
 
@@ -199,6 +244,7 @@ mod tests {
         sum.add_aggregate(&unseen);
         *signature = sum.to_signature();
         let (message, signature) = (*message, *signature);
-        assert!(!verify(&groups[0].0, &message, &signature) && !verify_all(&groups));
+        assert!(!verify(&groups[0].0, &message, &signature) && !verify_each(&groups));
+        assert!(!verify_sum(&groups));
     }
 }

@@ -46,8 +46,8 @@ pub struct Member {
 }
 
 impl Member {
-    pub(crate) fn possession(identity: &PublicKey, voting: &BlsKey) -> Digest {
-        Digest::of("possession", &(identity, voting))
+    pub(crate) fn possession(identity: &PublicKey, voting: &BlsKey) -> bls::Hashed {
+        bls::Hashed::of(&Digest::of("possession", &(identity, voting)))
     }
 
     /// Whether the keys are sound and the proof of possession holds.

@@ -2,7 +2,7 @@
 
 use crate::{
     Committee, Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS,
-    Signers, ValidatorIndex, bls,
+    Signers, ValidatorIndex, bls, lately::Lately,
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
@@ -13,11 +13,7 @@ use commonware_cryptography::{
     ed25519,
 };
 use commonware_utils::ordered::BiMap;
-use parking_lot::Mutex;
-use std::{
-    collections::HashSet,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 /// How the engine names a relay block.
 pub type EngineDigest = commonware_cryptography::blake3::Digest;
@@ -26,8 +22,10 @@ pub type EngineScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
 /// The engine's certificate that a relay block is final.
 pub type EngineFinalization = Finalization<EngineScheme, EngineDigest>;
 
-/// Signatures remembered as good, in each of two generations.
+/// Signatures remembered as good.
 const REMEMBERED: usize = 4096;
+/// Messages whose points are remembered.
+const HASHED: usize = 512;
 
 /// What is needed to check any signature of one network.
 pub struct Roster {
@@ -40,7 +38,8 @@ pub struct Roster {
     beacon_key: bls::PublicKey,
     // These take tens of milliseconds to parse, and not every client needs them.
     engine_keys: OnceLock<Option<BiMap<ed25519::PublicKey, G2>>>,
-    good: Mutex<[HashSet<Digest>; 2]>,
+    good: Lately<(), REMEMBERED>,
+    hashed: Lately<bls::Hashed, HASHED>,
 }
 
 impl Roster {
@@ -61,7 +60,8 @@ impl Roster {
             beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
             genesis,
             engine_keys: OnceLock::new(),
-            good: Mutex::default(),
+            good: Lately::new(),
+            hashed: Lately::new(),
         }))
     }
 
@@ -143,6 +143,21 @@ impl Roster {
         Digest::of(kind, &(self.hash, body))
     }
 
+    /// The point that BLS keys sign for a statement of this kind on this network.
+    pub(crate) fn hashed(&self, kind: &str, body: &impl BorshSerialize) -> bls::Hashed {
+        self.hashed_under(bls::DST, &self.message(kind, body).0)
+    }
+
+    /// A validator signs most messages before it verifies them, and need hash them only once.
+    pub(crate) fn hashed_under(&self, dst: &[u8], message: &[u8]) -> bls::Hashed {
+        let key = Digest::of("hashed", &(dst, message));
+        self.hashed.get(&key).unwrap_or_else(|| {
+            let hashed = bls::Hashed::under(dst, message);
+            self.hashed.insert(key, hashed);
+            hashed
+        })
+    }
+
     /// Runs `check`, unless it passed lately for the same `subject`. A validator meets most
     /// signatures twice: on their own, and then in a relay block.
     pub(crate) fn remembering(
@@ -161,17 +176,11 @@ impl Roster {
     }
 
     pub(crate) fn recalls(&self, subject: &impl BorshSerialize) -> bool {
-        let digest = Digest::of("checked", subject);
-        self.good.lock().iter().any(|generation| generation.contains(&digest))
+        self.good.get(&Digest::of("checked", subject)).is_some()
     }
 
     pub(crate) fn remember(&self, subject: &impl BorshSerialize) {
-        let digest = Digest::of("checked", subject);
-        let [new, old] = &mut *self.good.lock();
-        if new.len() >= REMEMBERED {
-            *old = std::mem::take(new);
-        }
-        new.insert(digest);
+        self.good.insert(Digest::of("checked", subject), ());
     }
 }
 

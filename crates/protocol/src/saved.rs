@@ -1,16 +1,15 @@
 //! Receipts for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, Digest, Roster, Signers, ValidatorIndex, ValidatorKeys,
-    bls,
+    BadSignature, BlockId, BlsSignature, Roster, Signers, ValidatorIndex, ValidatorKeys, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-fn message(roster: &Roster, block: &BlockId, period: u64) -> Digest {
-    roster.message("receipt", &(block, period))
+fn message(roster: &Roster, block: &BlockId, period: u64) -> bls::Hashed {
+    roster.hashed("receipt", &(block, period))
 }
 
 /// "My chunk of this block is on my disk." The sender of the message is its signer.
@@ -114,36 +113,47 @@ pub struct SavedCertificate {
     pub signature: BlsSignature,
 }
 
+const BAD: BadSignature = BadSignature("saved certificate");
+
 impl SavedCertificate {
     pub fn check(&self, roster: &Roster, block: &BlockId) -> Result<(), BadSignature> {
-        Self::check_all(roster, &[(*block, self)])
+        Self::check_each(roster, &[(*block, self)])
     }
 
     /// Checks many at once, which is cheaper, most of all if they have the same signers. Good ones
     /// are remembered, so a later [`Self::check`] of each is nearly free.
-    pub fn check_all(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
-        let bad = BadSignature("saved certificate");
-        let committee = roster.committee();
-        let subject = |(block, certificate): &(BlockId, &Self)| {
-            roster.message("saved certificate", &(block, certificate))
-        };
-        let unknown: Vec<_> = all.iter().filter(|one| !roster.recalls(&subject(one))).collect();
-        let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
-        for (block, Self { period, signers, signature }) in &unknown {
-            let signed = (message(roster, block, *period), signature.point().ok_or(bad)?);
-            match groups.iter_mut().find(|group| group.0 == signers) {
-                Some(group) => group.1.push(signed),
-                None if signers.fits(committee) && signers.len() >= committee.two_thirds() => {
-                    groups.push((signers, vec![signed]));
-                }
-                None => return Err(bad),
-            }
-        }
-        let keyed = groups.into_iter().map(|(signers, all)| (roster.voting_sum(signers), all));
-        if !bls::verify_all(&keyed.collect::<Vec<_>>()) {
-            return Err(bad);
-        }
-        unknown.into_iter().for_each(|one| roster.remember(&subject(one)));
+    pub fn check_each(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
+        let subject = |one: &(BlockId, &Self)| roster.message("saved certificate", one);
+        let unknown: Vec<_> =
+            all.iter().filter(|one| !roster.recalls(&subject(one))).copied().collect();
+        bls::verify_each(&by_signers(roster, &unknown)?).then_some(()).ok_or(BAD)?;
+        unknown.iter().for_each(|one| roster.remember(&subject(one)));
         Ok(())
     }
+
+    /// Checks their sum, which is cheaper again. It proves just as well that every signer signed,
+    /// but not that each certificate would pass alone, so none is remembered.
+    pub fn check_sum(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
+        bls::verify_sum(&by_signers(roster, all)?).then_some(()).ok_or(BAD)
+    }
+}
+
+/// Certificates with the same signers have the same key, and so can share a pairing.
+fn by_signers(
+    roster: &Roster,
+    all: &[(BlockId, &SavedCertificate)],
+) -> Result<Vec<bls::ByOneKey>, BadSignature> {
+    let committee = roster.committee();
+    let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
+    for (block, SavedCertificate { period, signers, signature }) in all {
+        let signed = (message(roster, block, *period), signature.point().ok_or(BAD)?);
+        match groups.iter_mut().find(|group| group.0 == signers) {
+            Some(group) => group.1.push(signed),
+            None if signers.fits(committee) && signers.len() >= committee.two_thirds() => {
+                groups.push((signers, vec![signed]));
+            }
+            None => return Err(BAD),
+        }
+    }
+    Ok(groups.into_iter().map(|(signers, all)| (roster.voting_sum(signers), all)).collect())
 }

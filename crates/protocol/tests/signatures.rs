@@ -52,9 +52,9 @@ fn certificates_with_swapped_signatures_fail_a_batch() {
     let [mut a, mut b] =
         [BLOCK, other].map(|id| receipts(&maker, &keys, id).certify(&maker).unwrap());
     let fresh = || Roster::new(maker.genesis().clone()).unwrap();
-    assert!(SavedCertificate::check_all(&fresh(), &[(BLOCK, &a), (other, &b)]).is_ok());
+    assert!(SavedCertificate::check_each(&fresh(), &[(BLOCK, &a), (other, &b)]).is_ok());
     std::mem::swap(&mut a.signature, &mut b.signature);
-    assert!(SavedCertificate::check_all(&fresh(), &[(BLOCK, &a), (other, &b)]).is_err());
+    assert!(SavedCertificate::check_each(&fresh(), &[(BLOCK, &a), (other, &b)]).is_err());
 }
 
 #[test]

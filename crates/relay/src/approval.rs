@@ -52,8 +52,11 @@ impl State {
         let place = block.place(claim.validator).err().ok_or(Rejection::Duplicate)?;
         let beacon = block.beacon.as_ref().ok_or(Rejection::Awaits("the beacon"))?;
         let tranche = claim.tranche(roster, &block.id, beacon);
-        if tranche > block.level {
+        if tranche > block.level.max(block.reserve) {
             return Err(Rejection::Awaits("its tranche to open"));
+        }
+        if tranche > block.level && !self.wants_reserves(roster, block) {
+            return Err(Rejection::Obsolete);
         }
         Ok((place, tranche, book))
     }
@@ -67,7 +70,7 @@ impl State {
     }
 
     /// R6. Approvals by the disabled do not count, even those from before.
-    fn has_certificate(&self, roster: &Roster, block: &Pending) -> bool {
+    pub(crate) fn has_certificate(&self, roster: &Roster, block: &Pending) -> bool {
         let counts = |c: &&Checker| c.approval.is_some() && !self.is_disabled(c.claim.validator);
         let tranches = block.checkers.iter().filter(counts).map(|checker| checker.tranche);
         roster.needs().certified(tranches).is_some()
@@ -100,9 +103,15 @@ impl Draft<'_> {
             return Err(BadSignature("claim").into());
         }
         let (claim, claimed_at) = (claim.clone(), self.state.now);
-        self.hear(claim.serial)
-            .checkers
-            .insert(place, Checker { claim, tranche, claimed_at, approval: None, quiet: false });
+        let block = self.hear(claim.serial);
+        let checker = Checker { claim, tranche, claimed_at, approval: None, quiet: false };
+        block.checkers.insert(place, checker);
+        if tranche > block.level {
+            let level = tranche;
+            block.level = level;
+            let raised = about!(block, Raised, level);
+            self.events.push(raised);
+        }
         Ok(())
     }
 

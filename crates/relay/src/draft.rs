@@ -45,9 +45,9 @@ impl State {
         if saved.len() > MAX_CANDIDATES {
             return Err(Rejection::BlockFull);
         }
-        SavedCertificate::check_all(roster, &saved)?;
+        SavedCertificate::check_sum(roster, &saved)?;
         Entry::check_ahead(roster, entries);
-        let mut draft = Draft::new(roster, self, time_ms);
+        let mut draft = Draft { saved_is_proven: true, ..Draft::new(roster, self, time_ms) };
         entries.iter().try_for_each(|entry| draft.push(entry))?;
         Ok(draft.finish())
     }
@@ -59,6 +59,9 @@ pub(crate) struct Draft<'a> {
     pub state: State,
     pub events: Vec<Event>,
     pub ruled: Vec<Ruled>,
+    /// A voter checks the sum of a block's saved certificates. A leader, who may leave any of them
+    /// out, checks each, and then every sum of them holds.
+    pub saved_is_proven: bool,
     bytes: usize,
     first_serial: u64,
     nonced: Signers,
@@ -75,6 +78,7 @@ impl<'a> Draft<'a> {
             state,
             events: Vec::new(),
             ruled: Vec::new(),
+            saved_is_proven: false,
             bytes: size_of::<u32>(),
             first_serial: parent.next_serial,
             nonced: Signers::default(),

@@ -25,7 +25,11 @@ const QUIET_HEIGHTS: u64 = 3;
 pub struct Tuning {
     pub first_margin: usize,
     pub raise_margin: usize,
-    /// Both margins grow by this times the share of validators that is missing, because the answer
+    /// The reserve reaches up to the level that has this margin.
+    pub reserve_margin: usize,
+    /// Reserves are called until a block has this many claims more than it needs.
+    pub spare_claims: usize,
+    /// The first two margins grow by this times the share of validators that is missing, because the answer
     /// rate is then only an estimate.
     pub doubt_margin: usize,
     /// Up to this many checks are spent on making a raise less likely. In small networks that
@@ -48,6 +52,8 @@ impl Default for Tuning {
         Self {
             first_margin: 0,
             raise_margin: 16,
+            reserve_margin: 28,
+            spare_claims: 1,
             doubt_margin: 36,
             cheap_checks: 59,
             settle_ms: 900,
@@ -99,13 +105,14 @@ fn level_for(roster: &Roster, level: Level, have: usize, answerers: usize, margi
 }
 
 impl State {
-    /// The level of a block that is included now, with this many tickets.
-    pub(crate) fn first_level(&self, roster: &Roster, tickets: usize) -> Level {
+    /// The level and the reserve of a block that is included now, with this many tickets.
+    pub(crate) fn first_levels(&self, roster: &Roster, tickets: usize) -> (Level, Level) {
         let answerers = self.expected_answerers(roster).min(tickets);
         let margin = self.tuning.first_margin + self.doubt(roster, answerers);
         let lean = level_for(roster, 0, 0, answerers, margin);
         let cheap = (self.tuning.cheap_checks * 100 / answerers).min(TRANCHES.into()) as Level;
-        lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap))
+        let level = lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap));
+        (level, level_for(roster, 0, 0, answerers, self.tuning.reserve_margin).max(level))
     }
 
     /// Whether answers to some block have stopped coming. While they flow they bring relay blocks
@@ -162,10 +169,8 @@ impl State {
     /// The level that a judged block should have.
     fn next_level(&self, roster: &Roster, block: &Pending, claims: Claims) -> Level {
         let able = || block.checkers.iter().filter(|c| !self.is_disabled(c.claim.validator));
-        let live = || {
-            able().filter(|c| c.approval.is_some() || !c.quiet && !self.is_quiet(c.claim.validator))
-        };
-        if roster.needs().certified(live().map(|checker| checker.tranche)).is_some() {
+        let live = || self.live_tranches(block);
+        if roster.needs().certified(live()).is_some() {
             return block.level;
         }
         // The newly drawn will go quiet about as often as those before them did.

@@ -129,12 +129,14 @@ impl Draft<'_> {
         let id = self.state.vet_candidate(self.roster, candidate)?;
         candidate.header.check(self.roster)?;
         candidate.backings.iter().try_for_each(|backing| backing.check(self.roster))?;
-        candidate.saved.check(self.roster, &id)?;
+        if !self.saved_is_proven {
+            candidate.saved.check(self.roster, &id)?;
+        }
 
         let state = &mut self.state;
         let tickets = state.books.count(state.next_serial);
-        let block =
-            Pending::new(state, candidate, tickets, state.first_level(self.roster, tickets));
+        let levels = state.first_levels(self.roster, tickets);
+        let block = Pending::new(state, candidate, tickets, levels);
         let time_ms = state.time_ms;
         let chain = state.edit_chain(&candidate.header.body.chain);
         chain.included = candidate.header.body.tip();

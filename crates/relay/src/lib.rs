@@ -32,6 +32,7 @@ mod orders;
 mod pending;
 mod pool;
 mod rejection;
+mod reserve;
 mod shared;
 mod state;
 #[cfg(feature = "testing")]

@@ -37,6 +37,8 @@ pub struct Pending {
     pub beacon: Option<Beacon>,
     /// Tranches up to this one are open.
     pub level: Level,
+    /// Those above the level and up to this one claim too, but check only if the level rises.
+    pub reserve: Level,
     /// It has a certificate (R6), or a dispute found it valid.
     pub approved: bool,
     /// A block is disputed at most once.
@@ -58,7 +60,12 @@ pub struct Pending {
 commit_whole!(Pending);
 
 impl Pending {
-    pub(crate) fn new(state: &State, candidate: &Candidate, tickets: usize, level: Level) -> Self {
+    pub(crate) fn new(
+        state: &State,
+        candidate: &Candidate,
+        tickets: usize,
+        (level, reserve): (Level, Level),
+    ) -> Self {
         let [first, second] = candidate.backings.each_ref().map(|backing| &backing.body);
         Self {
             serial: state.next_serial,
@@ -70,6 +77,7 @@ impl Pending {
             cost_ms: first.cost_ms.min(second.cost_ms).min(MAX_COST_MS),
             beacon: None,
             level,
+            reserve,
             approved: false,
             dispute: None,
             backings: candidate.backings.clone(),

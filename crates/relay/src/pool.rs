@@ -204,7 +204,7 @@ impl Pool {
     /// is taken as that.
     pub fn build(&self, state: &State, time_ms: u64) -> (Vec<Entry>, Applied) {
         let mut draft = Draft::new(&self.roster, state, time_ms);
-        let mut entries = Vec::new();
+        let (mut entries, mut reserves) = (Vec::new(), Vec::new());
         for kind in 0..KINDS {
             let mut waiting: Vec<_> = self.waiting(kind).collect();
             if kind == Kind::Candidate as usize {
@@ -217,12 +217,22 @@ impl Pool {
                 if surplus || self.is_shunned(state, from, kind) {
                     continue;
                 }
+                if let Entry::Claim(claim) = entry
+                    && draft.state.reserve_tranche(&self.roster, claim).is_some()
+                {
+                    reserves.push(&**claim);
+                    continue;
+                }
                 match draft.push(entry) {
                     Ok(()) => entries.push(entry.clone()),
                     Err(rejection) if rejection.is_forgery() => self.shun(state, from, kind),
                     Err(_) => {}
                 }
             }
+        }
+        for claim in draft.state.call_reserves(&self.roster, reserves) {
+            let entry = Entry::Claim(Box::new(claim.clone()));
+            entries.extend(draft.push(&entry).is_ok().then_some(entry));
         }
         (entries, draft.finish())
     }
@@ -263,7 +273,7 @@ impl Pool {
             }
         }
         // If the batch fails, each is checked alone as it goes in.
-        let _ = SavedCertificate::check_all(&self.roster, &Vec::from_iter(batch.into_values()));
+        let _ = SavedCertificate::check_each(&self.roster, &Vec::from_iter(batch.into_values()));
     }
 
     fn waiting(&self, kind: usize) -> impl Iterator<Item = (ValidatorIndex, &Entry)> {

@@ -1,9 +1,5 @@
 //! The engine's signatures: those of [`EngineScheme`], behind a gate, and cheaper to check.
 
-use blst::{
-    BLST_ERROR, MultiPoint,
-    min_sig::{AggregatePublicKey, PublicKey as VotingKey, Signature},
-};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_consensus::simplex::{scheme::Namespace, types::Subject};
 use commonware_cryptography::{
@@ -22,7 +18,7 @@ use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set, union_unique};
 #[cfg(doc)]
 use lattice_protocol::EngineScheme;
-use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{BlsSignature, Roster, ValidatorIndex, ValidatorKeys};
 use rand_core::CryptoRng;
 use std::{
     fmt,
@@ -36,9 +32,8 @@ type Multisig = Generic<PublicKey, MinSig, Namespace>;
 
 struct Inner {
     multisig: Multisig,
-    keys: Vec<VotingKey>,
-    sum: AggregatePublicKey,
-    quorum: usize,
+    roster: Arc<Roster>,
+    keys: ValidatorKeys,
     signs_from: AtomicU64,
 }
 
@@ -48,17 +43,12 @@ pub struct Voice(Arc<Inner>);
 
 impl Voice {
     /// It signs nothing until it is opened.
-    pub fn new(roster: &Roster, me: ValidatorIndex, keys: &ValidatorKeys) -> Option<Self> {
+    pub fn new(roster: &Arc<Roster>, me: ValidatorIndex, keys: &ValidatorKeys) -> Option<Self> {
         let all = roster.engine_keys()?.clone();
         let multisig = Multisig::signer(&roster.namespace(), all, keys.engine_key())?;
-        // `engine_keys` has checked that these are in the group.
-        let members = roster.genesis().validators.iter();
-        let keys = members.map(|member| VotingKey::uncompress(&member.voting.0).ok());
-        let keys: Vec<_> = keys.collect::<Option<_>>()?;
         let mine = multisig.signer_index()?.get() == u32::from(me);
-        let (sum, quorum) = (keys.add(), roster.committee().quorum());
-        let signs_from = AtomicU64::new(u64::MAX);
-        mine.then(|| Self(Arc::new(Inner { multisig, keys, sum, quorum, signs_from })))
+        let (roster, keys, signs_from) = (roster.clone(), keys.clone(), AtomicU64::new(u64::MAX));
+        mine.then(|| Self(Arc::new(Inner { multisig, roster, keys, signs_from })))
     }
 
     /// Lets it sign in `view` and later (R11, R12). The gate is here, and not at the network,
@@ -71,24 +61,16 @@ impl Voice {
         view >= self.0.signs_from.load(Ordering::SeqCst)
     }
 
-    /// Whether `signature` is the sum of a quorum's, namely of `signers`.
-    fn holds<D: Digest>(&self, subject: Subject<D>, signers: &Signers, sum: &Signature) -> bool {
-        let Inner { multisig, keys, quorum, .. } = &*self.0;
-        if signers.len() != keys.len() || signers.count() < *quorum {
-            return false;
-        }
-        // At most a third is absent, so subtracting is at most half the work of adding.
-        let mut present = signers.iter().map(usize::from).peekable();
-        let absent = (0..keys.len()).filter(|index| present.next_if_eq(index).is_none());
-        let absent: Vec<_> = absent.map(|index| keys[index]).collect();
-        let mut key = self.0.sum;
-        if !absent.is_empty() {
-            key.sub_aggregate(&absent.add());
-        }
-        let message = union_unique(subject.namespace(&multisig.namespace), &subject.message());
-        sum.validate(true).is_ok()
-            && sum.verify(false, &message, MinSig::MESSAGE, &[], &key.to_public_key(), false)
-                == BLST_ERROR::BLST_SUCCESS
+    fn message<D: Digest>(&self, subject: Subject<D>) -> Vec<u8> {
+        union_unique(subject.namespace(&self.0.multisig.namespace), &subject.message())
+    }
+
+    fn holds<D: Digest>(&self, subject: Subject<D>, certificate: &Certificate<MinSig>) -> bool {
+        let (roster, Certificate { signers, signature }) = (&self.0.roster, certificate);
+        let fits = signers.len() == roster.committee().size();
+        let signers = signers.iter().map(|signer| signer.get() as ValidatorIndex).collect();
+        fits && ours(signature)
+            .is_some_and(|sum| sum.is_quorums(roster, &signers, &self.message(subject)))
     }
 
     /// Adds up votes and checks only their sum, which is all that a certificate claims. Checking
@@ -98,15 +80,21 @@ impl Voice {
         subject: Subject<D>,
         votes: impl Iterator<Item = &'a Attestation<Self>> + Clone,
     ) -> Option<Certificate<MinSig>> {
-        let count = self.0.keys.len() as u32;
+        let count = self.0.roster.committee().size() as u32;
         let signers = Signers::new(count, votes.clone().map(|vote| vote.signer)).ok()?;
-        let points = votes.map(|vote| Signature::uncompress(&vote.signature.encode()).ok());
-        let points: Vec<_> =
-            points.collect::<Option<_>>().filter(|all: &Vec<_>| !all.is_empty())?;
-        let sum = points.add().to_signature();
-        let signature = DecodeExt::decode(Copying(&sum.compress())).ok()?;
-        self.holds(subject, &signers, &sum).then_some(Certificate { signers, signature })
+        let votes: Vec<_> = votes.map(|vote| ours(&vote.signature)).collect::<Option<_>>()?;
+        let certificate = Certificate { signers, signature: theirs(BlsSignature::sum(votes)?)? };
+        self.holds(subject, &certificate).then_some(certificate)
     }
+}
+
+/// The engine's signatures are parsed only on demand, so these two just move bytes.
+fn ours(signature: &impl Encode) -> Option<BlsSignature> {
+    signature.encode()[..].try_into().ok().map(BlsSignature)
+}
+
+fn theirs<T: DecodeExt<()>>(signature: BlsSignature) -> Option<T> {
+    T::decode(Copying(&signature.0)).ok()
 }
 
 impl fmt::Debug for Voice {
@@ -128,8 +116,7 @@ impl Verifier for Voice {
         certificate: &Self::Certificate,
         _: &impl Strategy,
     ) -> bool {
-        Signature::uncompress(&certificate.signature.encode())
-            .is_ok_and(|sum| self.holds(subject, &certificate.signers, &sum))
+        self.holds(subject, certificate)
     }
 
     fn is_batchable() -> bool {
@@ -165,7 +152,10 @@ impl Scheme for Voice {
             Subject::Notarize { proposal } | Subject::Finalize { proposal } => proposal.round,
             Subject::Nullify { round } => round,
         };
-        self.signs_in(round.view().get()).then(|| self.0.multisig.sign(subject))?
+        let signer =
+            self.0.multisig.signer_index().filter(|_| self.signs_in(round.view().get()))?;
+        let vote = BlsSignature::vote(&self.0.roster, &self.0.keys, &self.message(subject));
+        Some(Attestation { signer, signature: theirs(vote)? })
     }
 
     fn verify_attestation<R: CryptoRng, D: Digest>(

@@ -50,6 +50,9 @@ fn tunings(compare: bool) -> Vec<(&'static str, Tuning)> {
     let chosen = Tuning::default;
     let mut tunings = vec![
         ("chosen", chosen()),
+        ("no reserve", Tuning { reserve_margin: 0, ..chosen() }),
+        ("no spare", Tuning { spare_claims: 0, ..chosen() }),
+        ("3 spare", Tuning { spare_claims: 3, ..chosen() }),
         ("no doubt", Tuning { doubt_margin: 0, ..chosen() }),
         ("first level 8", Tuning { cheap_checks: 48, ..chosen() }),
         ("first level 10", Tuning { cheap_checks: 60, ..chosen() }),

@@ -44,6 +44,7 @@ enum Happening {
     Due { chain: usize, index: usize },
     Arrives(ValidatorIndex, Entry),
     Drawn(ValidatorIndex, Serial),
+    Reserved(ValidatorIndex, Serial),
     Fetched(ValidatorIndex, Serial),
     Checked(ValidatorIndex, Serial),
 }
@@ -143,13 +144,14 @@ impl Run<'_> {
             Happening::Propose => self.propose(),
             Happening::Due { chain, index } => self.hand_in(chain, index),
             Happening::Arrives(from, entry) => self.pool.add(&self.state, from, entry),
-            Happening::Drawn(v, serial) => {
+            Happening::Drawn(v, serial) | Happening::Reserved(v, serial) => {
                 if self.is_among(v, self.world.down) || self.is_needless(serial) {
                     return;
                 }
                 let claim = self.material.claims(serial)[usize::from(v)].clone();
                 self.send(v, Entry::Claim(Box::new(claim)));
-                if !self.is_among(v, self.world.no_shows) {
+                let checks = matches!(happening, Happening::Drawn(..));
+                if checks && !self.is_among(v, self.world.no_shows) {
                     let fetch = self.delay(FETCH_MS);
                     self.after(fetch, Happening::Fetched(v, serial));
                 }
@@ -242,6 +244,12 @@ impl Run<'_> {
             Happening::Arrives(0, Entry::Beacon(beacon)),
         );
         self.open(serial, pending.level, beacon_ms, self.log.hop_ms);
+        for (v, tranche) in (0..).zip(self.blocks[serial as usize].tranches.clone()) {
+            if (pending.level + 1..=pending.reserve).contains(&tranche) {
+                let delay = self.delay(self.log.hop_ms);
+                self.after(beacon_ms + delay, Happening::Reserved(v, serial));
+            }
+        }
     }
 
     /// The newly drawn learn of it after `wait_ms` and a delay of their own.

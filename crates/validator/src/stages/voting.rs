@@ -36,6 +36,8 @@ struct Part {
     recorded: Option<Recorded>,
     /// It is recording a verdict that others' votes prove.
     adopting: bool,
+    /// It has offered its claim from the reserve.
+    reserved: bool,
     claimed_at: Option<u64>,
     approved_at: Option<u64>,
     voted_at: Option<u64>,
@@ -187,7 +189,15 @@ impl Part {
             let claim = desk.gate.claim(pending.serial);
             self.ticket = Some((claim.tranche(&desk.roster, &pending.id, &beacon), claim));
         }
-        let (tranche, claim) = self.ticket.as_ref().filter(|ticket| ticket.0 <= pending.level)?;
+        let (tranche, claim) = self.ticket.as_ref()?;
+        if *tranche > pending.level {
+            if *tranche <= pending.reserve && desk.synced() && !self.reserved {
+                self.reserved = true;
+                desk.meters.done("reserved");
+                desk.submit(Entry::Claim(Box::new(claim.clone())));
+            }
+            return None;
+        }
         if desk.synced() && !pending.has_claimed(desk.me) && due(&mut self.claimed_at, desk.now) {
             desk.meters.done("claimed");
             desk.submit(Entry::Claim(Box::new(claim.clone())));

@@ -1,0 +1,66 @@
+//! The reserve: tranches just above a block's first level, whose validators claim but do not check.
+//!
+//! A thrifty first level often draws too few. The leader then holds the reserve's claims already,
+//! and puts on the log just as many as are missing, in the relay block that shows the shortfall.
+
+use crate::{Pending, State, pending::Checker};
+use lattice_protocol::{Claim, Level, Roster, Serial};
+use std::collections::BTreeMap;
+
+impl State {
+    /// The tranches of those who have approved this block, or can be expected to.
+    pub(crate) fn live_tranches(&self, block: &Pending) -> impl Iterator<Item = Level> + Clone {
+        let live = |c: &&Checker| {
+            let validator = c.claim.validator;
+            !self.is_disabled(validator)
+                && (c.approval.is_some() || !c.quiet && !self.is_quiet(validator))
+        };
+        block.checkers.iter().filter(live).map(|checker| checker.tranche)
+    }
+
+    /// Once a claim has gone quiet, others will too. That takes a raise, which allows for them.
+    pub(crate) fn wants_reserves(&self, roster: &Roster, block: &Pending) -> bool {
+        !block.checkers.iter().any(|checker| checker.quiet)
+            && !self.has_certificate(roster, block)
+            && self.covering_level(roster, self.live_tranches(block)).is_none()
+    }
+
+    /// The lowest level at which these would make a certificate, with some to spare.
+    fn covering_level(&self, roster: &Roster, live: impl Iterator<Item = Level>) -> Option<Level> {
+        roster.needs().exceeded(live, self.tuning.spare_claims)
+    }
+
+    /// Its tranche, if the claim would raise its block's level.
+    pub(crate) fn reserve_tranche(&self, roster: &Roster, claim: &Claim) -> Option<Level> {
+        let block = self.pending_at(claim.serial)?;
+        let tranche = claim.tranche(roster, &block.id, block.beacon.as_ref()?);
+        (tranche > block.level).then_some(tranche)
+    }
+
+    /// The fewest tranches of `reserves` that cover each block. If all of them would not, other
+    /// claims are probably still on their way, and none is called. The highest of a block goes
+    /// first, and opens the level for the rest.
+    pub(crate) fn call_reserves<'a>(
+        &self,
+        roster: &Roster,
+        reserves: impl IntoIterator<Item = &'a Claim>,
+    ) -> Vec<&'a Claim> {
+        let mut blocks = BTreeMap::<Serial, BTreeMap<_, _>>::new();
+        for claim in reserves {
+            if let Ok((_, tranche, book)) = self.vet_claim(roster, claim)
+                && claim.opens(roster, book)
+            {
+                blocks.entry(claim.serial).or_default().insert((tranche, claim.validator), claim);
+            }
+        }
+        let mut called = Vec::new();
+        for (serial, claims) in blocks {
+            let relied_on = claims.keys().filter(|(_, validator)| !self.is_quiet(*validator));
+            let live = self.live_tranches(&self.pending[&serial]);
+            let level = self.covering_level(roster, live.chain(relied_on.map(|key| key.0)));
+            let needed = claims.into_iter().filter(|((tranche, _), _)| Some(*tranche) <= level);
+            called.extend(needed.rev().map(|(_, claim)| claim));
+        }
+        called
+    }
+}
