@@ -16,6 +16,9 @@ const SURE: usize = 30;
 /// The margin of the soft cap: a bare quorum fails to reach it once in 100,000 blocks.
 const CAP_MARGIN: usize = 43;
 
+/// What a millisecond of CPU fetches, at both ends together.
+const FETCHED_BYTES_PER_MS: u32 = 250_000;
+
 /// An answer needs this many relay blocks to be sure of an honest leader, as well as its time.
 const QUIET_HEIGHTS: u64 = 3;
 
@@ -32,9 +35,10 @@ pub struct Tuning {
     /// The first two margins grow by this times the share of validators that is missing, because the answer
     /// rate is then only an estimate.
     pub doubt_margin: usize,
-    /// Up to this many checks are spent on making a raise less likely. In small networks that
-    /// nearly rules one out.
+    /// A first level is widened so that it needs no reserves: up to this many checks in all, as
+    /// long as the further ones take no more CPU than `cheap_ms` together.
     pub cheap_checks: usize,
+    pub cheap_ms: usize,
     /// After this long a step is judged although its claims are still coming in.
     pub settle_ms: u64,
     /// A claim goes quiet after this long, plus twice the block's cost.
@@ -52,10 +56,11 @@ impl Default for Tuning {
         Self {
             first_margin: 0,
             raise_margin: 16,
-            reserve_margin: 28,
-            spare_claims: 1,
+            reserve_margin: 38,
+            spare_claims: 2,
             doubt_margin: 36,
             cheap_checks: 59,
+            cheap_ms: 300,
             settle_ms: 900,
             quiet_ms: 2000,
             creep_quiets: 3,
@@ -105,12 +110,17 @@ fn level_for(roster: &Roster, level: Level, have: usize, answerers: usize, margi
 }
 
 impl State {
-    /// The level and the reserve of a block that is included now, with this many tickets.
-    pub(crate) fn first_levels(&self, roster: &Roster, tickets: usize) -> (Level, Level) {
-        let answerers = self.expected_answerers(roster).min(tickets);
+    /// The level and the reserve of a block that is included now.
+    pub(crate) fn first_levels(&self, roster: &Roster, block: &Pending) -> (Level, Level) {
+        let answerers = self.answerers(roster, block);
         let margin = self.tuning.first_margin + self.doubt(roster, answerers);
         let lean = level_for(roster, 0, 0, answerers, margin);
-        let cheap = (self.tuning.cheap_checks * 100 / answerers).min(TRANCHES.into()) as Level;
+        let check_ms = 1 + block.cost_ms + block.header.body.bundle_bytes / FETCHED_BYTES_PER_MS;
+        let affordable =
+            usize::from(lean) + 100 * self.tuning.cheap_ms / check_ms as usize / answerers;
+        let cheap = (self.tuning.cheap_checks * 100 / answerers)
+            .min(affordable)
+            .min(TRANCHES.into()) as Level;
         let level = lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap));
         (level, level_for(roster, 0, 0, answerers, self.tuning.reserve_margin).max(level))
     }

@@ -134,9 +134,8 @@ impl Draft<'_> {
         }
 
         let state = &mut self.state;
-        let tickets = state.books.count(state.next_serial);
-        let levels = state.first_levels(self.roster, tickets);
-        let block = Pending::new(state, candidate, tickets, levels);
+        let mut block = Pending::new(state, candidate);
+        (block.level, block.reserve) = state.first_levels(self.roster, &block);
         let time_ms = state.time_ms;
         let chain = state.edit_chain(&candidate.header.body.chain);
         chain.included = candidate.header.body.tip();

@@ -60,12 +60,8 @@ pub struct Pending {
 commit_whole!(Pending);
 
 impl Pending {
-    pub(crate) fn new(
-        state: &State,
-        candidate: &Candidate,
-        tickets: usize,
-        (level, reserve): (Level, Level),
-    ) -> Self {
+    /// Its level and reserve are still to be set.
+    pub(crate) fn new(state: &State, candidate: &Candidate) -> Self {
         let [first, second] = candidate.backings.each_ref().map(|backing| &backing.body);
         Self {
             serial: state.next_serial,
@@ -76,12 +72,12 @@ impl Pending {
             holders: candidate.saved.signers.clone(),
             cost_ms: first.cost_ms.min(second.cost_ms).min(MAX_COST_MS),
             beacon: None,
-            level,
-            reserve,
+            level: 0,
+            reserve: 0,
             approved: false,
             dispute: None,
             backings: candidate.backings.clone(),
-            tickets,
+            tickets: state.books.count(state.next_serial),
             checkers: Vec::new(),
             step: Step::new(0, state.now),
             heard_height: 0,

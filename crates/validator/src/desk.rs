@@ -9,6 +9,7 @@ use crate::{
     recent::Recent,
     scheduler::{Owner, Scheduler},
     throttle::Throttle,
+    whole::Whole,
     wire::{Message, Query},
 };
 use bytes::Bytes;
@@ -75,6 +76,7 @@ pub struct Desk {
     pub bundles: Recent<BlockId, Bytes>,
     /// The stages feed it, and the handle asks it before a bundle is read.
     pub throttle: Arc<Mutex<Throttle>>,
+    pub whole: Whole,
     pub meters: Meters,
     pub effects: Vec<Effect>,
 }
@@ -102,11 +104,11 @@ impl Desk {
 
     /// Whether a bundle is so small that messages would cost more than its bytes.
     pub fn fetched_whole(&self, bundle_bytes: usize) -> bool {
-        bundle_bytes <= (self.committee().data_chunks() * 2048).max(64 << 10)
+        self.whole.is_fetched(bundle_bytes, self.now)
     }
 
     pub fn keep_bundle(&mut self, block: BlockId, bundle: Bytes) {
-        if self.fetched_whole(bundle.len()) {
+        if self.whole.is_served(bundle.len()) {
             // The floor bounds the count. The copy lets go of any larger buffer behind the bytes.
             self.bundles.insert(block, Bytes::copy_from_slice(&bundle), bundle.len().max(4096));
         }

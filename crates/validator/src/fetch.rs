@@ -87,8 +87,17 @@ impl Fetch {
     }
 
     /// An unproven bundle is taken only from the validator that was asked last.
-    pub fn on_whole(&mut self, from: ValidatorIndex, bundle: Bytes) -> Option<Source> {
-        self.source.take_if(|(source, _)| *source == from).map(|_| Source::Whole(bundle))
+    pub fn on_whole(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        bundle: Bytes,
+    ) -> Option<Source> {
+        let (_, asked_at) = self.source.take_if(|(source, _)| *source == from)?;
+        if from != desk.me {
+            desk.whole.came(desk.now - asked_at, desk.now);
+        }
+        Some(Source::Whole(bundle))
     }
 
     /// Gives the chunks once there are enough.
@@ -144,6 +153,7 @@ impl Fetch {
         let now = desk.now;
         if let Some((_, asked_at)) = self.source {
             if now >= asked_at + WHOLE_PATIENCE_MS {
+                desk.whole.was_late(self.header.bundle_bytes as usize, now);
                 self.next_source(desk);
             }
             return;

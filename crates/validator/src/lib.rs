@@ -24,6 +24,7 @@ mod stages;
 mod start;
 mod throttle;
 mod types;
+mod whole;
 pub mod wire;
 
 pub use archive::Record;

@@ -17,6 +17,7 @@ use crate::{
     recent::Recent,
     scheduler::Scheduler,
     throttle::Throttle,
+    whole::Whole,
 };
 use futures::future::select;
 use lattice_host::{Network, Runtime, Workers};
@@ -150,6 +151,7 @@ fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
         chunks: shared.chunks.clone(),
         peers: Peers::new(shared.roster.committee(), shared.me, shared.links.clone()),
         scheduler: Scheduler::new(checkers),
+        whole: Whole::new(shared.roster.committee()),
         bundles: Recent::new(Desk::BUNDLES_BYTES),
         throttle: shared.throttle.clone(),
         meters: shared.meters.clone(),

@@ -31,7 +31,7 @@ impl Tuning {
         let (cores, local) = (cores(), local.max(1));
         // The pace is in the genesis, so hosts that may differ cannot each fit it to themselves.
         let fitting = match hosts {
-            1 => (local * 50 / cores).clamp(200, 1000) as u32,
+            1 => (local * 40 / cores).clamp(200, 1000) as u32,
             _ => Params::default().pace_ms,
         };
         let pace_ms = self.pace_ms.unwrap_or(fitting);

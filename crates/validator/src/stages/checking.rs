@@ -192,7 +192,9 @@ impl Checker {
         block: BlockId,
         bundle: Bytes,
     ) {
-        if let Some(source) = self.fetch_of(&block).and_then(|fetch| fetch.on_whole(from, bundle)) {
+        if let Some(source) =
+            self.fetch_of(&block).and_then(|fetch| fetch.on_whole(desk, from, bundle))
+        {
             self.judge(desk, block, source, Some(from));
         }
     }

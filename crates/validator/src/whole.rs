@@ -1,0 +1,67 @@
+//! Which bundles are fetched whole, from somebody who has checked them, and not as chunks.
+//!
+//! That is two messages for hundreds, but all the bytes come from one peer. It pays for larger
+//! bundles when peers are near: over a long path one connection takes many round trips to warm up.
+
+use lattice_protocol::Committee;
+
+/// Bytes for each data chunk, up to which a bundle is fetched whole from afar, and from nearby.
+const FAR_BYTES: usize = 2 << 10;
+const NEAR_BYTES: usize = 8 << 10;
+const LEAST_BYTES: usize = 64 << 10;
+/// Peers are near while some whole bundles come within this time.
+const NEAR_MS: u64 = 20;
+/// How long a quick bundle, or a large one that was late, is remembered.
+const MEMORY_MS: u64 = 30_000;
+
+pub struct Whole {
+    data_chunks: usize,
+    near_until: u64,
+    wary_until: u64,
+}
+
+impl Whole {
+    pub fn new(committee: Committee) -> Self {
+        Self { data_chunks: committee.data_chunks(), near_until: 0, wary_until: 0 }
+    }
+
+    fn fits(&self, bundle_bytes: usize, chunk_bytes: usize) -> bool {
+        bundle_bytes <= (self.data_chunks * chunk_bytes).max(LEAST_BYTES)
+    }
+
+    /// Whether any peer might ask for a bundle of this size whole.
+    pub fn is_served(&self, bundle_bytes: usize) -> bool {
+        self.fits(bundle_bytes, NEAR_BYTES)
+    }
+
+    pub fn is_fetched(&self, bundle_bytes: usize, now: u64) -> bool {
+        let near = (self.wary_until..self.near_until).contains(&now);
+        self.fits(bundle_bytes, if near { NEAR_BYTES } else { FAR_BYTES })
+    }
+
+    pub fn came(&mut self, took_ms: u64, now: u64) {
+        if took_ms <= NEAR_MS {
+            self.near_until = now + MEMORY_MS;
+        }
+    }
+
+    pub fn was_late(&mut self, bundle_bytes: usize, now: u64) {
+        if !self.fits(bundle_bytes, FAR_BYTES) {
+            self.wary_until = now + MEMORY_MS;
+        }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_megabyte_is_fetched_whole_only_from_near_peers_who_keep_up() {
+    let (mut whole, large) = (Whole::new(Committee::new(600)), 1 << 20);
+    whole.came(100, 1000);
+    assert!(whole.is_fetched(100_000, 1000) && !whole.is_fetched(large, 1000));
+    whole.came(2, 2000);
+    whole.was_late(100_000, 2000);
+    assert!(whole.is_fetched(large, 3000) && !whole.is_fetched(5 * large, 3000));
+    whole.was_late(large, 4000);
+    whole.came(2, 5000);
+    assert!(!whole.is_fetched(large, 6000) && whole.is_fetched(large, 4000 + MEMORY_MS));
+}
