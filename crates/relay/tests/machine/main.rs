@@ -7,6 +7,7 @@ mod hostile;
 mod inclusion;
 mod orders;
 mod pool;
+mod reserve;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
 use lattice_relay::{Applied, Rejection, testing::Net};

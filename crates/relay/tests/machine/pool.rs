@@ -174,3 +174,18 @@ fn the_fullest_certificate_of_a_block_goes_in() {
     pool.add(&net.state, 1, entry(wide.clone()));
     assert_eq!(lead(&mut net, &mut pool).0, [entry(wide)]);
 }
+
+/// Voters check only the sum of a block's certificates, in which these two faults would cancel.
+#[test]
+fn a_leader_takes_no_certificate_that_is_good_only_beside_another() {
+    let net = Net::new(7, 3);
+    let [mut a, mut b, good] = [0, 1, 2].map(|index| net.candidate(net.header(&chain(index), 0)));
+    std::mem::swap(&mut a.saved.signature, &mut b.saved.signature);
+    let [a, b, good] = [a, b, good].map(entry);
+    assert!(net.try_step(&[a.clone(), good.clone()]).is_err());
+    assert!(net.try_step(&[a.clone(), b.clone()]).is_ok(), "both were signed by two thirds");
+
+    let mut pool = Pool::new(net.roster.clone());
+    (0..).zip([a, b, good.clone()]).for_each(|(from, entry)| pool.add(&net.state, from, entry));
+    assert_eq!(pool.build(&net.state, net.state.time_ms()).0, [good]);
+}
