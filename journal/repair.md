@@ -32,6 +32,14 @@ A restored chunk of a block without a ruling now gets the latest deadline that a
 early one could lose the block, so it is believed only when two thirds, or all twenty who were asked,
 have answered. Otherwise it is a new day, as before. A liar can also still report a late one.
 
+## Runs
+
+On 1199abc, seeds 600000 to 600999 all passed. `amnesia` then **failed** on time: a longest wait of 65 s
+(limit 59) and a recovery of 57 s (limit 40). It ran at low priority on a machine with a load average
+of about 500. To tell that from the change, the commits before and after it ran side by side under such
+a load. Both passed, with longest waits of 38 and 43 s, and recoveries of 32 and 30 s. That points to
+the load, but only a run on a quiet machine settles it.
+
 ## Limits
 
 - "Done" may come before such a block is back. Its holders must answer within about a second, at some
