@@ -2,7 +2,8 @@
 
 After 12,000 simulated seeds, fuzzing, drills and the outside check, someone who had written none of
 the code read the validator, the relay, the protocol and the API, and most of the log, the store, the
-mesh, the executor, the client and the node. The drill and the explorer were not read.
+mesh, the executor, the client and the node. The rest had
+[a second reader](#the-second-reading).
 
 Nothing was found that finalizes an invalid block, punishes an honest validator or panics one. What
 was found all has one shape: a queue or a budget that is bounded, but that the wrong party can fill.
@@ -60,3 +61,44 @@ These were found by reading, and not reproduced.
 - A client with many addresses gets many shares of the places for rebuilding.
 - Damage that *zeroes or cuts off* the last votes, straight after a power cut,
   [cannot be seen](store.md#what-one-sync-cannot-tell).
+
+## The second reading
+
+Another newcomer read the drill, the explorer, the liars, the commands, the payments producer and
+most of the simulator, and asked of each checker: can it pass a run that broke a promise?
+
+It could. The wait itself is scored fairly: from when a block is due, over every block that was due.
+The holes were all things that nobody was waiting for.
+
+| the checker passed | now | test |
+|---|---|---|
+| A malicious producer's block that stayed pending for ever, if nobody accused it. Only honest blocks had a wait. | Any block still pending after 60 s with a quorum fails the drill. | `drill/audit` |
+| A client's fetch that never ended, if the audit's own fetch worked afterwards. | The same 60 s. | `drill/audit` |
+| A silent or slow *attacker* who was disabled, although R9 spares silence. | Whoever is disabled must have signed on a losing side. | `drill/audit` |
+| A dispute upheld by too few votes, since backings and approvals were counted among them. | Only votes count (R7). | `drill/audit` |
+| A block orphaned for no reason. | Its parent must have been dropped. | `drill/audit` |
+| A validator that answered "expired" too soon, since the drill then asked another. | That answer is final. | the judging is tested, the asking is not |
+| A missing tape, as one without contradictions. | It fails the drill. | none |
+| Without a word: lost blocks when over a third were faulty; an `[expect]` line with nothing to measure; a tape that was full or torn. | They pass, but the report lists them as `unchecked`. | `drill/audit`, but for the tapes |
+| In the simulator, any panic of a validator whose disk had failed at some time. The excuse dated from when the engine had a journal on disk. | Nothing excuses a panic. | seeds 1000 to 1599 pass |
+
+None of these was hiding a bug in any run that we made afterwards.
+
+The explorer called the time since inclusion "the wait", which is kinder than a drill's, and now
+says what it is. Relay blocks were kept for an hour even under a shorter retention.
+
+Of 110 pairs of like code, we read the 40 that are not boilerplate. One was real: the engine and the
+simulator each wrapped the runtime to give it another disk and clock. One wrapper now serves both,
+and 40 seeds give the same tallies as before. Three copies of "wait for SIGINT or SIGTERM" became
+one. The rest are imports, derives, and scenarios inside tests. The drill and the simulator each
+read the log with code of their own, on purpose.
+
+Left as they are:
+
+- Neither checker asks whether the backers were in the chain's group (R4), and both still count the
+  approval of a validator that was disabled later (R6). Safety rests on neither; `relay/inclusion` and
+  `relay/approval` test the log's own rules.
+- The audit bounds no dispute that did end, other than through the waits of honest blocks.
+- It asks again after "unknown", so one validator's wrong 404 goes unnoticed.
+- In the simulator, undoing one fault can end another early: a heal ends every partition, and any
+  mending restarts a machine. So storms are somewhat milder than their plans read.

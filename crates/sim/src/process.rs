@@ -49,7 +49,7 @@ pub fn note_panics(flag: Arc<AtomicBool>) {
 
 impl Process {
     pub fn new(index: ValidatorIndex) -> Self {
-        // The engine panics when its disk fails, which is expected here and not worth printing.
+        // A validator's panic is not printed, but kept as the cause of its death.
         static HOOK: Once = Once::new();
         HOOK.call_once(|| {
             let usual = panic::take_hook();
