@@ -54,7 +54,7 @@ def each_minute(percent):
 panels = [
     ("Memory of each process, MB", each_process("rss_kb", 1000)),
     ("File handles of each process", each_process("handles", 1)),
-    ("Disk of each validator, MB (chunks are kept for a day)", each_process("disk_kb", 1000)),
+    ("Disk of each validator, MB", each_process("disk_kb", 1000)),
     ("Wait in each minute, s: p50 and p99", [("#26a", each_minute(50)), ("#c42", each_minute(99))]),
 ]
 with open(sys.argv[3], "w") as svg:
