@@ -27,6 +27,7 @@ const RETRY_MS: [u64; 2] = [500, 2000];
 struct Seen {
     at: u64,
     height: u64,
+    included: bool,
 }
 
 /// One chain's recent blocks.
@@ -37,6 +38,8 @@ struct Flow {
     /// When each of the last span's blocks became final, and how long it had taken.
     finished: VecDeque<(u64, u64)>,
     served_at: u64,
+    /// The log has left one of its blocks out, and none has become final since.
+    in_vain: bool,
 }
 
 impl Flow {
@@ -45,9 +48,14 @@ impl Flow {
         1 + self.finished.len() as u64
     }
 
+    /// Liars can go on spreading blocks that are never included, whatever honest backers refuse.
+    fn counted(&self) -> impl Iterator<Item = &Seen> {
+        self.under_way.values().filter(|seen| seen.included || !self.in_vain)
+    }
+
     /// A chain that gets nothing finished must not fill the allowance for the others.
     fn load(&self) -> u64 {
-        (self.under_way.len() as u64).min(self.reach() + 1)
+        (self.counted().count() as u64).min(self.reach() + 1)
     }
 }
 
@@ -94,7 +102,7 @@ impl Throttle {
             let flow = self.flows.entry(header.chain.clone()).or_default();
             flow.under_way.entry(header.number).or_insert_with(|| {
                 flow.served_at = self.now;
-                Seen { at: self.now, height: state.height() }
+                Seen { at: self.now, height: state.height(), included: false }
             });
         }
     }
@@ -106,8 +114,12 @@ impl Throttle {
             let later = flow.under_way.split_off(&(chain.finalized.number + 1));
             let finished = std::mem::replace(&mut flow.under_way, later);
             flow.finished.extend(finished.values().map(|seen| (self.now, self.now - seen.at)));
+            flow.in_vain &= finished.is_empty();
             flow.under_way.retain(|&number, seen| {
-                number <= chain.included.number || state.height() < seen.height + UNINCLUDED_HEIGHTS
+                seen.included = number <= chain.included.number;
+                let awaited = seen.included || state.height() < seen.height + UNINCLUDED_HEIGHTS;
+                flow.in_vain |= !awaited;
+                awaited
             });
         }
         // Liars can make a chain wait for a dispute, so that is no sign of overload.
@@ -135,7 +147,7 @@ impl Throttle {
         let choked = starved_ms > STARVED_MS && now > state.time_ms() + span_ms * 2 / 5;
         // A few chains can be late by themselves.
         let is_late = |seen: &Seen| now >= seen.at + span_ms;
-        let late = self.flows.values().filter(|flow| flow.under_way.values().any(is_late));
+        let late = self.flows.values().filter(|flow| flow.counted().any(is_late));
         let jammed = choked || late.count() * 2 > self.flows.len();
         if (is_on || jammed) && self.under_way() * 2 > self.allowance() {
             self.needed_at = Some(now);
