@@ -147,8 +147,9 @@ impl Throttle {
         let choked = starved_ms > STARVED_MS && now > state.time_ms() + span_ms * 2 / 5;
         // A few chains can be late by themselves.
         let is_late = |seen: &Seen| now >= seen.at + span_ms;
-        let late = self.flows.values().filter(|flow| flow.counted().any(is_late));
-        let jammed = choked || late.count() * 2 > self.flows.len();
+        let working = || self.flows.values().filter(|flow| !flow.in_vain);
+        let late = working().filter(|flow| flow.counted().any(is_late));
+        let jammed = choked || late.count() * 2 > working().count();
         if (is_on || jammed) && self.under_way() * 2 > self.allowance() {
             self.needed_at = Some(now);
         }
