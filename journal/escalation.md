@@ -1,5 +1,7 @@
 # How many checkers, and when to add more
 
+The figures here are from before [the reserve](reserve.md), which has taken over most first raises.
+
 ## The problem
 
 A certificate needs 48 approvals from 8 tranches, which hold 48 validators on average. Each further

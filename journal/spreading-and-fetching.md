@@ -43,6 +43,13 @@ A bundle of up to 2 KB for each data chunk (400 KB at 600 validators) is fetched
 backer or an earlier approver: 2 messages instead of 400. It must still re-encode to the root, and
 a mismatch is no verdict (R1): the checker turns to the chunks.
 
+That limit is now four times higher when peers are near. In `six-hundred`, requests for chunks and
+their answers were two fifths of all messages, and came in one burst. A validator asked for 25 chunks
+a second before, and 11 after, with clients' fetches in both figures. With no limit at all the p99
+was the same (3.25 s against 3.29, one short run each) and one block took 9 s: a backer then sends 150 MB,
+with a twentieth of a core. We kept the low limit for long paths without measuring the high one
+there. By arithmetic, a cold connection needs seven round trips for a megabyte, and a chunk one or two.
+
 ## Deleting chunks
 
 "24 hours by both clocks" has a hole. If the log stands still for a day, log time jumps when it

@@ -32,6 +32,9 @@ pub struct Tuning {
     pub reserve_margin: usize,
     /// Reserves are called until a block has this many claims more than it needs.
     pub spare_claims: usize,
+    /// Up to this pace, reserves are not called while claims are in flight. A slower log seldom cuts
+    /// through a flow, and waiting for its next block costs more than the needless checks.
+    pub fast_pace_ms: u32,
     /// The first two margins grow by this times the share of validators that is missing, because the answer
     /// rate is then only an estimate.
     pub doubt_margin: usize,
@@ -58,6 +61,7 @@ impl Default for Tuning {
             raise_margin: 16,
             reserve_margin: 38,
             spare_claims: 2,
+            fast_pace_ms: 400,
             doubt_margin: 36,
             cheap_checks: 59,
             cheap_ms: 300,
@@ -143,7 +147,7 @@ impl State {
         self.tuning.quiet_ms.max(crowded_ms) + 2 * u64::from(block.cost_ms)
     }
 
-    fn answerers(&self, roster: &Roster, block: &Pending) -> usize {
+    pub(crate) fn answerers(&self, roster: &Roster, block: &Pending) -> usize {
         self.expected_answerers(roster).min(block.tickets)
     }
 

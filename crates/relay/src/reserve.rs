@@ -7,6 +7,9 @@ use crate::{Pending, State, pending::Checker};
 use lattice_protocol::{Claim, Level, Roster, Serial};
 use std::collections::BTreeMap;
 
+/// With this share of the expected claims, less two standard deviations, a flow counts as over.
+const LANDED_PERCENT: usize = 97;
+
 impl State {
     /// The tranches of those who have approved this block, or can be expected to.
     pub(crate) fn live_tranches(&self, block: &Pending) -> impl Iterator<Item = Level> + Clone {
@@ -37,9 +40,20 @@ impl State {
         (tranche > block.level).then_some(tranche)
     }
 
-    /// The fewest tranches of `reserves` that cover each block. If all of them would not, other
-    /// claims are probably still on their way, and none is called. The highest of a block goes
-    /// first, and opens the level for the rest.
+    /// Whether this relay block is cutting through the flow of a block's claims, which makes every
+    /// draw look short. The blocks of one beacon are judged together, as their luck evens out.
+    fn claims_are_in_flight(&self, roster: &Roster, block: &Pending) -> bool {
+        let fresh = block.checkers.iter().filter(|checker| checker.claimed_at == self.now).count();
+        let fellows = self.pending().filter(|other| other.height == block.height);
+        let turnouts = fellows.map(|other| self.step_turnout(other, self.answerers(roster, other)));
+        let (claims, hundredths) = turnouts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+        let expected = hundredths / 100;
+        4 * fresh > block.checkers.len()
+            && claims + 2 * expected.isqrt() < expected * LANDED_PERCENT / 100
+    }
+
+    /// The fewest tranches of `reserves` that cover each block, or none if all of them would not.
+    /// The highest of a block goes first, and opens the level for the rest.
     pub(crate) fn call_reserves<'a>(
         &self,
         roster: &Roster,
@@ -54,6 +68,9 @@ impl State {
             }
         }
         let mut called = Vec::new();
+        if roster.params().pace_ms <= self.tuning.fast_pace_ms {
+            blocks.retain(|serial, _| !self.claims_are_in_flight(roster, &self.pending[serial]));
+        }
         for (serial, claims) in blocks {
             let relied_on = claims.keys().filter(|(_, validator)| !self.is_quiet(*validator));
             let live = self.live_tranches(&self.pending[&serial]);

@@ -53,6 +53,8 @@ fn tunings(compare: bool) -> Vec<(&'static str, Tuning)> {
         ("no reserve", Tuning { reserve_margin: 0, ..chosen() }),
         ("no spare", Tuning { spare_claims: 0, ..chosen() }),
         ("narrow reserve", Tuning { reserve_margin: 28, ..chosen() }),
+        ("never waits", Tuning { fast_pace_ms: 0, ..chosen() }),
+        ("always waits", Tuning { fast_pace_ms: 1000, ..chosen() }),
         ("3 spare", Tuning { spare_claims: 3, ..chosen() }),
         ("no doubt", Tuning { doubt_margin: 0, ..chosen() }),
         ("first level 8", Tuning { cheap_checks: 48, ..chosen() }),

@@ -103,3 +103,11 @@ fn a_dear_block_starts_at_a_lower_level_than_a_cheap_one() {
     assert!(net.block(1).level < net.block(0).level);
     assert_eq!(net.block(1).reserve, net.block(0).reserve);
 }
+
+#[test]
+fn a_fast_log_calls_nobody_while_claims_are_still_pouring_in() {
+    let mut draw = Draw::new();
+    let early = draw.too_few()[..30].to_vec();
+    assert_eq!(draw.propose(draw.claims(&[early, draw.reserves.clone()].concat())).len(), 30);
+    assert!(draw.propose(draw.claims(&draw.reserves)).len() > 30, "no more have come");
+}
