@@ -85,7 +85,7 @@ struct Run<'a> {
 pub fn run(material: &Material, world: &World, log: &Log, tuning: Tuning) -> String {
     let roster = &material.net.roster;
     // All the logs share one genesis, and so its pace.
-    let is_fast = log.pace_ms <= tuning.fast_pace_ms.into();
+    let is_fast = log.pace_ms <= u64::from(tuning.fast_pace_ms);
     let tuning = Tuning { fast_pace_ms: if is_fast { u32::MAX } else { 0 }, ..tuning };
     let state = State::genesis_tuned(roster, tuning).expect("toy chains");
     let mut run = Run {
