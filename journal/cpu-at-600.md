@@ -94,6 +94,7 @@ more with fewer messages, and clears the backlog soon after the CPU is back, but
 little becomes final. We have no famine run from before the first row, and did not repeat the run
 that has 8 cores throughout. The next thing to try is to stop hand-ins as soon as the *log* lags,
 which now takes 16 s at this pace. We held back because a few silent leaders would then stop them too.
+[overload.md](overload.md) takes it from there.
 
 ## The compiler was not the whole story
 
