@@ -60,13 +60,14 @@ These ran before that last fix.
 |---|---|---|
 | `famine` (one core of four for 50 s): saved to final, p50 and longest | 24.3 s, 58.2 s | 9.1 s, 46.9 s; again 6.3 s, 46.8 s |
 | the same: from due, longest | 72.7 s | 61.8 s; 62.3 s |
-| `liars` on under 3 cores (it takes 9): final of 500 | 457 | 469 |
+| `liars` on under 3 cores (it takes 6): final of 500 | 457 | 469 |
 | the same: included to approved, p50 and p99 | 25.6 s, 79.7 s | 7.4 s, 47.9 s |
 | 150 validators, 20 blocks a second, two cores: saved to final, p50 and longest | not comparable | 21.0 s, **65.1 s** |
 
 `liars` **failed once**, with a p99 of 35 s against 30. We had started it through `play`, which lowers
 the validators' priority, on a full machine, and the throttle was on for half of the run. Started
 plainly it passed, with a p99 of 13.4 s on the 4.2 cores that it got, and the throttle came on once.
+On the final code and a quieter machine it passed with 4.1 s, and the sampled validators refused nothing.
 
 ## What is left
 
