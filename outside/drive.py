@@ -9,11 +9,13 @@ import traceback
 
 import attackers
 import clients
+from impostors import NO_BLOCK, Impostors
 from network import Network, at_once
 from record import Record
 
 PATIENCE_S = 90
 ATTACKERS_INTERVAL_MS = 1000
+LIED_ABOUT = 24
 
 
 def drive(binaries, folder, plan):
@@ -233,10 +235,51 @@ def sweep(net):
 
     blocks = [(chain, n) for chain, top in finals.items() for n in range(1, top + 1)]
     net.record.add("sweep", finals=finals)
-    final = set(at_once(fetch, enumerate(blocks), 16))
+    in_order = at_once(fetch, enumerate(blocks), 16)
+    final = set(in_order)
     # Also those that were saved and never included, having lost to a twin.
     at_once(
         lambda job: get(left[job[0] % len(left)], f"/v1/blocks/{job[1]}/bundle", timeout=30, last=True),
         enumerate(sorted(set(net.saved) - final)),
         8,
     )
+    in_order = [block for block in in_order if block]
+    lie_to_a_gateway(net, left, in_order)
+    leave_the_fewest(net, left, in_order)
+
+
+def lie_to_a_gateway(net, left, blocks):
+    """A third of the validators' addresses deny final blocks, or answer with another's."""
+    dead = [validator for validator in net.validators if validator not in left]
+    net.record.add("fault", action="kill", victims=[f"v{i}" for i in net.plan.liars])
+    for validator in dead:
+        validator.kill()
+    chosen = blocks[:: max(1, len(blocks) // LIED_ABOUT)]
+    lies = {block: ("unknown", "expired", chosen[i - 1])[i % 3] for i, block in enumerate(chosen)}
+    impostors = Impostors(net.record, dead, left[0], lies)
+    # No reader asks this gateway, so it has nothing to remember.
+    gateway = net.gateways["h-twins"]
+    paths = [f"/v1/blocks/{block}{part}" for block in [*chosen, NO_BLOCK] for part in ("", "/proof", "/bundle")]
+    try:
+        at_once(lambda path: net.record.http(gateway, path, timeout=30, lied_to=True), paths, 4)
+    finally:
+        impostors.stop()
+
+
+def leave_the_fewest(net, left, blocks):
+    """Leaves `data_chunks` validators, first those that lost their disks. Every chunk of theirs is needed."""
+    n, faults = net.plan.validators, net.plan.faults
+    repaired = {f"v{i}" for action, victims, *_ in faults if action in ("wipe", "rollback") for i in victims}
+    ranked = sorted(left, key=lambda validator: validator.name not in repaired)
+    few, rest = ranked[: n - 2 * (n // 3)], ranked[n - 2 * (n // 3) :]
+    net.record.add("fault", action="kill", victims=[validator.name for validator in rest])
+    for validator in rest:
+        validator.kill()
+
+    def fetch(job):
+        turn, block = job
+        # Not the one that was asked in the sweep, which might remember.
+        others = [validator for validator in few if validator is not left[turn % len(left)]]
+        net.record.http(others[turn % len(others)], f"/v1/blocks/{block}/bundle", timeout=30, fewest=True)
+
+    at_once(fetch, enumerate(blocks), 16)

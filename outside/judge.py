@@ -7,6 +7,7 @@ import math
 
 import rules
 from history import History, block_of
+from impostors import NO_BLOCK
 
 LAG_S = 60
 HEALTHY_WAIT_S = 6
@@ -68,6 +69,8 @@ def saved_blocks_are_rebuilt(h, verify):
     fetched = set()
     for e in h.asked(r"/v1/blocks/\w+/bundle"):
         block = block_of(e)
+        if block == NO_BLOCK:
+            continue
         if e["status"] == 200:
             if e["sha256"] not in ({rules.sha256(recipes[block])} if block in recipes else sent):
                 yield f"wrong bytes: {brief(e)}"
@@ -403,6 +406,45 @@ def a_minority_finalizes_nothing(h, verify):
                 yield f"{due['chain']} #{due['number']} became final without a quorum"
 
 
+@promise(30)
+def nothing_that_exists_is_denied(h, verify):
+    for e in h.asked(r"/v1/blocks/\w+(/proof|/ruling|/bundle)?|/v1/chains/\w+"):
+        if e["status"] == 410:
+            yield f"expired within minutes: {brief(e)}"
+        # Only saved blocks' bundles and registered chains are asked for, but for NO_BLOCK.
+        exists = e["path"].endswith("/bundle") or "/chains/" in e["path"]
+        if e["status"] == 404 and exists and block_of(e) != NO_BLOCK:
+            yield f"denied: {brief(e)}"
+        if e.get("lied_to"):
+            if e["status"] != (404 if block_of(e) == NO_BLOCK else 200):
+                yield f"while a third lied: {brief(e)}"
+            elif e["status"] == 200 and "stage" in (e["got"] or {}):
+                if (e["got"]["id"], e["got"]["header"]) != (block_of(e), h.finals[block_of(e)]):
+                    yield f"another block's status: {brief(e)}"
+
+
+@promise(31)
+def restored_chunks_are_real(h, verify):
+    for e in h.asked(r"/v1/blocks/\w+/bundle"):
+        if e.get("fewest") and e["status"] != 200:
+            yield f"the fewest holders cannot rebuild it: {brief(e)}"
+
+
+@promise(32)
+def the_disabled_do_no_more(h, verify):
+    lines = {status["id"]: status["timeline"] for _, status in h.statuses if status.get("timeline")}
+    ended, since = {d["id"]: d for _, d in disputes(h) if d["outcome"] != "open"}, {}
+    for d in sorted(ended.values(), key=lambda d: d["ended_ms"]):
+        losers = {"valid": [d["accuser"]], "invalid": lines.get(d["id"], {}).get("backers", ())}
+        for loser in losers.get(d["outcome"], ()):
+            since.setdefault(loser, d["ended_ms"])
+    deeds = [(i, line["included_ms"], f"backed {block}") for block, line in lines.items() for i in line["backers"]]
+    deeds += [(d["accuser"], d["opened_ms"], f"accused {d['id']}") for d in ended.values()]
+    for i, when, deed in deeds:
+        if when > since.get(i, math.inf):
+            yield f"v{i} {deed} at {when}, but was disabled at {since[i]}"
+
+
 @promise(0)
 def the_run_tested_something(h, verify):
     outcomes = {d["outcome"] for _, d in disputes(h)}
@@ -413,6 +455,8 @@ def the_run_tested_something(h, verify):
         "a block after the invalid one": any(f["chain"].startswith("forged") for f in h.finals.values()),
         "a false dispute": "valid" in outcomes or not accusers,
         "a final block of 5 MiB": any(f["bundle_bytes"] == rules.MAX_BYTES for f in h.finals.values()),
+        "a lie to a gateway": h.of["lie"],
+        "a fetch from the fewest holders": any(e.get("fewest") for e in h.http),
         "an event": any(e["events"] for e in h.of["stream"]),
         **{
             f"a final block of {chain}": any(f["chain"] == chain for f in h.finals.values())
@@ -451,6 +495,8 @@ def figures(events):
         "wait_s while a quorum was there": spread(healthy for *_, healthy in all_waits),
         "back in sync after a fault, s": spread(b["t"] - u["t"] for u, b in back),
         "bundles compared, MiB": [len(bundles), sum(e["bytes"] for e in bundles) >> 20],
+        "of these, from the fewest holders": sum(bool(e.get("fewest")) for e in bundles),
+        "lies told to a gateway, questions to it": [len(h.of["lie"]), sum(bool(e.get("lied_to")) for e in h.http)],
         "proofs verified": len(h.proofs),
         "events": sum(len(e["events"]) for e in h.of["stream"]),
         "relay height": max((e["got"]["height"] for e in h.answers("/v1/status")), default=0),

@@ -35,7 +35,10 @@ def invalid_made_final(events):
 
 
 def late_proof(events):
-    [e for e in answers(events, "/proof") if e.get("producer")][-1]["t"] += 61
+    """All that follows is late too, or the wait would run into the faults of the final sweep."""
+    proof = [e for e in answers(events, "/proof") if e.get("producer")][-1]
+    for event in events[events.index(proof) :]:
+        event["t"] += 61
 
 
 def slow_when_calm(events):
@@ -65,6 +68,17 @@ def chunks_stay_missing(events):
         e["got"]["validator"]["chunks_missing"] = 1
 
 
+def marked(events, note):
+    return [e for e in of(events, "http") if e.get(note)]
+
+
+def disabled_backer(events):
+    statuses = [e["got"] for e in answers(events, r"/blocks/\w+$", at=".*") if e["got"]["timeline"]]
+    guilty = next(s for s in statuses if s["stage"] == "invalid")["timeline"]["backers"]
+    for status in statuses:
+        status["timeline"]["backers"] = guilty
+
+
 TAMPERINGS = [
     (0, "the run stops early", lambda r: r.remove(of(r, "finished")[0])),
     (1, "other bytes", lambda r: last(r, "/bundle").update(sha256=OTHER)),
@@ -90,6 +104,10 @@ TAMPERINGS = [
     (18, "a validator dies", lambda r: r.append(dict(kind="died", at="v0", code=70, t=r[-1]["t"]))),
     (18, "chunks stay missing", chunks_stay_missing),
     (19, "final without a quorum", final_without_quorum),
+    (30, "a gateway believes a third", lambda r: marked(r, "lied_to")[0].update(status=404)),
+    (30, "expired early", lambda r: answers(r, "/bundle")[0].update(status=410)),
+    (31, "a restored chunk is not there", lambda r: marked(r, "fewest")[-1].update(status=503)),
+    (32, "a disabled validator backs", disabled_backer),
 ]
 
 
