@@ -9,13 +9,13 @@ import traceback
 
 import attackers
 import clients
-from impostors import NO_BLOCK, Impostors
+from impostors import NO_BLOCK, Impostors, lies_about
 from network import Network, at_once
 from record import Record
 
 PATIENCE_S = 90
 ATTACKERS_INTERVAL_MS = 1000
-LIED_ABOUT = 24
+LIED_ABOUT = 30
 
 
 def drive(binaries, folder, plan):
@@ -216,9 +216,7 @@ def sweep(net):
 
     at_once(last_word, net.honest, 4)
     gone = [net.validators[i] for i in net.plan.gone_at_last]
-    net.record.add("fault", action="kill", victims=[validator.name for validator in gone])
-    for validator in gone:
-        validator.kill()
+    kill(net, gone)
     left = [validator for validator in net.honest if validator not in gone]
 
     def fetch(job):
@@ -243,27 +241,35 @@ def sweep(net):
         enumerate(sorted(set(net.saved) - final)),
         8,
     )
-    in_order = [block for block in in_order if block]
-    lie_to_a_gateway(net, left, in_order)
-    leave_the_fewest(net, left, in_order)
+    dwindle(net, left, [block for block in in_order if block])
 
 
-def lie_to_a_gateway(net, left, blocks):
-    """A third of the validators' addresses deny final blocks, or answer with another's."""
-    dead = [validator for validator in net.validators if validator not in left]
-    net.record.add("fault", action="kill", victims=[f"v{i}" for i in net.plan.liars])
-    for validator in dead:
-        validator.kill()
+def dwindle(net, left, blocks):
+    """A third of the addresses lie to a gateway, while the honest validators dwindle to none."""
+    kill(net, [net.validators[i] for i in net.plan.liars])
     chosen = blocks[:: max(1, len(blocks) // LIED_ABOUT)]
-    lies = {block: ("unknown", "expired", chosen[i - 1])[i % 3] for i, block in enumerate(chosen)}
-    impostors = Impostors(net.record, dead, left[0], lies)
-    # No reader asks this gateway, so it has nothing to remember.
-    gateway = net.gateways["h-twins"]
-    paths = [f"/v1/blocks/{block}{part}" for block in [*chosen, NO_BLOCK] for part in ("", "/proof", "/bundle")]
+    dead = [validator for validator in net.validators if validator not in left]
+    impostors = Impostors(net.record, dead, left[0], lies_about(chosen, left[0]))
+
+    def ask(blocks, honest):
+        # No reader asks this gateway, so it has nothing to remember.
+        gateway = net.gateways["h-twins"]
+        paths = [f"/v1/blocks/{block}{part}" for block in blocks for part in ("", "/proof", "/bundle")]
+        at_once(lambda path: net.record.http(gateway, path, timeout=30, lied_to=True, honest=honest), paths, 8)
+
     try:
-        at_once(lambda path: net.record.http(gateway, path, timeout=30, lied_to=True), paths, 4)
+        ask([*chosen[6:], NO_BLOCK], honest=True)
+        kill(net, leave_the_fewest(net, left, blocks))
+        # Until now the gateway may have happened to ask only honest ones.
+        ask(chosen[:6], honest=False)
     finally:
         impostors.stop()
+
+
+def kill(net, validators):
+    net.record.add("fault", action="kill", victims=[validator.name for validator in validators])
+    for validator in validators:
+        validator.kill()
 
 
 def leave_the_fewest(net, left, blocks):
@@ -272,9 +278,7 @@ def leave_the_fewest(net, left, blocks):
     repaired = {f"v{i}" for action, victims, *_ in faults if action in ("wipe", "rollback") for i in victims}
     ranked = sorted(left, key=lambda validator: validator.name not in repaired)
     few, rest = ranked[: n - 2 * (n // 3)], ranked[n - 2 * (n // 3) :]
-    net.record.add("fault", action="kill", victims=[validator.name for validator in rest])
-    for validator in rest:
-        validator.kill()
+    kill(net, rest)
 
     def fetch(job):
         turn, block = job
@@ -283,3 +287,4 @@ def leave_the_fewest(net, left, blocks):
         net.record.http(others[turn % len(others)], f"/v1/blocks/{block}/bundle", timeout=30, fewest=True)
 
     at_once(fetch, enumerate(blocks), 16)
+    return few

@@ -3,31 +3,35 @@
 import http.client
 import http.server
 import json
-import re
 import threading
 
 NO_BLOCK = "5a" * 32
 EXPIRED = {"type": "urn:lattice:problem:expired", "title": "expired", "status": 410, "code": "expired", "detail": "gone"}
 
 
+def lies_about(blocks, honest):
+    """The false answer for each path: "unknown", "expired", or what is true of another block."""
+    lies = {}
+    for i, block in enumerate(blocks):
+        for part in ("", "/proof", "/ruling", "/bundle"):
+            if i % 3 == 0:
+                lie = 410, "application/problem+json", json.dumps(EXPIRED).encode()
+            else:
+                lie = borrowed(honest, f"/v1/blocks/{NO_BLOCK if i % 3 == 1 else blocks[i - 1]}{part}")
+            lies[f"/v1/blocks/{block}{part}"] = lie
+    return lies
+
+
 class Impostors:
-    """`lies` maps a block to "unknown", "expired", or another block whose answers pass for its own."""
+    """Where they have no lie, they repeat what an honest validator says."""
 
     def __init__(self, record, dead, honest, lies):
-        def answer(path):
-            block = re.match(r"/v1/blocks/(\w+)", path)
-            lie = block and lies.get(block[1])
-            if lie:
-                record.add("lie", path=path, lie=lie)
-                if lie == "expired":
-                    return 410, "application/problem+json", json.dumps(EXPIRED).encode()
-                path = path.split("?")[0].replace(block[1], NO_BLOCK if lie == "unknown" else lie)
-            return borrowed(honest, path)
-
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
+                if lie := lies.get(self.path.split("?")[0]):
+                    record.add("lie", path=self.path, status=lie[0])
                 try:
-                    status, kind, body = answer(self.path)
+                    status, kind, body = lie or borrowed(honest, self.path)
                     self.send_response(status)
                     self.send_header("Content-Type", kind)
                     self.send_header("Content-Length", str(len(body)))
@@ -39,7 +43,10 @@ class Impostors:
             def log_message(self, *_):
                 pass
 
-        self.servers = [http.server.ThreadingHTTPServer(validator.address, Handler) for validator in dead]
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 128
+
+        self.servers = [Server(validator.address, Handler) for validator in dead]
         for server in self.servers:
             threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
 
@@ -50,8 +57,7 @@ class Impostors:
 
 
 def borrowed(server, path):
-    """An honest server's answer, so that a lie has the right form."""
-    connection = http.client.HTTPConnection(*server.address, timeout=10)
+    connection = http.client.HTTPConnection(*server.address, timeout=30)
     try:
         connection.request("GET", path)
         answer = connection.getresponse()

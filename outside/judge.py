@@ -385,10 +385,12 @@ def everything_recovers_by_itself(h, verify):
             yield f"an alarm: {brief(e)}"
     whole = [e for e in h.answers("/v1/status") if e["at"] in h.honest and e["got"]["synced"]]
     whole = [e for e in whole if not e["got"]["validator"]["chunks_missing"]]
+    # The kills at the end come after everybody is whole, and excuse nobody.
+    faults = [e for e in h.of["fault"] if all(e["t"] < over["t"] for over in h.of["load-over"])]
     for undone in h.of["undone"]:
         start, end = undone["t"], undone["t"] + WHOLE_AGAIN_S
         for name in h.honest.intersection(undone["victims"]):
-            struck = any(name in e["victims"] and start < e["t"] < end for e in h.of["fault"])
+            struck = any(name in e["victims"] and start < e["t"] < end for e in faults)
             if not struck and not any(e["at"] == name and start < e["t"] < end for e in whole):
                 yield f"{name} still lacked chunks {WHOLE_AGAIN_S} s after it came back at {start} s"
 
@@ -416,7 +418,8 @@ def nothing_that_exists_is_denied(h, verify):
         if e["status"] == 404 and exists and block_of(e) != NO_BLOCK:
             yield f"denied: {brief(e)}"
         if e.get("lied_to"):
-            if e["status"] != (404 if block_of(e) == NO_BLOCK else 200):
+            right = 404 if block_of(e) == NO_BLOCK else 200
+            if e["status"] not in ((right,) if e["honest"] else (right, 503)):
                 yield f"while a third lied: {brief(e)}"
             elif e["status"] == 200 and "stage" in (e["got"] or {}):
                 if (e["got"]["id"], e["got"]["header"]) != (block_of(e), h.finals[block_of(e)]):
