@@ -38,7 +38,7 @@ through 13 validators in 20 minutes, twice:
 So 30 MB is what the allocator keeps after large bundles, and that levels off. The second run
 used 8% more CPU, though on another machine, and we changed nothing. The rest is 200 to 400 bytes a block, which fits the four index entries
 that a block has while it is retained. Handles fit too: a store keeps each of its segments open.
-Both should stop growing when retention ends. **No network has run for the day that would show it.**
+Both should stop growing when retention ends, we thought. [That was half right.](#the-hour-again-with-blocks-that-expire)
 
 By the plot, a wiped validator's repair took under a minute early on, and about three at the end. It
 grows with what is retained.
@@ -49,6 +49,56 @@ The first hour, on 02d6b2c, **failed**: after 55 minutes a restarted validator f
 and stopped. The drill chose ports from 16,384 up, and that machine gives those to outgoing
 connections. Four shorter drills had failed to start for the same reason. Ports now lie below
 16,384. That hour's blocks all became final too, and its table was within 7 MB of this one.
+
+## The hour again, with blocks that expire
+
+To test that guess, the same scenario ran twice more, side by side on two 8-core virtual machines:
+with the usual 24 hours, and with `--retention-ms 600000`. Chunks, verdicts and relay blocks then last
+10 minutes and proofs 20, so from minute 25 as much goes as comes. The code was 881c21d with that
+option added, and so from before [repair was rewritten](repair.md).
+
+![The hour with a retention of 10 minutes](churn-expiring.svg)
+
+| medians in minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| handles, 24 h | 55 | 56 | 57 | 59 | 59 | 61 |
+| handles, 10 min | 89 | 159 | 186 | 190 | 191 | 190 |
+| disk in MB, 24 h | 20 | 56 | 89 | 123 | 159 | 195 |
+| disk in MB, 10 min | 21 | 52 | 54 | 54 | 56 | 58 |
+| memory of the honest in MB, 24 h | 60 | 70 | 73 | 78 | 78 | 80 |
+| memory of the honest in MB, 10 min | 60 | 69 | 71 | 72 | 72 | 76 |
+| the wait's p99 in s, 24 h | 2.8 | 2.8 | 2.6 | 2.8 | 2.7 | 2.6 |
+| the wait's p99 in s, 10 min | 2.9 | 2.7 | 2.1 | 2.3 | 2.7 | 2.9 |
+
+In both, all 14,880 honest blocks became final, and none waited 5 s.
+
+**The wait is level, and so are the handles once blocks expire.** A segment spans a 24th of the
+retention, so the short run shows in 25 minutes the handles that a real network should reach in two
+days. The disk stays between 52 and 58 MB.
+
+**Memory is not shown to be level.** Expiry takes away only part of the creep. Honest processes over
+half an hour old ended at 81 MB rather than 90. One of the four longest-lived stayed near 77 MB from
+minute 15 on, but the other three still gained 2 to 7 MB every ten minutes. (The column "never
+restarted" above flatters: three of its four are the liars, whom no fault hits.)
+
+So `hurried.toml` ran once more, on a busy machine: 12,250 blocks in ten minutes, a retention of 20 s,
+and glibc giving memory back. From minute 6, when handles and disk were flat, the mean was 62.4, 61.7,
+62.4, 63.5 and 63.4 MB. That is about what it was without expiry, so the indexes are not the main
+cause. It looks like the allocator settling, but a leak of some 200 bytes a block would look the same.
+We found none, and took no heap profile. That, or a run of a day, is the next step.
+
+### What failed
+
+The run with 24 hours passed. **The short one failed its audit.** Nothing was lost: no block was gone
+within 625 s of being saved or final. But nine blocks that were saved and never included, all over 14
+minutes old, answered 503 "too few of its holders answer" for as long as the audit asked, and not
+"expired" or "unknown". We put that down to wiped validators: repair gave such a block a new life, so
+one holder still had a chunk that all the others had deleted.
+
+The audit stayed as it is. Repair no longer gives a new life (387ce7c). The first 450 s of the scenario,
+with a wipe each minute and a retention of 90 s, ran once on each side of that: the old code failed
+in the same way on six blocks, and the new code passed. **The hour was not repeated on the new code.**
+Such a block can probably still answer 503 for a few minutes, while its holders delete it one by one.
 
 ## The new scenarios
 

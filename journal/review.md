@@ -82,7 +82,10 @@ The holes were all things that nobody was waiting for.
 | Without a word: lost blocks when over a third were faulty; an `[expect]` line with nothing to measure; a tape that was full or torn. | They pass, but the report lists them as `unchecked`. | `drill/audit`, but for the tapes |
 | In the simulator, any panic of a validator whose disk had failed at some time. The excuse dated from when the engine had a journal on disk. | Nothing excuses a panic. | seeds 1000 to 1599 pass |
 
-None of these was hiding a bug in any run that we made afterwards.
+None of the new checks fired in `smoke`, `flapping`, `interrupted-trials` or `amnesia`. Three of those
+runs did fail, on their waits, at low priority beside networks of 600: `interrupted-trials` once (391 of
+510 final) and `amnesia` twice (longest waits of 60 and 79 s). Even encoding a block then took up to
+10 s. Both passed when they got CPU, with longest waits of 17 and 35 s.
 
 The explorer called the time since inclusion "the wait", which is kinder than a drill's, and now
 says what it is. Relay blocks were kept for an hour even under a shorter retention.
