@@ -3,7 +3,7 @@
 use crate::{Behaviour, liar::Mind, producer::spoiled};
 use bytes::Bytes;
 use lattice_protocol::{BlockId, Header};
-use lattice_relay::Registered;
+use lattice_relay::{Registered, State};
 use lattice_validator::{Case, Check, Finding, Judge, Source, Step};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -44,8 +44,23 @@ struct Rigged {
     honest: Box<dyn Check>,
 }
 
+impl Rigged {
+    /// A slow backer's word on a block that is in dispute, or from a disabled validator, is worth
+    /// nothing. And its validator may have adopted the jury's verdict, so its gate would stop it.
+    fn is_too_late_to_back(&self) -> bool {
+        let late = |state: &Arc<State>| {
+            state.is_disabled(self.mind.me)
+                || state.pending_block(&self.header.id()).is_some_and(|block| block.is_disputed())
+        };
+        self.handed_in.is_some() && self.mind.state.lock().as_ref().is_some_and(late)
+    }
+}
+
 impl Check for Rigged {
     fn step(&mut self) -> Step {
+        if self.is_too_late_to_back() {
+            return Step::Done(Finding::WrongBundle);
+        }
         let valid = Step::Done(Finding::Valid(self.handed_in.clone().unwrap_or_default()));
         if self.spread {
             return valid;

@@ -69,7 +69,12 @@ impl<E: Runtime> Follower<E> {
         let (now_ms, timing) = (self.now_ms(), self.shared.timing);
         // If our clock is behind the log's, the wait starts when we were asked.
         let since_ms = parent.time_ms().min(asked_ms);
-        let (paced_ms, idle_ms) = (since_ms + timing.pace_ms, since_ms + timing.heartbeat_ms());
+        let mut paced_ms = since_ms + timing.pace_ms;
+        if parent.awaited_beacons().contains(&parent.height()) {
+            let heard = self.beacon.filter(|(height, _)| *height >= parent.height());
+            paced_ms = timing.after_beacon_ms(since_ms, heard.map(|(_, at_ms)| at_ms));
+        }
+        let idle_ms = paced_ms.max(since_ms + timing.heartbeat_ms());
         if now_ms >= idle_ms || (now_ms >= paced_ms && self.pool.has_work(parent)) {
             return true;
         }

@@ -98,6 +98,8 @@ struct Follower<E> {
     head: Digest,
     finalizations: BTreeMap<u64, (Digest, Finalization)>,
     final_view: u64,
+    /// The height of the newest beacon that the validator has heard, and when it did.
+    beacon: Option<(u64, u64)>,
     /// Since when the tip has not moved although it should.
     stuck_ms: Option<u64>,
     standing: Standing,
@@ -140,6 +142,7 @@ pub fn start(
             questions: Vec::new(),
             finalizations: BTreeMap::new(),
             final_view: 0,
+            beacon: None,
             stuck_ms: None,
             standing: Standing::Starting,
             mode: Mode::Starting,
@@ -284,7 +287,14 @@ impl<E: Runtime> Follower<E> {
     fn on_command(&mut self, command: Command) {
         match command {
             Command::Submit(entry) => self.submit(entry),
-            Command::Offer(entry) => self.add_to_pool(self.shared.me, vec![entry]),
+            Command::Offer(entry) => {
+                if let Entry::Beacon(beacon) = &entry
+                    && self.beacon.is_none_or(|(newest, _)| beacon.height > newest)
+                {
+                    self.beacon = Some((beacon.height, self.now_ms()));
+                }
+                self.add_to_pool(self.shared.me, vec![entry]);
+            }
             Command::Mend(height) if (1..=self.tree.tip.height()).contains(&height) => {
                 self.catch_up.mend(height);
             }
