@@ -111,6 +111,7 @@ impl<'a> Draft<'a> {
     pub fn finish(mut self) -> Applied {
         self.end_disputes();
         self.certify();
+        self.open_first_levels();
         self.escalate();
         self.finalize();
         self.state.forget_old_books();

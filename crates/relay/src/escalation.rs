@@ -30,6 +30,9 @@ pub struct Tuning {
     pub raise_margin: usize,
     /// The reserve reaches up to the level that has this margin.
     pub reserve_margin: usize,
+    /// New blocks get no reserve if that of all waiting blocks would be more claims than this for
+    /// each millisecond of the pace. Every leader is sent them, and must look at each.
+    pub reserved_per_ms: usize,
     /// Reserves are called until a block has this many claims more than it needs.
     pub spare_claims: usize,
     /// Up to this pace, reserves are not called while claims are in flight. A slower log seldom cuts
@@ -60,6 +63,7 @@ impl Default for Tuning {
             first_margin: 0,
             raise_margin: 16,
             reserve_margin: 38,
+            reserved_per_ms: 4,
             spare_claims: 2,
             fast_pace_ms: 400,
             doubt_margin: 36,
@@ -114,19 +118,20 @@ fn level_for(roster: &Roster, level: Level, have: usize, answerers: usize, margi
 }
 
 impl State {
-    /// The level and the reserve of a block that is included now.
-    pub(crate) fn first_levels(&self, roster: &Roster, block: &Pending) -> (Level, Level) {
+    /// The level and the reserve of a block that is included now, if `waiting` blocks lack approval.
+    fn first_levels(&self, roster: &Roster, block: &Pending, waiting: usize) -> (Level, Level) {
         let answerers = self.answerers(roster, block);
         let margin = self.tuning.first_margin + self.doubt(roster, answerers);
         let lean = level_for(roster, 0, 0, answerers, margin);
+        let cheap = (self.tuning.cheap_checks * 100 / answerers).min(TRANCHES.into()) as Level;
+        let wide = lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap));
         let check_ms = 1 + block.cost_ms + block.header.body.bundle_bytes / FETCHED_BYTES_PER_MS;
-        let affordable =
-            usize::from(lean) + 100 * self.tuning.cheap_ms / check_ms as usize / answerers;
-        let cheap = (self.tuning.cheap_checks * 100 / answerers)
-            .min(affordable)
-            .min(TRANCHES.into()) as Level;
-        let level = lean.max(level_for(roster, 0, 0, answerers, SURE).min(cheap));
-        (level, level_for(roster, 0, 0, answerers, self.tuning.reserve_margin).max(level))
+        let affordable = 100 * self.tuning.cheap_ms / check_ms as usize / answerers;
+        let level = wide.min(lean + affordable.min(TRANCHES.into()) as Level);
+        let reserve = level_for(roster, 0, 0, answerers, self.tuning.reserve_margin).max(level);
+        let reserved = usize::from(reserve - level) * block.tickets / 100;
+        let most = self.tuning.reserved_per_ms * roster.params().pace_ms as usize;
+        if waiting * reserved <= most { (level, reserve) } else { (wide, wide) }
     }
 
     /// Whether answers to some block have stopped coming. While they flow they bring relay blocks
@@ -217,6 +222,17 @@ impl State {
 }
 
 impl Draft<'_> {
+    /// Gives this height's new blocks their levels, once it is known how many they are.
+    pub fn open_first_levels(&mut self) {
+        let (height, state) = (self.state.height(), &mut self.state);
+        let waiting = state.pending().filter(|block| !block.approved).count();
+        for serial in state.serials(|block| block.height == height) {
+            let levels = state.first_levels(self.roster, &state.pending[&serial], waiting);
+            let block = state.edit_pending(serial);
+            (block.level, block.reserve) = levels;
+        }
+    }
+
     pub fn escalate(&mut self) {
         let (state, roster) = (&mut self.state, self.roster);
         let mut judged = Vec::new();

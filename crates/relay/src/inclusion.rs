@@ -134,8 +134,7 @@ impl Draft<'_> {
         }
 
         let state = &mut self.state;
-        let mut block = Pending::new(state, candidate);
-        (block.level, block.reserve) = state.first_levels(self.roster, &block);
+        let block = Pending::new(state, candidate);
         let time_ms = state.time_ms;
         let chain = state.edit_chain(&candidate.header.body.chain);
         chain.included = candidate.header.body.tip();

@@ -45,7 +45,12 @@ fn a_jam_turns_the_throttle_on_and_its_end_turns_it_off() {
         world.require(!is_throttled(world), "a healthy network refuses nothing");
         world.producers.iter().for_each(|producer| producer.retire());
         (2..4).for_each(|validator| world.machine(validator).pause());
-        world.expect("the throttle is on", 15_000, is_throttled).await;
+        world.run_for(13_000).await;
+        world.require(!is_throttled(world), "an outage is no overload");
+        world.machine(0).pause();
+        world.run_for(1000).await;
+        world.machine(0).resume();
+        world.expect("the throttle is on once timers are late", 1000, is_throttled).await;
         (2..4).for_each(|validator| world.machine(validator).resume());
         world.expect("every block is final", 30_000, |world| world.checker().is_settled()).await;
         world.expect("the throttle is off", 15_000, |world| !is_throttled(world)).await;

@@ -86,7 +86,9 @@ pub fn run(material: &Material, world: &World, log: &Log, tuning: Tuning) -> Str
     let roster = &material.net.roster;
     // All the logs share one genesis, and so its pace.
     let is_fast = log.pace_ms <= u64::from(tuning.fast_pace_ms);
-    let tuning = Tuning { fast_pace_ms: if is_fast { u32::MAX } else { 0 }, ..tuning };
+    let fast_pace_ms = if is_fast { u32::MAX } else { 0 };
+    let reserved_per_ms = tuning.reserved_per_ms * log.pace_ms as usize / 1000;
+    let tuning = Tuning { fast_pace_ms, reserved_per_ms, ..tuning };
     let state = State::genesis_tuned(roster, tuning).expect("toy chains");
     let mut run = Run {
         material,

@@ -111,3 +111,11 @@ fn a_fast_log_calls_nobody_while_claims_are_still_pouring_in() {
     assert_eq!(draw.propose(draw.claims(&[early, draw.reserves.clone()].concat())).len(), 30);
     assert!(draw.propose(draw.claims(&draw.reserves)).len() > 30, "no more have come");
 }
+
+#[test]
+fn a_crowd_of_blocks_gets_no_reserve() {
+    let mut net = Net::new(600, 20);
+    let candidate = |index| crate::entry(net.candidate(net.header(&chain(index), 0)));
+    net.step(&Vec::from_iter((0..20).map(candidate)));
+    assert!(net.state.pending().all(|block| block.level > 0 && block.reserve == block.level));
+}

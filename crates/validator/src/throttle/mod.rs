@@ -19,8 +19,9 @@ const SPAN: u64 = 12;
 const LEAST_ALLOWANCE: u64 = 8;
 /// A block that the log has passed over this often is not waiting for the log. It may be invalid.
 const UNINCLUDED_HEIGHTS: u64 = 8;
-/// Timers that have been this late show a machine that is short of CPU.
-const STARVED_MS: u64 = 100;
+/// It takes timers that have been this late to turn the throttle on, and this late to keep it on.
+const STARVED_MS: u64 = 600;
+const STRAINED_MS: u64 = 100;
 /// The allowance may open at any moment, so nobody is sent away for long.
 const RETRY_MS: [u64; 2] = [500, 2000];
 
@@ -143,14 +144,16 @@ impl Throttle {
             let kept_ms = if is_on { 4 * span_ms } else { span_ms };
             !flow.under_way.is_empty() || now < flow.served_at + kept_ms
         });
-        // Silent leaders stop the log too, but leave the machine idle.
-        let choked = starved_ms > STARVED_MS && now > state.time_ms() + span_ms * 2 / 5;
+        let lags = now > state.time_ms() + span_ms * 2 / 5;
         // A few chains can be late by themselves.
         let is_late = |seen: &Seen| now >= seen.at + span_ms;
         let working = || self.flows.values().filter(|flow| !flow.in_vain);
         let late = working().filter(|flow| flow.counted().any(is_late));
-        let jammed = choked || late.count() * 2 > working().count();
-        if (is_on || jammed) && self.under_way() * 2 > self.allowance() {
+        // Outages, disputes and slow checks make blocks late too. But then the log has the CPU that
+        // it needs, and its own bound on the backlog is fairer and lets chains catch up sooner.
+        let jammed = starved_ms > STARVED_MS && (lags || late.count() * 2 > working().count());
+        if (jammed || is_on && starved_ms > STRAINED_MS) && self.under_way() * 2 > self.allowance()
+        {
             self.needed_at = Some(now);
         }
         self.needed_at.take_if(|at| now >= *at + span_ms);

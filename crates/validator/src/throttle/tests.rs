@@ -16,6 +16,8 @@ struct Model {
     chains: Vec<(Tip, u64)>,
     unincluded: Vec<Header>,
     refusals: usize,
+    /// How late timers are while the capacity is limited.
+    strain_ms: u64,
 }
 
 impl Model {
@@ -25,7 +27,7 @@ impl Model {
         let origin = |index| (net.state.chain(&chain(index)).unwrap().included, 0);
         let (chains, second) = ((0..CHAINS).map(origin).collect(), 1);
         let throttle = Throttle::new(net.roster.params(), 0);
-        Self { net, throttle, second, chains, unincluded: Vec::new(), refusals: 0 }
+        Self { net, throttle, second, chains, unincluded: Vec::new(), refusals: 0, strain_ms: 1000 }
     }
 
     /// A second in which producers hand in all that they can, and the log stands still.
@@ -52,7 +54,7 @@ impl Model {
     /// Seconds with a relay block each, which approves the oldest `capacity` blocks.
     fn run(&mut self, seconds: u64, capacity: usize) {
         for _ in 0..seconds {
-            self.offer(0);
+            self.offer(if capacity == usize::MAX { 0 } else { self.strain_ms });
             let net = &mut self.net;
             let drawn = net.state.pending().filter(|block| block.beacon.is_some());
             let checks = |serial| net.checks(serial, &net.drawn(serial));
@@ -112,7 +114,7 @@ fn overload_is_refused_and_shared_and_soon_over() {
 #[test]
 fn a_starved_machine_does_not_wait_for_blocks_to_be_late() {
     let mut model = Model::new();
-    (0..10).for_each(|_| model.offer(500));
+    (0..10).for_each(|_| model.offer(1000));
     assert!(model.under_way() <= CHAINS, "{} are under way", model.under_way());
 }
 
@@ -146,8 +148,15 @@ fn blocks_that_are_spread_and_never_included_hold_up_nobody() {
     assert_eq!(model.refusals, 0);
 
     // Nor can they keep the throttle shut, once something else has shut it.
-    (0..20).for_each(|_| model.offer(0));
+    (0..20).for_each(|_| model.offer(1000));
     assert!(model.throttle.is_on());
     (0..40).for_each(|_| spread_in_vain(&mut model));
     assert!(!model.throttle.is_on());
+}
+
+#[test]
+fn slow_checks_alone_are_left_to_the_logs_own_bound() {
+    let mut model = Model { strain_ms: 200, ..Model::new() };
+    model.run(60, 1);
+    assert!(model.under_way() > 100 && model.refusals == 0);
 }
