@@ -7,6 +7,22 @@ commit, in turn, three times:
     cargo build --release -p lattice-cli
     target/release/lattice drill scenarios/steady.toml
 
+## Against ad39552
+
+On an otherwise idle machine with 32 cores (AMD EPYC). These are all the runs, in their order, and each passed.
+
+| commit | pace | p50 | p99 | longest | cores in all | Mbit/s out | checks a block |
+|---|---|---|---|---|---|---|---|
+| baseline | 234 | 0.53 | 2.64 | 3.65 | 20.3 | 25.4 | 60.2 |
+| ad39552 | 200 | 0.43 | 1.70 | 1.86 | 17.5 | 18.8 | 53.9 |
+| baseline | 234 | 0.52 | 2.16 | 2.38 | 19.2 | 25.1 | 60.1 |
+| ad39552 | 200 | 0.43 | 1.65 | 1.78 | 16.9 | 18.3 | 53.9 |
+| baseline | 234 | 0.51 | 2.15 | 2.31 | 19.2 | 25.4 | 60.2 |
+| ad39552 | 200 | 0.42 | 1.68 | 1.76 | 17.0 | 18.5 | 54.0 |
+
+The medians fell by 22% for the p99, 12% for CPU and 27% for traffic. The fall in the p99 is as large as the baseline's
+own spread, and its best run is 0.45 s behind our worst. Dear blocks now [get fewer checks](reserve.md#dear-blocks-start-lower).
+
 ## Against e1ab49b
 
 On an otherwise idle machine with 32 cores (AMD EPYC), with a relay block every 234 ms. These are all

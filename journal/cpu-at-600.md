@@ -103,3 +103,43 @@ A third whole `six-hundred`, on 9bc5a23 with no build running, missed as well: p
 between are in repair and in opening a store, which a healthy run should hardly touch, so we suspect
 the machine's varying speed, but have not shown it. Either way the margin is too thin: the scenario
 needs a real cut in CPU, and BLS and the kernel are the places to look.
+
+## The second cut
+
+On a quiet AMD machine of 32 cores the old code missed twice more (8.46, 8.77 and 7.01 s), so the
+margin was the trouble. This time the profile had call graphs, from 60 validators of the 600.
+
+| share of a validator's CPU | before | what we did |
+|---|---|---|
+| saved certificates | 14% | 4%: voters check their sum, and reuse the hash from their own receipt |
+| the engine's certificates | 9% | one shared Miller loop, and the hash from their own vote |
+| signing receipts | 7% | nothing |
+| sockets and their kernel time | 13% | fewer requests for chunks ([whole bundles](spreading-and-fetching.md)) |
+| the chains' rules | 9% | fewer checks ([the reserve](reserve.md)) |
+
+**The sum.** Random weights prove that each certificate is good alone, which nobody needs. The log needs
+to know that every listed holder signed, and a plain aggregate signature proves that, as all keys have
+proofs of possession. It saves two multi-exponentiations and all group checks but one. A leader still
+checks each, since it may leave any out. `apply_cost` went from 312 to 200 µs a candidate, with nothing cached.
+
+Together these took a short run from 23.3 cores to about 18.4, and we spent part of that on a faster pace.
+
+**The pace.** Short runs, one each, with the data in memory: 937 ms gave p50 2.10 and p99 3.29 s, 700 ms gave
+1.80 and 3.33 (then 1.67 and 2.77), and 550 ms gave 1.64 and 3.33, for a core more at each step. The slowest
+blocks wait for CPU, whatever the pace. We took 750 ms.
+
+**Waiting for the beacon.** On a full machine the next leader proposed just before the beacon came, so every
+other relay block drew nobody, at the full price. It now waits up to three quarters of a pace more. Held to
+18 cores, two pairs of short runs went from p99 11.5 and 7.4 s to 9.2 and 5.6 s. On 22 cores it made no
+difference (4.4 and 4.2 s). A fast log has several blocks under way by design, and does not wait.
+
+### What did not help
+
+- **Thin link-time optimisation, with Ed25519's AVX-512 code,** took 5 to 10% off applying a relay block,
+  which is about 2% of the whole. It slows every build, so we left it out. It was `lto = "thin"`, and
+  `--cfg curve25519_dalek_backend="avx512"`.
+- **Direct I/O.** Beside other work, `six-hundred` had a p99 of 12 to 21 s on the disk, and 3.3 s in memory.
+  We guessed that appending was to blame. But the disk was idle 70% of the time, while a thousand threads
+  stood in the kernel's write throttle (`rq_qos_wait`). Its few slots were probably held by neighbours'
+  starved threads. In a test with 600 writers, direct writes over zeros were no quicker than appends: 24 ms
+  against 22, mostly the wait for a CPU. So nothing was built. **Time a large drill only on a quiet machine.**

@@ -95,3 +95,33 @@ They wait for CPU, and a faster log takes it from them. The pace stays.
 - Opening a generous level for claims, and letting those who turn out not to be needed stand down,
   would bring 64 checks to about 52 (estimate), but every block would then wait for its slowest
   needed checker.
+
+## A step back
+
+After [the reserve](reserve.md) and [the throttle](overload.md), the three scenarios ran once more, on 67e4bc7.
+Two failed, and one of them **broke the 60 s promise**. Nothing wrong became final, and nothing was lost.
+
+| | p99 before | p99 | longest |
+|---|---|---|---|
+| `full-healthy` (limit 5.2) | 4.62 | **6.78** | 7.7 |
+| `full-150-down` (limit 12) | 6.59 | 8.14 | 9.4 |
+| `full-third-malicious` (limit 30) | 23.6 | **66.3** | **111** |
+
+The records point to three causes. They changed together, so we cannot say how much each did.
+
+- **The machines were slower.** The drill's own calibration gave 150,000 rounds a millisecond, against 188,000
+  before. The rules' cost is scaled to that, but the tunnels' and our own are not. With a third not answering,
+  the earlier machines cleared about 13 blocks a second of the 10 offered. Four fifths of that clears no
+  backlog, and this run's stayed at about 43 s to the end.
+- **Reserves swamped the leaders.** In the healthy run the beacon reached the log 1.16 s after inclusion, against
+  0.54. In the storm the log made 1 to 3 blocks in 10 s, against 4 to 6.
+- **The throttle was unfair.** The disputes turned it on, and the backlog kept it on. A chain that had fallen behind
+  was then let in one block at a time. Most chains' longest wait was 43 to 58 s, and one's was 111. Before, the
+  log's own bound had kept all chains within about 10 s of each other.
+
+71c41f7 gives a crowd of blocks no reserve, and turns the throttle on only when a validator is short of CPU. At
+full load that should restore the behaviour that was measured before, with cheaper signatures. **It has not been
+run on 64 machines:** we had no machine time left. That is the first thing to do. Note the calibration when you do,
+because on machines as slow as these the attack leaves almost no capacity to spare, whatever the code.
+
+Our mistake was to judge two changes by one-machine runs alone, and to leave the large run for last.

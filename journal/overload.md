@@ -69,6 +69,21 @@ the validators' priority, on a full machine, and the throttle was on for half of
 plainly it passed, with a p99 of 13.4 s on the 4.2 cores that it got, and the throttle came on once.
 On the final code and a quieter machine it passed with 4.1 s, and the sampled validators refused nothing.
 
+## Only for a shortage of CPU
+
+At first, late blocks alone turned the throttle on. That [did harm at full load](full-load.md#a-step-back), and it
+probably slowed recovery from outages: the outside check's longest wait went from 4.8 to 8.2 s. Now a validator's
+own timers must be 600 ms late too. The figures above are from before that. These are `six-hundred` for 36 s on 8
+cores, a third of what it needs, one run each:
+
+| | final | from due, p99 | saved to final, p50 and longest |
+|---|---|---|---|
+| no throttle (b4da4d0, dearer signatures) | 41 of 360 | never | |
+| turned on by lateness | 357 of 360 | 106 s | 14 s, 45 s |
+| only when starved (chosen) | 360 of 360 | 82 s | 29 s, **69 s** |
+
+So the network no longer collapses, but with so little CPU it still breaks the 60 s promise.
+
 ## What is left
 
 - The first five seconds of a surge get in, since they look like a healthy burst. At over ten times
@@ -77,5 +92,5 @@ On the final code and a quieter machine it passed with 4.1 s, and the sampled va
   coming in. The profile is flat then too: timers, polls and sockets. We suspect that views time out
   until the time-outs have grown, but did not show it.
 - Blocks still move in batches, about 20 s apart.
-- The allowance counts blocks, not their cost. If most working chains have very slow rules, they turn
-  the throttle on for the others too.
+- The allowance counts blocks, not their cost.
+- While it is on, a chain that finishes little may send little, so it is not quite fair.

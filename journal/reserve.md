@@ -57,6 +57,15 @@ on a machine that was also compiling:
 Lean costs small blocks a relay block at the median, and saves the large ones a third of their checks.
 So a first level is now widened only as far as 300 ms of CPU pays for, by the backers' figure and the size.
 
+## It hurt the full load
+
+We had tried it with at most 15 blocks to a beacon, and the model has no cost for a leader's work. On 64
+machines, with 60 blocks at once, [all three scenarios got worse](full-load.md#a-step-back), and the relay
+block with the beacon came 0.6 s later. Each leader was being sent 7,500 claims in place of 3,300, and under
+attack tens of thousands, again at each view. So reserves are now bounded by what a leader can read in one
+pace. At full load the blocks get none, and the level that they had before. The table above is from before
+that bound, which also takes the reserve from the model's aligned chains.
+
 ## What it does not help
 
 No-shows. Once a claim has gone quiet its replacements will too, so reserves are no longer called, and an
