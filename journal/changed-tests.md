@@ -19,5 +19,8 @@ the history of every test, checker and scenario up to 7559221. No scenario was e
 | **The outside check waits only for "synced"** after a fault that spares the disk (02dcbaf). | No. | **No.** Faults now come faster, which is harsher, but the 90 s in which to have every chunk again went with the wait. | The judge reads those 90 s from the record, counted from a validator's last fault. The recorded full run passes it. |
 | **The client's fuzzer rewords an assertion** (93f25a9). | No: it found a real bug, and the client was fixed. | Yes, it is the same condition. | Nothing. |
 | **A stalled upload keeps its seat** raced with the server's reading of the body. | Yes. | Yes, says a second reader (3dee775). It waits until the seat is taken, and asserts the same. It fails when the fair time is ignored, and when nobody is ever evicted. | Its wait had no end, so a seat that was never taken would have hung it. It now fails after a minute, which a third reader found no weaker. |
-| **A liar stops backing once the block is in dispute, or it is disabled,** after seed 702461. | Yes. A slow liar adopted the jury's "invalid", then finished its rigged backing, and its own gate stopped it. An honest backer would have found the same as the jury. | Yes: no check changed, and such a backing could no longer reach the log. | Nothing. |
+| **A liar stops backing once the block is in dispute, or it is disabled,** after seed 702461. | Yes. A slow liar adopted the jury's "invalid", then finished its rigged backing, and its own gate stopped it. An honest backer would have found the same as the jury. | Yes: no check changed, and such a backing could no longer reach the log. A second reader agrees. | Nothing. |
+| **The throttle's tests give it late timers** (71c41f7), as its rule now asks for them. | Outdated by the new rule. | **No,** said a second reader: two of them then passed on punctual timers alone. | Their timers are now late throughout. |
+| **The audit lets a block go after a short retention** (1234179). | Only for retentions shorter than a run. | At 24 hours, yes. **Otherwise no:** "unknown" was retried until the retention was over, and then excused. | The first such answer is the one that counts. |
+| **The outside check's last kills excuse nobody, and one tampering delays later events too** (aea1159). | New kills at the end had blunted both. | Yes, says a second reader. | Nothing. |
 | **Rotten twins count as damage** (0c6d301), after seed 501912. This changed the system, and only added to a test. | No. | Yes, says a second reader. The new assertion fails without the fix. | The fix was right but narrow: it needed both headers legible and at most ten bad bytes. [It is now wider.](store.md#what-one-sync-cannot-tell) |

@@ -25,7 +25,7 @@ impl State {
     }
 
     /// The block with this serial, if it can use this validator's ticket, and the ticket's book.
-    fn ticket_for(
+    pub(crate) fn ticket_for(
         &self,
         validator: ValidatorIndex,
         serial: Serial,

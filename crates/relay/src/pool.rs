@@ -220,7 +220,10 @@ impl Pool {
                 if let Entry::Claim(claim) = entry
                     && draft.state.reserve_tranche(&self.roster, claim).is_some()
                 {
-                    reserves.push(&**claim);
+                    match draft.state.is_forged(&self.roster, claim) {
+                        true => self.shun(state, from, kind),
+                        false => reserves.push(&**claim),
+                    }
                     continue;
                 }
                 match draft.push(entry) {

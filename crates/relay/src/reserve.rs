@@ -40,6 +40,12 @@ impl State {
         (tranche > block.level).then_some(tranche)
     }
 
+    /// A reserve's claim is counted before it goes on the log, so a leader must check it first.
+    pub(crate) fn is_forged(&self, roster: &Roster, claim: &Claim) -> bool {
+        let ticket = self.ticket_for(claim.validator, claim.serial);
+        ticket.is_ok_and(|(_, book)| !claim.opens(roster, book))
+    }
+
     /// Whether this relay block is cutting through the flow of a block's claims, which makes every
     /// draw look short. The blocks of one beacon are judged together, as their luck evens out.
     fn claims_are_in_flight(&self, roster: &Roster, block: &Pending) -> bool {
@@ -61,9 +67,7 @@ impl State {
     ) -> Vec<&'a Claim> {
         let mut blocks = BTreeMap::<Serial, BTreeMap<_, _>>::new();
         for claim in reserves {
-            if let Ok((_, tranche, book)) = self.vet_claim(roster, claim)
-                && claim.opens(roster, book)
-            {
+            if let Ok((_, tranche, _)) = self.vet_claim(roster, claim) {
                 blocks.entry(claim.serial).or_default().insert((tranche, claim.validator), claim);
             }
         }

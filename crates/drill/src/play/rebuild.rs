@@ -60,11 +60,10 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
     let rebuild = async |sent: &Sent| {
         let (id, block) = (sent.id, included.get(&sent.id));
-        match fetch(stage, sent, block.copied(), &last_success_ms).await {
+        let mut first_gone_ms = None;
+        match fetch(stage, sent, block.copied(), &last_success_ms, &mut first_gone_ms).await {
             Err(error) => {
-                // An expired block is known as such for one more retention, and then forgotten.
-                let gone = matches!(code(&error), Some(Expired | UnknownBlock));
-                let gone_ms = gone.then(|| stage.clock.now_ms());
+                let gone_ms = first_gone_ms.filter(|_| is_gone(&error));
                 Rebuild { id, bundle: Err(format!("{error:#}")), valid: None, gone_ms }
             }
             Ok(bundle) => {
@@ -92,11 +91,17 @@ fn code(error: &Error) -> Option<lattice_client::Code> {
     error.downcast_ref().and_then(lattice_client::Error::code)
 }
 
+/// An expired block is known as such for one more retention, and then forgotten.
+fn is_gone(error: &Error) -> bool {
+    matches!(code(error), Some(Expired | UnknownBlock))
+}
+
 async fn fetch(
     stage: &Stage,
     sent: &Sent,
     block: Option<&Included>,
     last_success_ms: &AtomicU64,
+    first_gone_ms: &mut Option<u64>,
 ) -> Result<Bytes> {
     let (net, clock) = (&stage.net, stage.clock);
     let from_ms = sent.retained_from_ms(block, clock.started_ms);
@@ -111,6 +116,9 @@ async fn fetch(
             Some(&source) => net.probe.bundle(source, sent.id).await,
             None => Err(anyhow!("no honest validator runs")),
         };
+        if fetched.as_ref().is_err_and(is_gone) {
+            first_gone_ms.get_or_insert(clock.now_ms());
+        }
         // "Expired" is never asked again: said too soon, it is a wrong answer.
         let answered = fetched.as_ref().err().is_none_or(|error| match code(error) {
             Some(UnknownBlock) => clock.now_ms() > until_ms,

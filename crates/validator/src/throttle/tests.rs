@@ -16,7 +16,7 @@ struct Model {
     chains: Vec<(Tip, u64)>,
     unincluded: Vec<Header>,
     refusals: usize,
-    /// How late timers are while the capacity is limited.
+    /// How late timers are while the log runs. Only the load can then turn the throttle off.
     strain_ms: u64,
 }
 
@@ -54,7 +54,7 @@ impl Model {
     /// Seconds with a relay block each, which approves the oldest `capacity` blocks.
     fn run(&mut self, seconds: u64, capacity: usize) {
         for _ in 0..seconds {
-            self.offer(if capacity == usize::MAX { 0 } else { self.strain_ms });
+            self.offer(self.strain_ms);
             let net = &mut self.net;
             let drawn = net.state.pending().filter(|block| block.beacon.is_some());
             let checks = |serial| net.checks(serial, &net.drawn(serial));
@@ -120,7 +120,7 @@ fn a_starved_machine_does_not_wait_for_blocks_to_be_late() {
 
 #[test]
 fn silent_leaders_and_a_busy_machine_cause_no_refusals() {
-    let mut model = Model::new();
+    let mut model = Model { strain_ms: 0, ..Model::new() };
     for _ in 0..3 {
         (0..7).for_each(|_| model.offer(0));
         model.run(5, usize::MAX);
@@ -159,4 +159,14 @@ fn slow_checks_alone_are_left_to_the_logs_own_bound() {
     let mut model = Model { strain_ms: 200, ..Model::new() };
     model.run(60, 1);
     assert!(model.under_way() > 100 && model.refusals == 0);
+}
+
+#[test]
+fn it_goes_off_when_the_timers_are_on_time_again() {
+    let mut model = Model::new();
+    model.run(60, 1);
+    assert!(model.throttle.is_on());
+    model.strain_ms = 0;
+    model.run(13, 1);
+    assert!(!model.throttle.is_on());
 }
