@@ -71,9 +71,8 @@ On the final code and a quieter machine it passed with 4.1 s, and the sampled va
 
 ## Only for a shortage of CPU
 
-At first, late blocks alone turned the throttle on. That [did harm at full load](full-load.md#a-step-back), and it
-probably slowed recovery from outages: the outside check's longest wait went from 4.8 to 8.2 s. Now a validator's
-own timers must be 600 ms late too. The figures above are from before that. These are `six-hundred` for 36 s on 8
+At first, late blocks alone turned the throttle on. That [did harm at full load](full-load.md#a-step-back). Now a
+validator's own timers must be 600 ms late too. The figures above are from before that. These are `six-hundred` for 36 s on 8
 cores, a third of what it needs, one run each:
 
 | | final | from due, p99 | saved to final, p50 and longest |
@@ -83,6 +82,10 @@ cores, a third of what it needs, one run each:
 | only when starved (chosen) | 360 of 360 | 82 s | 29 s, **69 s** |
 
 So the network no longer collapses, but with so little CPU it still breaks the 60 s promise.
+
+We also blamed the throttle for the outside check's longest wait, which had gone from 4.8 to 8.2 s. That was wrong:
+without it the wait was 8.6 s. After that outage the log is back in 2 s, and two gateways take 4 or 5 s more. Their
+retries are up to 8 s apart by then, which would fit, but we have not shown it.
 
 ## What is left
 
