@@ -92,4 +92,13 @@ milder attack than their files describe**, whatever the rule.
 
 Commit 9bc5a23 closed the gap. Our rule ran once against such stubborn liars, on e1ab49b with its
 `experiments/escalation/stubborn.patch`, which does the same in this scenario. The p99 was
-worse, 26 s, and every target was still met. The other rules and `cascade-heavy` were not run again.
+worse, 26 s, and every target was still met. Against those liars, both rules later ran three times
+in turn, on 67e4bc7 and an idle AMD EPYC:
+
+| `cascade` | longest wait | recovery | checks: mean, most |
+|---|---|---|---|
+| ours | 23.2, 24.8, 21.8 | 5.1, 7.0, 5.7 | 117, 204 |
+| Polkadot's rule | some never ended; 86 to 90 blocks took over 60 s | **70.8, 64.1, 68.4** | 268, 401 |
+
+Our command cut off the first lines of the failed runs, so their percentiles are lost. Both rules ran with the
+first, eager [throttle](overload.md).
