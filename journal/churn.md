@@ -100,6 +100,28 @@ with a wipe each minute and a retention of 90 s, ran once on each side of that: 
 in the same way on six blocks, and the new code passed. **The hour was not repeated on the new code.**
 Such a block can probably still answer 503 for a few minutes, while its holders delete it one by one.
 
+## The third hour
+
+Once more with a retention of 10 minutes, on 67e4bc7, and this time with `experiments/churn/heap.c` noting each
+process's live heap. All 14,880 honest blocks became final, and the longest wait was 5.5 s.
+
+| medians in minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| resident memory in MB | 59 | 67 | 70 | 69 | 70 | 72 |
+| live heap of the oldest process in MiB, in the later five | 24.2 | 24.5 | 24.8 | 25.0 | 25.1 | 25.4 |
+| handles | 88 | 157 | 185 | 188 | 190 | 189 |
+| disk in MB | 20 | 51 | 53 | 53 | 54 | 56 |
+| the wait's p99 in s | 2.9 | 2.8 | 2.8 | 2.8 | 2.9 | 2.5 |
+
+**The live heap is level to within about 1 MiB** from minute 25, in each of the five oldest validators. So nearly all
+of the creep in resident memory is the allocator's. A leak of under 100 bytes a block would still not show.
+
+**The audit failed again,** on three blocks of 15,667. They were saved, never included, and 16 to 17 minutes old, so
+past their retention. They answered 503, "too few of its holders answer", where the audit wants "expired" or
+"unknown". Nothing was lost. We think that this is the window in which holders delete one by one: a restarted
+validator waits three periods before it prunes anything. **It is not fixed.** A holder could answer "expired" as soon
+as such a chunk's deadline has passed, whether or not it has been deleted.
+
 ## The new scenarios
 
 Each was committed before its first run, and has not changed. Each ran alone on an 8-core virtual

@@ -58,6 +58,7 @@ These were found by reading, and not reproduced.
   [repair.md](repair.md) has this and repair's other limits.
 - Among `faulty` + 1 who say "unknown" one is honest, but it may itself have been unable to reach the
   holders of a block that was saved and never included.
+- A block that was never included can answer 503 for some minutes after its retention ([seen](churn.md#the-third-hour)).
 - A client with many addresses gets many shares of the places for rebuilding.
 - Damage that *zeroes or cuts off* the last votes, straight after a power cut,
   [cannot be seen](store.md#what-one-sync-cannot-tell).
