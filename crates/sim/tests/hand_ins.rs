@@ -1,8 +1,8 @@
-//! Hand-ins that are meant to keep an honest block off the log.
+//! Hand-ins that are meant to keep an honest block off the log, or that an outage holds up.
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lattice_sim::{Conduct, Flaw, Setup, Truth, World, simulate};
+use lattice_sim::{Conduct, Flaw, Machine, Setup, Truth, World, simulate};
 use lattice_validator::{Declined, HandIn};
 
 /// More than a chain's token bucket holds.
@@ -79,4 +79,25 @@ fn blocks_whose_parents_never_come_crowd_out_no_other_chain() {
         world.expect("it is final", 6000, |world| world.checker().is_final(truth.id())).await;
     })
     .unwrap();
+}
+
+/// Its backers took the block just as the quorum went, and have long since slowed their retries.
+#[test]
+fn a_block_that_an_outage_caught_is_saved_as_soon_as_the_log_moves() {
+    for outage_ms in [9000, 17_000] {
+        simulate(&Setup::new(24, 7), async |world| {
+            world.run_heights(1).await;
+            world.machines[4..].iter_mut().for_each(Machine::kill);
+            let truth = world.producers[0].make(world.producers[0].tip(), None);
+            world.producers[0].hand_in_to(&truth, vec![0, 1, 2]);
+            world.run_for(outage_ms).await;
+            world.machines[4..].iter_mut().for_each(Machine::start);
+            world.run_heights(1).await;
+            let back_ms = world.now_ms();
+            world.expect("it is final", 20_000, |world| world.checker().is_final(truth.id())).await;
+            let took_ms = world.now_ms() - back_ms;
+            assert!(took_ms < 2500, "{took_ms} ms after an outage of {outage_ms} ms");
+        })
+        .unwrap();
+    }
 }

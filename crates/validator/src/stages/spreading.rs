@@ -17,6 +17,8 @@ use std::sync::Arc;
 /// The wait before covering, until the first receipts show how fast the network is.
 const FIRST_PATIENCE_MS: u64 = 2000;
 const LEAST_PATIENCE_MS: u64 = 250;
+/// A gap this long in the log was an outage, and the wait before covering has grown for nothing.
+const OUTAGE_MS: u64 = 4000;
 /// Once the block is saved nobody waits, so stragglers get longer before they are covered.
 const STRAGGLER_MS: u64 = 1500;
 /// Widening costs each backer what it saves about fifteen validators.
@@ -42,6 +44,8 @@ pub struct Spreading {
     own_receipts: usize,
     patience_ms: u64,
     cover_at: u64,
+    /// Log time at the last tick.
+    log_ms: u64,
 }
 
 impl Spreading {
@@ -69,6 +73,7 @@ impl Spreading {
             own_receipts: 0,
             patience_ms: FIRST_PATIENCE_MS,
             cover_at: desk.now + FIRST_PATIENCE_MS,
+            log_ms: desk.state.time_ms(),
         };
         let me = desk.me;
         spreading.send(desk, |holder| spreading.spreader_of(holder) == me);
@@ -197,6 +202,11 @@ impl Spreading {
         let receipts = self.receipts.count();
         if std::mem::replace(&mut self.ticked_receipts, receipts) == receipts && !included {
             self.widen(desk);
+        }
+        let log_ms = std::mem::replace(&mut self.log_ms, desk.state.time_ms());
+        if self.log_ms >= log_ms + OUTAGE_MS && self.patience_ms >= OUTAGE_MS {
+            // The log moves again, so enough holders are back.
+            (self.cover_at, self.patience_ms) = (desk.now, FIRST_PATIENCE_MS / 2);
         }
         if desk.now < self.cover_at || desk.is_starved() || self.encoding.is_none() {
             return;
