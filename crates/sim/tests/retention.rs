@@ -2,9 +2,10 @@
 
 use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
 use lattice_host::Lane;
-use lattice_protocol::encode;
-use lattice_sim::{Fate, Machine, Packet, Setup, World, fuzz::get, simulate};
+use lattice_protocol::{ValidatorIndex, encode};
+use lattice_sim::{Fate, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
 use lattice_validator::{Missing, wire::Message};
+use std::sync::Arc;
 
 const HOUR_MS: u64 = 3_600_000;
 const PERIOD: u64 = 3;
@@ -18,6 +19,26 @@ async fn sleep_until(world: &mut World, until_ms: u64) {
     world.skip(until_ms - world.now_ms()).await;
     world.machines.iter_mut().for_each(Machine::start);
     world.run_heights(PRUNING_HEIGHTS).await;
+}
+
+/// A block that is saved, and never included because its parent is missing.
+async fn saved_only(world: &mut World) -> Arc<Truth> {
+    world.run_heights(1).await;
+    let producer = world.producers[0].clone();
+    let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+    producer.hand_in_to(&truth, vec![2, 3, 4]);
+    world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+    truth
+}
+
+/// Why `validator` gives no bundle when it is asked once.
+fn refusal(
+    world: &World,
+    validator: ValidatorIndex,
+    truth: &Truth,
+) -> impl Future<Output = Option<Missing>> + use<> {
+    let (handle, block) = (world.handle(validator).unwrap(), truth.id());
+    async move { handle.bundle(block, [127, 0, 0, 1].into()).await.err() }
 }
 
 #[test]
@@ -110,6 +131,83 @@ fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
         world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
         sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
         world.require(!(0..4).any(|one| world.holds(one, &truth)), "its space is freed");
+    })
+    .unwrap();
+}
+
+/// A restarted validator prunes late, so for a while it alone has a chunk. The liars' silence keeps
+/// those who lack theirs from being enough.
+#[test]
+fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
+    simulate(&Setup { liars, period_heights: 20, ..Setup::new(21, 7) }, async |world| {
+        let truth = saved_only(world).await;
+        world.run_for(1000).await;
+        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
+        for _ in 0..4 {
+            world.machine(6).kill();
+            world.machine(6).start();
+            world.run_heights(20).await;
+        }
+        let holders: Vec<_> = (2..7).filter(|&one| world.holds(one, &truth)).collect();
+        assert_eq!(holders, [6]);
+        let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
+        assert_eq!(answers, (Some(Missing::Expired), Some(Missing::Unknown)));
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_a_year() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(22, 7) }, async |world| {
+        world.run_heights(1).await;
+        world.machine(6).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        let truth = saved_only(world).await;
+        world.run_for(1000).await;
+        world.machine(6).set_skew_ms(0);
+        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
+        let holders: Vec<_> = (0..7).filter(|&one| world.holds(one, &truth)).collect();
+        assert_eq!(holders, [6]);
+        for validator in [2, 6] {
+            assert_eq!(refusal(world, validator, &truth).await, Some(Missing::Unknown));
+        }
+    })
+    .unwrap();
+}
+
+/// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders' chunks
+/// are slow. One of those, who is also asked, has a clock that is a year ahead.
+#[test]
+fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
+    simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(23, 7) }, async |world| {
+        let lose_bulk_to = |first| {
+            move |packet: &Packet| match packet.lane == Lane::Bulk && packet.to >= first {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        };
+        world.net().surrender(lose_bulk_to(5));
+        let truth = saved_only(world).await;
+        sleep_until(world, world.now_ms() + 24 * HOUR_MS - 120_000).await;
+        world.net().surrender(lose_bulk_to(0));
+        world.machine(2).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        let asked = futures::future::join(refusal(world, 2, &truth), refusal(world, 5, &truth));
+        let lying = async {
+            for _ in 0..10 {
+                world.run_for(1000).await;
+                for (from, to) in [(0, 2), (1, 2), (0, 5), (1, 5)] {
+                    let bytes = encode(&Message::Lapsed(truth.id())).into();
+                    world.net().inject(Packet { from, to, lane: Lane::Duty, bytes });
+                }
+            }
+        };
+        let (answers, ()) = futures::join!(asked, lying);
+        for answer in [answers.0, answers.1] {
+            assert!(matches!(answer, Some(Missing::Unavailable | Missing::Scarce)), "{answer:?}");
+        }
+        world.net().release();
+        world.expect_intact(5, &truth).await;
     })
     .unwrap();
 }

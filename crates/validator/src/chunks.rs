@@ -4,6 +4,7 @@ use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
+use lattice_relay::State;
 use lattice_store::{Cursor, Key, Shelf};
 
 /// The life given to a new record. The slack spares a rewrite when its block becomes final.
@@ -89,6 +90,12 @@ impl Chunks {
     /// Whether a chunk is here, and will be for the retention time from `from_ms`.
     pub fn lasts(&self, block: &BlockId, from_ms: u64) -> bool {
         self.kept_until(block).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
+    }
+
+    /// Whether a chunk is here past its deadline. It goes by log time, which no one clock can move.
+    pub fn has_lapsed(&self, block: &BlockId, state: &State) -> bool {
+        self.kept_until(block).is_some_and(|ms| ms < state.time_ms())
+            && state.pending_block(block).is_none()
     }
 
     async fn reads_back(&self, block: &BlockId) -> bool {

@@ -164,6 +164,9 @@ impl Duties {
                 let fetches = [self.checker.fetch_of(&block), self.rebuilds.fetch_of(&block)];
                 fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(desk, from, whole));
             }
+            Message::Lapsed(block) => {
+                self.rebuilds.fetch_of(&block).into_iter().for_each(|fetch| fetch.on_lapsed(from));
+            }
             Message::Lookup(query) => self.server.on_lookup(desk, from, query),
             Message::Found { query, record } => {
                 self.lookups.on_found(desk, from, query, record.map(|record| *record));

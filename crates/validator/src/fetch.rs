@@ -36,6 +36,8 @@ pub struct Fetch {
     asked: Signers,
     awaited: BTreeMap<ValidatorIndex, u64>,
     lacking: Signers,
+    /// Those who have said, in any round, that they lack their chunk or that its time is up.
+    released: Signers,
     began_at: Option<u64>,
     asked_at: u64,
     given_at: u64,
@@ -61,6 +63,7 @@ impl Fetch {
             asked: Signers::default(),
             awaited: BTreeMap::new(),
             lacking: Signers::default(),
+            released: Signers::default(),
             began_at: None,
             asked_at: desk.now,
             given_at: 0,
@@ -84,6 +87,17 @@ impl Fetch {
     pub fn hopeless(&self, desk: &Desk) -> bool {
         let committee = desk.committee();
         self.lacking.len() > committee.size() - committee.data_chunks()
+    }
+
+    /// Whether the block was not owed when this began: it was not saved, or its time was up. For
+    /// `data_chunks` honest validators hold each block that is owed, and would not say so (R3).
+    pub fn not_owed(&self, desk: &Desk) -> bool {
+        let committee = desk.committee();
+        self.released.len() > committee.size() - committee.data_chunks()
+    }
+
+    pub fn on_lapsed(&mut self, from: ValidatorIndex) {
+        self.released.insert(from);
     }
 
     /// An unproven bundle is taken only from the validator that was asked last.
@@ -144,6 +158,7 @@ impl Fetch {
             }
         } else if self.asked.contains(from) && !self.given.contains(from) {
             self.lacking.insert(from);
+            self.released.insert(from);
             self.awaited.remove(&from);
             self.ask_holders(desk);
         }

@@ -275,17 +275,23 @@ impl Handle {
             return Err(Missing::Expired);
         }
         let header = Box::new(known.header.body.clone());
-        match self.ask(|reply| Request::Rebuild(header, asker, reply)).await {
-            Some(Err(Missing::Unavailable | Missing::Scarce | Missing::Unsaved))
+        let lapsed = self.0.chunks.has_lapsed(&header.id(), &self.state());
+        let answer = self.ask(|reply| Request::Rebuild(header, asker, reply)).await;
+        match answer.unwrap_or(Err(Missing::Busy)) {
+            Err(Missing::Unavailable | Missing::Scarce | Missing::Unsaved | Missing::Unknown)
                 if past_promise =>
             {
                 Err(Missing::Expired)
             }
             // The log holds its saved certificate, so enough holders will answer in the end (R3).
-            Some(Err(Missing::Scarce | Missing::Unsaved)) if known.stage >= Stage::Included => {
+            Err(Missing::Scarce | Missing::Unsaved | Missing::Unknown)
+                if known.stage >= Stage::Included =>
+            {
                 Err(Missing::Unavailable)
             }
-            answer => answer.unwrap_or(Err(Missing::Busy)),
+            // Its own deadline alone would not do: the others may have been sent the block again.
+            Err(Missing::Unknown) if lapsed => Err(Missing::Expired),
+            answer => answer,
         }
     }
 }

@@ -79,6 +79,8 @@ pub enum Message {
         blocks: Vec<BlockId>,
         next: Option<u64>,
     },
+    /// Comes with the answer to a `Want`: the chunk is past its deadline, and only awaits deletion.
+    Lapsed(BlockId),
 }
 
 impl Message {

@@ -40,6 +40,12 @@ impl Asker {
     }
 }
 
+struct Waiter {
+    asker: Asker,
+    since: u64,
+    reply: Reply,
+}
+
 struct Rebuild {
     header: Header,
     /// Whose share it takes.
@@ -49,7 +55,7 @@ struct Rebuild {
     began_at: u64,
     /// When it began, or last got a chunk.
     moved_at: u64,
-    waiters: Vec<(Asker, Reply)>,
+    waiters: Vec<Waiter>,
 }
 
 #[derive(Default)]
@@ -61,20 +67,20 @@ impl Rebuilds {
     }
 
     pub fn start(&mut self, desk: &mut Desk, header: Header, owner: Asker, reply: Reply) {
-        let block = header.id();
+        let (block, waiter) = (header.id(), Waiter { asker: owner, since: desk.now, reply });
         if let Some(Rebuild { waiters, .. }) = self.0.get_mut(&block) {
-            waiters.retain(|(_, waiter)| !waiter.is_closed());
-            if waiters.iter().filter(|(asker, _)| *asker == owner).count() < MOST_WAITERS {
-                return waiters.push((owner, reply));
+            waiters.retain(|one| !one.reply.is_closed());
+            if waiters.iter().filter(|one| one.asker == owner).count() < MOST_WAITERS {
+                return waiters.push(waiter);
             }
         } else if self.make_room(desk, owner) {
             let fetch = Some(Fetch::start(desk, header.clone(), owner.purpose(), Vec::new()));
-            let (began_at, moved_at, waiters) = (desk.now, desk.now, vec![(owner, reply)]);
+            let (began_at, moved_at, waiters) = (desk.now, desk.now, vec![waiter]);
             self.0.insert(block, Rebuild { header, owner, fetch, began_at, moved_at, waiters });
             return;
         }
         desk.meters.dropped("rebuilds_full");
-        let _ = reply.send(Err(Missing::Busy));
+        let _ = waiter.reply.send(Err(Missing::Busy));
     }
 
     /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
@@ -122,7 +128,22 @@ impl Rebuilds {
 
     pub fn finish(&mut self, block: &BlockId, answer: Result<Bytes, Missing>) {
         let waiters = self.0.remove(block).into_iter().flat_map(|rebuild| rebuild.waiters);
-        waiters.for_each(|(_, waiter)| drop(waiter.send(answer.clone())));
+        waiters.for_each(|one| drop(one.reply.send(answer.clone())));
+    }
+
+    /// Tells the client who began it that there is no such saved block, if that is certain. Those who
+    /// joined later must ask again, as it may have been saved since its holders answered.
+    fn fail(&mut self, desk: &Desk, block: &BlockId, missing: Missing) {
+        if let Some(Rebuild { owner: Asker::Client(_), fetch, waiters, began_at, .. }) =
+            self.0.get_mut(block)
+            && fetch.as_ref().is_some_and(|fetch| fetch.not_owed(desk))
+        {
+            let first = |one: &mut Waiter| one.since == *began_at && one.asker != Asker::Repair;
+            waiters
+                .extract_if(.., first)
+                .for_each(|one| drop(one.reply.send(Err(Missing::Unknown))));
+        }
+        self.finish(block, Err(missing));
     }
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
@@ -140,6 +161,6 @@ impl Rebuilds {
                 fetch.on_tick(desk);
             }
         }
-        failed.into_iter().for_each(|(block, missing)| self.finish(&block, Err(missing)));
+        failed.into_iter().for_each(|(block, missing)| self.fail(desk, &block, missing));
     }
 }

@@ -66,6 +66,9 @@ impl Server {
         if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
             return desk.meters.dropped("peer_over_budget");
         }
+        if purpose == Purpose::Client && desk.chunks.has_lapsed(&block, &desk.state) {
+            desk.send(To::One(from), &Message::Lapsed(block));
+        }
         let data_chunks = desk.committee().data_chunks();
         let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
         if whole {
