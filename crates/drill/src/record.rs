@@ -188,7 +188,7 @@ pub struct Rebuild {
     pub bundle: Result<Digest, String>,
     /// For an included block: whether these bytes pass R1 when the audit runs them.
     pub valid: Option<bool>,
-    /// When the answer came, if it was that the block has expired or is not known.
+    /// If the last answer was "expired" or "unknown": when a validator first could not give it.
     pub gone_ms: Option<u64>,
 }
 

@@ -5,7 +5,7 @@ use crate::record::{Flaw, Included, LogFacts, Rebuild, Sent};
 use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use lattice_client::Code::{Expired, UnknownBlock};
+use lattice_client::Code::{Expired, Unavailable, UnknownBlock};
 use lattice_erasure::Code;
 use lattice_executor::{Executor, Limits, Outcome, Program};
 use lattice_protocol::{Digest, Header, Roster, Rules};
@@ -60,10 +60,10 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
     let rebuild = async |sent: &Sent| {
         let (id, block) = (sent.id, included.get(&sent.id));
-        let mut first_gone_ms = None;
-        match fetch(stage, sent, block.copied(), &last_success_ms, &mut first_gone_ms).await {
+        let mut refused_ms = None;
+        match fetch(stage, sent, block.copied(), &last_success_ms, &mut refused_ms).await {
             Err(error) => {
-                let gone_ms = first_gone_ms.filter(|_| is_gone(&error));
+                let gone_ms = refused_ms.filter(|_| is_gone(&error));
                 Rebuild { id, bundle: Err(format!("{error:#}")), valid: None, gone_ms }
             }
             Ok(bundle) => {
@@ -101,7 +101,7 @@ async fn fetch(
     sent: &Sent,
     block: Option<&Included>,
     last_success_ms: &AtomicU64,
-    first_gone_ms: &mut Option<u64>,
+    refused_ms: &mut Option<u64>,
 ) -> Result<Bytes> {
     let (net, clock) = (&stage.net, stage.clock);
     let from_ms = sent.retained_from_ms(block, clock.started_ms);
@@ -112,12 +112,18 @@ async fn fetch(
         if let Some(block) = block.filter(|block| sources.len() > block.backers.len()) {
             sources.retain(|source| !block.backers.contains(source));
         }
+        let asked_ms = clock.now_ms();
         let fetched = match sources.get(rand::random_range(0..sources.len().max(1))) {
             Some(&source) => net.probe.bundle(source, sent.id).await,
             None => Err(anyhow!("no honest validator runs")),
         };
-        if fetched.as_ref().is_err_and(is_gone) {
-            first_gone_ms.get_or_insert(clock.now_ms());
+        match &fetched {
+            Err(error) if is_gone(error) => _ = refused_ms.get_or_insert(clock.now_ms()),
+            // A block that is lost must not be excused by asking until its retention is over.
+            Err(error) if code(error) == Some(Unavailable) => {
+                _ = refused_ms.get_or_insert(asked_ms)
+            }
+            _ => {}
         }
         // "Expired" is never asked again: said too soon, it is a wrong answer.
         let answered = fetched.as_ref().err().is_none_or(|error| match code(error) {
