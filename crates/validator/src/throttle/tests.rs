@@ -134,7 +134,7 @@ fn silent_leaders_and_a_busy_machine_cause_no_refusals() {
 fn blocks_that_are_spread_and_never_included_hold_up_nobody() {
     let mut model = Model::new();
     let hostile: Vec<_> = model.chains.drain(4..).collect();
-    let spread_in_vain = |model: &mut Model| {
+    let spread_in_vain = |model: &mut Model, capacity| {
         for (index, (mut tip, _)) in (4..).zip(hostile.iter().copied()) {
             for _ in 0..WINDOW {
                 let header = model.net.child(&chain(index), tip, model.second);
@@ -142,16 +142,20 @@ fn blocks_that_are_spread_and_never_included_hold_up_nobody() {
                 tip = header.tip();
             }
         }
-        model.run(1, usize::MAX);
+        model.run(1, capacity);
     };
-    (0..30).for_each(|_| spread_in_vain(&mut model));
+    (0..30).for_each(|_| spread_in_vain(&mut model, usize::MAX));
     assert_eq!(model.refusals, 0);
 
     // Nor can they keep the throttle shut, once something else has shut it.
     (0..20).for_each(|_| model.offer(1000));
     assert!(model.throttle.is_on());
-    (0..40).for_each(|_| spread_in_vain(&mut model));
+    (0..40).for_each(|_| spread_in_vain(&mut model, usize::MAX));
     assert!(!model.throttle.is_on());
+
+    // Nor can they hide that the working chains are late, while the log itself keeps up.
+    (0..20).for_each(|_| spread_in_vain(&mut model, 0));
+    assert!(model.throttle.is_on());
 }
 
 #[test]
