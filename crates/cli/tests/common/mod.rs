@@ -12,7 +12,7 @@ use serde_json::Value;
 use std::{
     fs::{self, File},
     io::{Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream, UdpSocket},
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
     thread,
@@ -51,9 +51,13 @@ pub fn get(address: SocketAddr, path: &str) -> Option<String> {
 }
 
 /// Below the ports that the system hands out by itself, and those that drills and devnets take.
+/// A port stays unused until its validator starts, so its UDP twin is held to keep other tests off it.
 fn free_address() -> SocketAddr {
-    let address = || SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..7000)));
-    eventually("a port is free", || TcpListener::bind(address()).ok()?.local_addr().ok())
+    eventually("a port is free", || {
+        let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..7000)));
+        std::mem::forget(UdpSocket::bind(address).ok()?);
+        TcpListener::bind(address).ok()?.local_addr().ok()
+    })
 }
 
 /// A process that is asked to stop when the test ends.
