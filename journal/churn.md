@@ -118,9 +118,37 @@ of the creep in resident memory is the allocator's. A leak of under 100 bytes a 
 
 **The audit failed again,** on three blocks of 15,667. They were saved, never included, and 16 to 17 minutes old, so
 past their retention. They answered 503, "too few of its holders answer", where the audit wants "expired" or
-"unknown". Nothing was lost. We think that this is the window in which holders delete one by one: a restarted
-validator waits three periods before it prunes anything. **It is not fixed.** A holder could answer "expired" as soon
-as such a chunk's deadline has passed, whether or not it has been deleted.
+"unknown". Nothing was lost.
+
+### Why, and the fix
+
+A block without a ruling had no way to be "expired". It was "unknown" only once *nobody* had its header, and until
+then every failed rebuild was a 503. So one chunk anywhere was enough. The simulator shows two ways to leave one: a
+restarted validator waits three periods before it prunes, which fits the 16 minutes, and a holder whose clock was
+ahead keeps its chunk that much longer. A rolled-back disk, a block sent again to a few, or a liar who keeps a header
+would do the same.
+
+| option | what is wrong with it |
+|---|---|
+| a holder says "expired" once its own deadline has passed | The others may have been sent the block again, or seen it ruled on. Nor does it help those who hold nothing. |
+| take the latest deadline that any peer gives | One liar keeps the 503 for ever. |
+| count those who lack their chunk | It is sound, but with a third silent one late pruner still spoils the count. Seen in the simulator. |
+| **count those who lack it or say that its deadline has passed** | One more message, `Lapsed`. |
+
+`data_chunks` honest validators hold every block that is owed. So once all but fewer than that have said either,
+the block is not owed, whatever the liars say. A lapsed chunk is still served, and the count is read only after the
+rebuild has failed. The answer is 410 if the validator's own chunk has lapsed too, and otherwise 404. Deadlines are
+compared with log time. Of three new tests in `sim/retention`, two fail without the fix, one of them also without
+`Lapsed`. The third guards the day's last minutes, and fails if one voice fewer is enough.
+
+The first 450 s then ran once, with a wipe each minute, all liars active from 120 s and a retention of 90 s. No promise
+was broken: 414 blocks were rebuilt and 1,550 were gone. **The drill failed on its p99,** 14.7 s against 12, in a debug
+build at low priority on a machine with a load above 150. The old code had passed such an audit too, so only the hour
+can confirm the fix.
+
+What still gets 503: a client who joins another's rebuild, as the block may have been saved in between; and anyone,
+while `data_chunks` validators are silent or hold a chunk that has not lapsed. With silent liars the 404 takes 20 s.
+A block whose chunks have only begun to spread may now get 404 for its bundle, where it got 503.
 
 ## The new scenarios
 

@@ -85,7 +85,18 @@ So the network no longer collapses, but with so little CPU it still breaks the 6
 
 We also blamed the throttle for the outside check's longest wait, which had gone from 4.8 to 8.2 s. That was wrong:
 without it the wait was 8.6 s. After that outage the log is back in 2 s, and two gateways take 4 or 5 s more. Their
-retries are up to 8 s apart by then, which would fit, but we have not shown it.
+retries are up to 8 s apart by then, so we blamed those next.
+
+That was only half of it. A gateway that is *refused* asks again within 2 s, and in an earlier record of that outage
+new blocks were saved within 1.3 s of the log's return. The two late ones had been *accepted* just as the quorum went.
+Their backers send the chunks again after waits that double without a limit, and the gateway, which sees three backers at
+work, adds others only every 8 s. Now backers cover at once when the log moves after a gap of 4 s, if their wait has
+grown that long. The gateway is unchanged. A cap on the wait would have sent more chunks into every jam.
+
+| simulated, 7 validators (`sim/hand_ins`), no gateway: from the log's return to final | before | after |
+|---|---|---|
+| an outage of 9 s | 4.5 s | 1.0 s |
+| an outage of 17 s | 12.9 s | 1.0 s |
 
 ## What is left
 

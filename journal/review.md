@@ -58,7 +58,9 @@ These were found by reading, and not reproduced.
   [repair.md](repair.md) has this and repair's other limits.
 - Among `faulty` + 1 who say "unknown" one is honest, but it may itself have been unable to reach the
   holders of a block that was saved and never included.
-- A block that was never included can answer 503 for some minutes after its retention ([seen](churn.md#the-third-hour)).
+- A block that was never included still answers 503 after its retention while a third are silent *and* another holder's
+  deadline is later ([the rest is fixed](churn.md#why-and-the-fix)).
+- A validator that restarts every three periods or sooner never prunes.
 - A client with many addresses gets many shares of the places for rebuilding.
 - Damage that *zeroes or cuts off* the last votes, straight after a power cut,
   [cannot be seen](store.md#what-one-sync-cannot-tell).

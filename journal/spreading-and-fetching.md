@@ -12,7 +12,8 @@ Three backers each hold the whole encoding: 15 MB for a 5 MB bundle.
 
 We took the third without building the others: on bytes it is three times better than either, and
 its extra messages are receipts of 90 bytes. A backer covers when twice the time has passed again
-that half of its own share needed, so a busy network is not also flooded. Chunks go out while the
+that half of its own share needed, so a busy network is not also flooded. The wait doubles each
+time, and [starts anew after an outage](overload.md#only-for-a-shortage-of-cpu). Chunks go out while the
 rules still run. That lets a producer make everyone store a chunk of an invalid block, so holders
 have a token bucket of their own for each chain.
 
