@@ -170,10 +170,11 @@ impl State {
     }
 
     /// A step has landed once half of its claims are in, and their flow has had its time or has
-    /// ebbed at a height that brought other news of the block. So neither a censor's empty block nor a step that cannot show yet looks like a shortfall.
+    /// ebbed at a height that brought other news of the block. So neither a censor's empty block nor
+    /// a step that cannot show yet looks like a shortfall.
     fn claims(&self, roster: &Roster, block: &Pending) -> Claims {
         let (claims, expected) = self.step_turnout(block, self.answerers(roster, block));
-        let fresh = block.checkers.iter().filter(|checker| checker.claimed_at == self.now).count();
+        let fresh = block.claimed_at(self.now);
         let past = |heights, ms| self.now.is_past(block.step.opened_at, heights, ms);
         if 200 * claims < expected {
             let lost = past(QUIET_HEIGHTS + 1, self.tuning.quiet_ms);

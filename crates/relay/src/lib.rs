@@ -25,6 +25,7 @@ mod draft;
 mod escalation;
 mod event;
 mod finality;
+mod forecast;
 mod groups;
 mod inclusion;
 mod offence;

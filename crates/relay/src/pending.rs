@@ -93,6 +93,11 @@ impl Pending {
         self.checkers.binary_search_by_key(&validator, |checker| checker.claim.validator)
     }
 
+    /// How many claims the relay block of this moment brought.
+    pub(crate) fn claimed_at(&self, moment: Moment) -> usize {
+        self.checkers.iter().filter(|checker| checker.claimed_at == moment).count()
+    }
+
     pub fn has_claimed(&self, validator: ValidatorIndex) -> bool {
         self.place(validator).is_ok()
     }

@@ -218,7 +218,7 @@ impl Pool {
                     continue;
                 }
                 if let Entry::Claim(claim) = entry
-                    && draft.state.reserve_tranche(&self.roster, claim).is_some()
+                    && draft.state.is_reserve(&self.roster, claim)
                 {
                     match draft.state.is_forged(&self.roster, claim) {
                         true => self.shun(state, from, kind),

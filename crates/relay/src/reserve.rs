@@ -29,15 +29,18 @@ impl State {
     }
 
     /// The lowest level at which these would make a certificate, with some to spare.
-    fn covering_level(&self, roster: &Roster, live: impl Iterator<Item = Level>) -> Option<Level> {
+    pub(crate) fn covering_level(
+        &self,
+        roster: &Roster,
+        live: impl Iterator<Item = Level>,
+    ) -> Option<Level> {
         roster.needs().exceeded(live, self.tuning.spare_claims)
     }
 
-    /// Its tranche, if the claim would raise its block's level.
-    pub(crate) fn reserve_tranche(&self, roster: &Roster, claim: &Claim) -> Option<Level> {
-        let block = self.pending_at(claim.serial)?;
-        let tranche = claim.tranche(roster, &block.id, block.beacon.as_ref()?);
-        (tranche > block.level).then_some(tranche)
+    /// Whether the claim would raise its block's level.
+    pub(crate) fn is_reserve(&self, roster: &Roster, claim: &Claim) -> bool {
+        let Some(block) = self.pending_at(claim.serial) else { return false };
+        block.beacon.is_some_and(|beacon| claim.tranche(roster, &block.id, &beacon) > block.level)
     }
 
     /// A reserve's claim is counted before it goes on the log, so a leader must check it first.
@@ -49,12 +52,11 @@ impl State {
     /// Whether this relay block is cutting through the flow of a block's claims, which makes every
     /// draw look short. The blocks of one beacon are judged together, as their luck evens out.
     fn claims_are_in_flight(&self, roster: &Roster, block: &Pending) -> bool {
-        let fresh = block.checkers.iter().filter(|checker| checker.claimed_at == self.now).count();
         let fellows = self.pending().filter(|other| other.height == block.height);
         let turnouts = fellows.map(|other| self.step_turnout(other, self.answerers(roster, other)));
         let (claims, hundredths) = turnouts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let expected = hundredths / 100;
-        4 * fresh > block.checkers.len()
+        4 * block.claimed_at(self.now) > block.checkers.len()
             && claims + 2 * expected.isqrt() < expected * LANDED_PERCENT / 100
     }
 

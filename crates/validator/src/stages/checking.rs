@@ -1,5 +1,6 @@
 //! Checking: fetch and judge the included blocks that this validator owes a verdict on.
 
+use super::turns::Owed;
 use crate::{
     Case, Finding, Source, Step,
     desk::{Chore, Desk},
@@ -34,15 +35,6 @@ const MOST_OF_ONE_CHAIN: usize = 3;
 const WHOLE_SOURCES: usize = 2;
 const FAULT_PAUSE_MS: u64 = 1000;
 const BEGUN_KEPT: usize = 1 << 14;
-
-/// A block that needs this validator's verdict. Lower ranks go first.
-pub struct Owed {
-    pub pending: Arc<Pending>,
-    pub share: Share,
-    pub rank: u64,
-    /// If not, a check that is under way carries on, but none begins.
-    pub called: bool,
-}
 
 struct Job {
     owed: Owed,
@@ -146,7 +138,7 @@ impl Checker {
         let header = &owed.pending.header.body;
         let Some(chain) = desk.state.chain(&header.chain) else { return };
         let rules = chain.rules_at(header.number).clone();
-        if owed.share == Share::Approval {
+        if owed.drawn {
             desk.meters.checks_begun.inc();
             if self.begun.len() == BEGUN_KEPT {
                 self.begun.pop_front();

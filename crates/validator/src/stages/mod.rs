@@ -11,6 +11,7 @@ pub mod checking;
 pub mod inventories;
 mod jury;
 pub mod serving;
+pub mod turns;
 pub mod voting;
 
 pub mod lookups;

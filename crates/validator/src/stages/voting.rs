@@ -3,31 +3,19 @@
 //! It works from the final state and the gate's record alone, so a restarted validator takes up
 //! its claims, approvals, accusations and dispute votes by itself.
 
-use super::{checking::Owed, draw::Draw, jury};
+use super::{draw::Draw, jury, turns::Owed};
 use crate::{
     desk::{Chore, Desk},
     gate::Recorded,
-    scheduler::Share,
 };
 use lattice_protocol::{BlockId, Claim, Entry, Level, MAX_VOTES, Serial, Verdict};
 use lattice_relay::Pending;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The log sends an entry until it lands. This is for the one that its full queue dropped.
 const REPEAT_MS: u64 = 5000;
 /// Nearly everything that is owed comes from an event. This is for repeats and long checks.
 const LOOK_MS: u64 = 1000;
-/// Lowest ticket first, with ageing: a tranche is worth this much time.
-const TRANCHE_MS: u64 = 100;
-/// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
-const QUEUE_PLACE_MS: u64 = 1000;
-/// Blocks that look invalid go first. Then earlier waves, blocks without a certificate, and earlier
-/// places, in that order. These two are more than there can be of each.
-const WAVES: u64 = 16;
-const QUEUE_PLACES: u64 = 4096;
 
 /// This validator's part in one pending block. The times say when each was last submitted.
 #[derive(Default)]
@@ -95,7 +83,7 @@ impl Voter {
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
                 if !part.adopt(desk, pending) {
-                    owed.extend(owe(desk, pending, tranche, place));
+                    owed.extend(Owed::of(desk, pending, tranche, place));
                 }
                 continue;
             };
@@ -144,27 +132,6 @@ impl Voter {
 fn gap_ms(desk: &Desk, recorded: Recorded) -> u64 {
     let paces = if recorded.verdict() == Verdict::Valid { 2 } else { 1 };
     paces * u64::from(desk.roster.params().pace_ms)
-}
-
-fn owe(
-    desk: &Desk,
-    pending: &Arc<Pending>,
-    tranche: Option<Level>,
-    place: Option<u64>,
-) -> Option<Owed> {
-    // A drawn checker keeps to the approvals' share: the certificate is what sends a false dispute
-    // to the back of the queue.
-    if let Some(tranche) = tranche {
-        let rank = pending.timeline().included_ms + u64::from(tranche) * TRANCHE_MS;
-        return Some(Owed { pending: pending.clone(), share: Share::Approval, rank, called: true });
-    }
-    let (place, dispute) = place.zip(pending.dispute.as_ref())?;
-    let wave = jury::wave(desk.committee(), pending, desk.me);
-    let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
-    let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
-    let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
-    let called = jury::is_called(wave, dispute, desk.state.time_ms());
-    Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, called })
 }
 
 impl Part {
