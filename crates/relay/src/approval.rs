@@ -69,11 +69,12 @@ impl State {
         checker.approval.map_or(Ok((place, checker)), |_| Err(Rejection::Duplicate))
     }
 
-    /// R6. Approvals by the disabled do not count, even those from before.
-    pub(crate) fn has_certificate(&self, roster: &Roster, block: &Pending) -> bool {
+    /// R6: the level of the block's certificate. Approvals by the disabled do not count, even those
+    /// from before.
+    pub(crate) fn certificate(&self, roster: &Roster, block: &Pending) -> Option<Level> {
         let counts = |c: &&Checker| c.approval.is_some() && !self.is_disabled(c.claim.validator);
         let tranches = block.checkers.iter().filter(counts).map(|checker| checker.tranche);
-        roster.needs().certified(tranches).is_some()
+        roster.needs().certified(tranches)
     }
 }
 
@@ -139,7 +140,8 @@ impl Draft<'_> {
     /// Approves every block that has a certificate.
     pub fn certify(&mut self) {
         let state = &self.state;
-        let certified = |b: &Pending| b.is_being_checked() && state.has_certificate(self.roster, b);
+        let certified =
+            |b: &Pending| b.is_being_checked() && state.certificate(self.roster, b).is_some();
         for serial in state.serials(certified) {
             self.state.measure_turnout(self.roster, serial);
             self.state.note_the_quiet(self.roster, serial);

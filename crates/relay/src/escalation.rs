@@ -22,6 +22,9 @@ const FETCHED_BYTES_PER_MS: u32 = 250_000;
 /// An answer needs this many relay blocks to be sure of an honest leader, as well as its time.
 const QUIET_HEIGHTS: u64 = 3;
 
+/// The most that a claim may take beyond the usual answer time, before it goes quiet.
+const MOST_GRACE_MS: u64 = 10_000;
+
 /// The constants of escalation. `journal/escalation.md` says how they were chosen. *Margins* are
 /// in tenths of a standard deviation of the number drawn.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,7 +151,8 @@ impl State {
 
     /// When everybody's answers are slow, a slow answer is no sign that none will come.
     fn quiet_ms(&self, block: &Pending) -> u64 {
-        let crowded_ms = if self.tuning.guarded { 3 * self.usual_answer_ms() } else { 0 };
+        let usual_ms = if self.tuning.guarded { self.usual_answer_ms() } else { 0 };
+        let crowded_ms = usual_ms + MOST_GRACE_MS.min(2 * usual_ms);
         self.tuning.quiet_ms.max(crowded_ms) + 2 * u64::from(block.cost_ms)
     }
 
@@ -159,9 +163,10 @@ impl State {
     fn mark_quiet_claims(&mut self, serial: Serial) {
         let Some(block) = self.pending_at(serial) else { return };
         let (now, quiet_ms) = (self.now, self.quiet_ms(block));
-        let goes_quiet = |c: &Checker| {
-            !c.quiet && c.approval.is_none() && now.is_past(c.claimed_at, QUIET_HEIGHTS, quiet_ms)
-        };
+        // Or liars could put off a raise again and again, by claiming one after another.
+        let too_late = now.is_past(block.step.opened_at, 2 * QUIET_HEIGHTS, 2 * quiet_ms);
+        let waited = |c: &Checker| too_late || now.is_past(c.claimed_at, QUIET_HEIGHTS, quiet_ms);
+        let goes_quiet = |c: &Checker| !c.quiet && c.approval.is_none() && waited(c);
         if block.checkers.iter().any(goes_quiet) {
             for checker in &mut self.edit_pending(serial).checkers {
                 checker.quiet |= goes_quiet(checker);

@@ -25,7 +25,6 @@ mod draft;
 mod escalation;
 mod event;
 mod finality;
-mod forecast;
 mod groups;
 mod inclusion;
 mod offence;

@@ -21,19 +21,21 @@ impl State {
         block.checkers.iter().filter(live).map(|checker| checker.tranche)
     }
 
+    /// The level that should make the block's certificate, by the claims so far. A validator with
+    /// a queue leaves higher tickets for last.
+    pub fn forecast(&self, roster: &Roster, block: &Pending) -> Level {
+        self.covering_level(roster, self.live_tranches(block)).unwrap_or(block.level)
+    }
+
     /// Once a claim has gone quiet, others will too. That takes a raise, which allows for them.
     pub(crate) fn wants_reserves(&self, roster: &Roster, block: &Pending) -> bool {
         !block.checkers.iter().any(|checker| checker.quiet)
-            && !self.has_certificate(roster, block)
+            && self.certificate(roster, block).is_none()
             && self.covering_level(roster, self.live_tranches(block)).is_none()
     }
 
     /// The lowest level at which these would make a certificate, with some to spare.
-    pub(crate) fn covering_level(
-        &self,
-        roster: &Roster,
-        live: impl Iterator<Item = Level>,
-    ) -> Option<Level> {
+    fn covering_level(&self, roster: &Roster, live: impl Iterator<Item = Level>) -> Option<Level> {
         roster.needs().exceeded(live, self.tuning.spare_claims)
     }
 

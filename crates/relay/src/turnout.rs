@@ -19,7 +19,7 @@ const SUDDEN: usize = WHOLE / 8;
 const ANSWERS_OWED: u8 = 3;
 /// Each answer moves the usual answer time by this part of itself, up to a limit.
 const ANSWER_STEPS: u64 = 128;
-const LONGEST_ANSWER_MS: u64 = 5000;
+const LONGEST_ANSWER_MS: u64 = 12_000;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Turnout {
@@ -103,7 +103,9 @@ impl State {
     pub(crate) fn note_the_quiet(&mut self, roster: &Roster, serial: Serial) {
         let Some(block) = self.pending_at(serial).cloned() else { return };
         let in_time = block.checkers.iter().filter(|c| c.approval.is_some() && !c.quiet).count();
-        let quiet = block.checkers.iter().filter(|checker| checker.quiet);
+        // Those beyond the certificate may rightly have left it for last.
+        let level = self.certificate(roster, &block).unwrap_or(block.level);
+        let quiet = block.checkers.iter().filter(|c| c.quiet && c.tranche <= level);
         if !self.tuning.guarded || quiet.clone().count() >= in_time {
             return;
         }
