@@ -140,9 +140,8 @@ impl Draft<'_> {
     /// Approves every block that has a certificate.
     pub fn certify(&mut self) {
         let state = &self.state;
-        let certified =
-            |b: &Pending| b.is_being_checked() && state.certificate(self.roster, b).is_some();
-        for serial in state.serials(certified) {
+        let certified = |block: &Pending| state.certificate(self.roster, block).is_some();
+        for serial in state.serials(|block| block.is_being_checked() && certified(block)) {
             self.state.measure_turnout(self.roster, serial);
             self.state.note_the_quiet(self.roster, serial);
             self.mark_approved(serial);

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 #[test]
 fn every_planted_bug_still_finds_its_line() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let folders = ["planted-bugs", "announced-checkers", "escalation"];
+    let folders = ["planted-bugs", "announced-checkers", "escalation", "crowd"];
     let folders = folders.map(|folder| root.join("experiments").join(folder));
     let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
     let patches = files.map(|file| file.unwrap().path());

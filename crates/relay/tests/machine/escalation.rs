@@ -107,3 +107,77 @@ fn the_first_level_follows_a_quarter_vanishing_within_one_round() {
     let serial = net.include(&chain(0));
     assert!(net.block(serial).level > healthy);
 }
+
+#[test]
+fn liars_who_claim_one_after_another_put_off_a_raise_only_for_a_while() {
+    let mut net = drawn_block();
+    let (level, drawn) = (net.block(0).level, net.drawn(0));
+    let mut honest = drawn.clone();
+    while net.roster.needs().certified(tranches_of(&net, &honest)).is_some() {
+        honest.pop();
+    }
+    let mut liars = drawn[honest.len()..].iter();
+    assert!(liars.len() >= 6);
+    net.step(&[net.checks(0, &honest), vec![net.claim(*liars.next().unwrap(), 0)]].concat());
+    // Each claim lands just before the last one goes quiet.
+    for &liar in liars.take(2) {
+        net.idle(1500);
+        assert_eq!(net.block(0).level, level);
+        net.step(&[net.claim(liar, 0)]);
+    }
+    net.idle(1000);
+    assert!(net.block(0).level > level);
+}
+
+fn tranches_of(net: &Net, validators: &[ValidatorIndex]) -> Vec<Level> {
+    let tranches = net.tranches(0);
+    validators.iter().map(|&v| tranches[usize::from(v)]).collect()
+}
+
+#[test]
+fn the_forecast_is_the_lowest_level_with_claims_to_spare_and_nobody_above_it_is_noted() {
+    let mut net = drawn_block();
+    let (level, drawn) = (net.block(0).level, net.drawn(0));
+    let forecast = |net: &Net| net.state.forecast(&net.roster, &net.block(0));
+    assert_eq!(forecast(&net), level, "until the claims are in, all are needed");
+    net.step(&claims(&net, 0, &drawn));
+    let lowest = net.roster.needs().exceeded(tranches_of(&net, &drawn), 2).unwrap();
+    assert_eq!(forecast(&net), lowest);
+
+    let tranches = net.tranches(0);
+    let mut by_ticket = drawn;
+    by_ticket.sort_by_key(|&v| tranches[usize::from(v)]);
+    let certifies = |&count: &usize| {
+        net.roster.needs().certified(tranches_of(&net, &by_ticket[..count])).is_some()
+    };
+    let needed = (1..).find(certifies).unwrap();
+    let (first, last) = by_ticket[..needed].split_at(needed - 1);
+    net.step(&Vec::from_iter(first.iter().map(|&v| net.approval(v, 0))));
+    net.idle(3000);
+    assert!(forecast(&net) > lowest, "quiet claims are not counted on");
+    assert_eq!(net.step(&[net.approval(last[0], 0)]).ruled.len(), 1);
+    let tranche = |v: &ValidatorIndex| tranches[usize::from(*v)];
+    let mut spares = by_ticket.iter().filter(|v| tranche(v) > tranche(&last[0])).peekable();
+    assert!(spares.peek().is_some() && spares.all(|&v| !net.state.is_quiet(v)));
+}
+
+#[test]
+fn when_answers_usually_take_long_a_claim_that_takes_longer_is_still_counted_on() {
+    let mut net = Net::new(150, 18);
+    let next = |index| entry(net.candidate(net.header(&chain(index), 0)));
+    net.step(&Vec::from_iter((0..18).map(next)));
+    net.draw(0);
+    let drawn = Vec::from_iter((0..18).map(|serial| (serial, net.drawn(serial))));
+    net.step(&Vec::from_iter(drawn.iter().flat_map(|(serial, all)| claims(&net, *serial, all))));
+    net.idle(10_000);
+    let answers = drawn.iter().flat_map(|(serial, all)| all.iter().map(move |&v| (v, *serial)));
+    net.step(&Vec::from_iter(answers.map(|(v, serial)| net.approval(v, serial))));
+
+    let serial = net.include(&chain(0));
+    net.draw(serial);
+    net.step(&claims(&net, serial, &net.drawn(serial)));
+    net.idle(17_000);
+    assert_eq!(net.block(serial).timeline().quiet, 0);
+    net.idle(6000);
+    assert!(net.block(serial).timeline().quiet > 0, "but not for ever");
+}

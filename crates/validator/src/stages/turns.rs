@@ -4,9 +4,9 @@
 //! and most of them then never run. None waits for ever: every rank is a time, and ages.
 
 use super::jury;
-use crate::{desk::Desk, scheduler::Share};
-use lattice_protocol::Level;
-use lattice_relay::Pending;
+use crate::scheduler::Share;
+use lattice_protocol::{Level, Roster, ValidatorIndex};
+use lattice_relay::{Pending, State};
 use std::sync::Arc;
 
 /// Lowest ticket first, with ageing: a tranche is worth this much time.
@@ -32,34 +32,41 @@ pub struct Owed {
     pub called: bool,
 }
 
-impl Owed {
+/// One validator's view of the log.
+pub struct Turns<'a> {
+    pub roster: &'a Roster,
+    pub state: &'a State,
+    pub me: ValidatorIndex,
+}
+
+impl Turns<'_> {
     /// `tranche` is that of an open ticket, and `place` the block's in the disputes' queue.
-    pub fn of(
-        desk: &Desk,
+    pub fn owed(
+        &self,
         pending: &Arc<Pending>,
         tranche: Option<Level>,
         place: Option<u64>,
-    ) -> Option<Self> {
-        let juror = place.and_then(|place| Self::as_juror(desk, pending, place));
+    ) -> Option<Owed> {
+        let juror = place.and_then(|place| self.as_juror(pending, place));
         let Some(tranche) = tranche else { return juror };
-        let spare = tranche.saturating_sub(desk.state.forecast(&desk.roster, pending));
+        let spare = tranche.saturating_sub(self.state.forecast(self.roster, pending));
         match juror {
             Some(juror) if spare > 0 && juror.called && juror.share == Share::Dispute => {
-                Some(Self { drawn: true, ..juror })
+                Some(Owed { drawn: true, ..juror })
             }
             // A needed checker keeps to the approvals' share: the certificate is what sends a false
             // dispute to the back of the queue.
             _ => {
                 let wait_ms = u64::from(tranche) * TRANCHE_MS + u64::from(spare) * SPARE_TRANCHE_MS;
                 let (pending, rank) = (pending.clone(), pending.timeline().included_ms + wait_ms);
-                Some(Self { pending, share: Share::Approval, rank, drawn: true, called: true })
+                Some(Owed { pending, share: Share::Approval, rank, drawn: true, called: true })
             }
         }
     }
 
-    fn as_juror(desk: &Desk, pending: &Arc<Pending>, place: u64) -> Option<Self> {
+    fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
         let dispute = pending.dispute.as_ref()?;
-        let wave = jury::wave(desk.committee(), pending, desk.me);
+        let wave = jury::wave(self.roster.committee(), pending, self.me);
         let called_ms = jury::called_ms(wave, dispute);
         let queued = |tier| (Share::Dispute, (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS);
         let (share, rank) = if !pending.approved && dispute.invalid.len() > dispute.valid.len() {
@@ -70,7 +77,57 @@ impl Owed {
             // The first wave should do. If approvals are queued, it is probably just as late.
             (Share::Approval, called_ms)
         };
-        let called = desk.state.time_ms() >= called_ms;
-        Some(Self { pending: pending.clone(), share, rank, drawn: false, called })
+        let called = self.state.time_ms() >= called_ms;
+        Some(Owed { pending: pending.clone(), share, rank, drawn: false, called })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Verdict;
+    use lattice_relay::testing::{Net, chain};
+
+    /// Two drawn blocks, a second apart. The first has all its claims, and some to spare.
+    fn two_blocks() -> Net {
+        let mut net = Net::new(150, 2);
+        net.include(&chain(0));
+        net.draw(0);
+        net.idle(500);
+        net.include(&chain(1));
+        net.draw(1);
+        net.step(&Vec::from_iter(net.drawn(0).into_iter().map(|v| net.claim(v, 0))));
+        net
+    }
+
+    fn owed(net: &Net, me: ValidatorIndex, serial: u64, tranche: Option<Level>) -> Owed {
+        let block = net.block(serial);
+        let place = block.is_disputed().then_some(0);
+        Turns { roster: &net.roster, state: &net.state, me }.owed(&block, tranche, place).unwrap()
+    }
+
+    #[test]
+    fn a_spare_ticket_gives_way_to_a_newer_blocks_needed_one() {
+        let net = two_blocks();
+        let forecast = net.state.forecast(&net.roster, &net.block(0));
+        let rank = |serial, tranche| owed(&net, 0, serial, Some(tranche)).rank;
+        assert!(forecast + 2 <= net.block(0).level);
+        assert!(rank(0, forecast) < rank(1, forecast));
+        assert!(rank(0, forecast + 2) > rank(1, forecast + 2));
+    }
+
+    #[test]
+    fn later_waves_queue_with_approvals_unless_the_block_looks_invalid() {
+        let mut net = two_blocks();
+        net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
+        let wave = |v| jury::wave(net.roster.committee(), &net.block(0), v);
+        let [first, later] = [0, 1].map(|of| net.everyone().find(|&v| wave(v) == of).unwrap());
+        assert_eq!(owed(&net, later, 0, None).share, Share::Dispute);
+        net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
+        assert_eq!(owed(&net, later, 0, None).share, Share::Approval);
+        assert_eq!(owed(&net, first, 0, None).share, Share::Dispute);
+        // A spare ticket must not hold a juror of the first wave back.
+        assert_eq!(owed(&net, first, 0, Some(net.block(0).level)).share, Share::Dispute);
+        assert_eq!(owed(&net, first, 0, Some(1)).share, Share::Approval);
     }
 }

@@ -3,7 +3,11 @@
 //! It works from the final state and the gate's record alone, so a restarted validator takes up
 //! its claims, approvals, accusations and dispute votes by itself.
 
-use super::{draw::Draw, jury, turns::Owed};
+use super::{
+    draw::Draw,
+    jury,
+    turns::{Owed, Turns},
+};
 use crate::{
     desk::{Chore, Desk},
     gate::Recorded,
@@ -83,7 +87,8 @@ impl Voter {
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
                 if !part.adopt(desk, pending) {
-                    owed.extend(Owed::of(desk, pending, tranche, place));
+                    let turns = Turns { roster: &desk.roster, state: &state, me: desk.me };
+                    owed.extend(turns.owed(pending, tranche, place));
                 }
                 continue;
             };
