@@ -20,8 +20,8 @@ the history of every test, checker and scenario up to 7559221. No scenario was e
 | **The client's fuzzer rewords an assertion** (93f25a9). | No: it found a real bug, and the client was fixed. | Yes, it is the same condition. | Nothing. |
 | **A stalled upload keeps its seat** raced with the server's reading of the body. | Yes. | Yes, says a second reader (3dee775). It waits until the seat is taken, and asserts the same. It fails when the fair time is ignored, and when nobody is ever evicted. | Its wait had no end, so a seat that was never taken would have hung it. It now fails after a minute, which a third reader found no weaker. |
 | **A liar stops backing once the block is in dispute, or it is disabled,** after seed 702461. | Yes. A slow liar adopted the jury's "invalid", then finished its rigged backing, and its own gate stopped it. An honest backer would have found the same as the jury. | Yes: no check changed, and such a backing could no longer reach the log. A second reader agrees. | Nothing. |
-| **The throttle's tests give it late timers** (71c41f7), as its rule now asks for them. | Outdated by the new rule. | **No,** said a second reader: two of them then passed on punctual timers alone. | Their timers are now late throughout (2385de2). A third reader planted seven bugs in the throttle, and **one still got through**: counting chains that spread in vain among the working ones. By its reading the old test caught that, as late blocks turned the throttle on there, and now the log's lag did. A new assertion catches it. |
-| **The audit lets a block go after a short retention** (1234179). | Only for retentions shorter than a run. | At 24 hours, yes. **Otherwise no:** "unknown" was retried until the retention was over, and then excused. | The first such answer is the one that counts (2385de2). A third reader found that right, but **not enough**: a lost block answers 503, and that too was retried until it had expired, and then excused. Now a 503 "unavailable" to a question asked within the retention counts as well, unless the block comes back. No test covers this asking. |
+| **The throttle's tests give it late timers** (71c41f7), as its rule now asks for them. | Outdated by the new rule. | **No,** said a second reader: two of them then passed on punctual timers alone. | Their timers are now late throughout (2385de2). A third reader planted seven bugs in the throttle, and **one still got through**: counting chains that spread in vain among the working ones. By its reading the old test caught that, as late blocks turned the throttle on there, and now the log's lag did. A new assertion catches it. A fourth reader found that nothing else was weakened, and that the planted bug fails at that assertion. |
+| **The audit lets a block go after a short retention** (1234179). | Only for retentions shorter than a run. | At 24 hours, yes. **Otherwise no:** "unknown" was retried until the retention was over, and then excused. | The first such answer is the one that counts (2385de2). A third reader found that right, but **not enough**: a lost block answers 503, and that too was retried until it had expired, and then excused. Now a 503 "unavailable" to a question asked within the retention counts as well, unless the block comes back. A fourth reader found that strictly stricter, and added a test of how the answers are dated. Still excused: "busy" or no answer until the retention is over, and a wrong "unknown" after which the block comes back. |
 | **The outside check's last kills excuse nobody, and one tampering delays later events too** (aea1159). | New kills at the end had blunted both. | Yes, says a second reader. | Nothing. |
 | **Rotten twins count as damage** (0c6d301), after seed 501912. This changed the system, and only added to a test. | No. | Yes, says a second reader. The new assertion fails without the fix. | The fix was right but narrow: it needed both headers legible and at most ten bad bytes. [It is now wider.](store.md#what-one-sync-cannot-tell) |
-| **Tests of real processes reserve their ports,** after two in `cli/validator` failed once under load, with no output kept. | Yes, though we cannot show that this was that failure. Ports were drawn from 5,000 and let go at once, so two validators could get the same one (we estimate one run in 100). 96 runs on one busy core passed. With only 30 ports, four runs of five failed, one of them in two tests. | No assertion or wait changed. With 36 ports, five of five pass. No second reader has checked it. | Nothing more. |
+| **Tests of real processes reserve their ports,** after two in `cli/validator` failed once under load, with no output kept. | Yes, though we cannot show that this was that failure. Ports were drawn from 5,000 and let go at once, so two validators could get the same one (we estimate one run in 100). 96 runs on one busy core passed. With only 30 ports, four runs of five failed, one of them in two tests. | No assertion or wait changed. With 36 ports, five of five pass. A second reader agrees, by reading: validators use no UDP, so the held twin shuts out only other tests. | Nothing more. |

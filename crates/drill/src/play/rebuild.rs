@@ -60,10 +60,10 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
     let rebuild = async |sent: &Sent| {
         let (id, block) = (sent.id, included.get(&sent.id));
-        let mut refused_ms = None;
-        match fetch(stage, sent, block.copied(), &last_success_ms, &mut refused_ms).await {
+        let mut refusal = FirstRefusal::default();
+        match fetch(stage, sent, block.copied(), &last_success_ms, &mut refusal).await {
             Err(error) => {
-                let gone_ms = refused_ms.filter(|_| is_gone(&error));
+                let gone_ms = refusal.gone_ms(&error);
                 Rebuild { id, bundle: Err(format!("{error:#}")), valid: None, gone_ms }
             }
             Ok(bundle) => {
@@ -96,12 +96,31 @@ fn is_gone(error: &Error) -> bool {
     matches!(code(error), Some(Expired | UnknownBlock))
 }
 
+/// When a validator first could not give a block. A block that is lost must not be excused by asking
+/// until its retention is over.
+#[derive(Default)]
+struct FirstRefusal(Option<u64>);
+
+impl FirstRefusal {
+    fn note(&mut self, error: &Error, asked_ms: u64, answered_ms: u64) {
+        if is_gone(error) {
+            self.0.get_or_insert(answered_ms);
+        } else if code(error) == Some(Unavailable) {
+            self.0.get_or_insert(asked_ms);
+        }
+    }
+
+    fn gone_ms(&self, last: &Error) -> Option<u64> {
+        self.0.filter(|_| is_gone(last))
+    }
+}
+
 async fn fetch(
     stage: &Stage,
     sent: &Sent,
     block: Option<&Included>,
     last_success_ms: &AtomicU64,
-    refused_ms: &mut Option<u64>,
+    refusal: &mut FirstRefusal,
 ) -> Result<Bytes> {
     let (net, clock) = (&stage.net, stage.clock);
     let from_ms = sent.retained_from_ms(block, clock.started_ms);
@@ -117,13 +136,8 @@ async fn fetch(
             Some(&source) => net.probe.bundle(source, sent.id).await,
             None => Err(anyhow!("no honest validator runs")),
         };
-        match &fetched {
-            Err(error) if is_gone(error) => _ = refused_ms.get_or_insert(clock.now_ms()),
-            // A block that is lost must not be excused by asking until its retention is over.
-            Err(error) if code(error) == Some(Unavailable) => {
-                _ = refused_ms.get_or_insert(asked_ms)
-            }
-            _ => {}
+        if let Err(error) = &fetched {
+            refusal.note(error, asked_ms, clock.now_ms());
         }
         // "Expired" is never asked again: said too soon, it is a wrong answer.
         let answered = fetched.as_ref().err().is_none_or(|error| match code(error) {
@@ -138,5 +152,30 @@ async fn fetch(
             return fetched;
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_client::Code::Busy;
+
+    /// Asks every 100 ms from 0, and each answer takes 20.
+    fn gone_ms(answers: &[lattice_client::Code]) -> Option<u64> {
+        let error = |code: &lattice_client::Code| lattice_client::Error::from(code.because(""));
+        let errors = Vec::from_iter(answers.iter().map(error).map(Error::from));
+        let mut refusal = FirstRefusal::default();
+        for (error, asked_ms) in errors.iter().zip((0..).step_by(100)) {
+            refusal.note(error, asked_ms, asked_ms + 20);
+        }
+        refusal.gone_ms(errors.last()?)
+    }
+
+    #[test]
+    fn a_block_is_gone_from_its_first_refusal_however_long_it_is_asked_for() {
+        assert_eq!(gone_ms(&[Unavailable, Unavailable, Expired]), Some(0));
+        assert_eq!(gone_ms(&[UnknownBlock, Unavailable, Expired]), Some(20));
+        assert_eq!(gone_ms(&[Busy, Expired]), Some(120), "a busy validator has not looked");
+        assert_eq!(gone_ms(&[UnknownBlock, Unavailable]), None, "503 is never an excuse");
     }
 }

@@ -126,8 +126,11 @@ mod tests {
         net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
         assert_eq!(owed(&net, later, 0, None).share, Share::Approval);
         assert_eq!(owed(&net, first, 0, None).share, Share::Dispute);
+        assert!(owed(&net, first, 0, None).called && !owed(&net, later, 0, None).called);
         // A spare ticket must not hold a juror of the first wave back.
         assert_eq!(owed(&net, first, 0, Some(net.block(0).level)).share, Share::Dispute);
         assert_eq!(owed(&net, first, 0, Some(1)).share, Share::Approval);
+        net.idle(4000);
+        assert!(owed(&net, later, 0, None).called);
     }
 }
