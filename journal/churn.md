@@ -133,13 +133,16 @@ would do the same.
 | a holder says "expired" once its own deadline has passed | The others may have been sent the block again, or seen it ruled on. Nor does it help those who hold nothing. |
 | take the latest deadline that any peer gives | One liar keeps the 503 for ever. |
 | count those who lack their chunk | It is sound, but with a third silent one late pruner still spoils the count. Seen in the simulator. |
-| **count those who lack it or say that its deadline has passed** | One more message, `Lapsed`. |
+| **count those who lack it or say that its deadline has passed** | One more message, `Released`. |
 
 `data_chunks` honest validators hold every block that is owed. So once all but fewer than that have said either,
 the block is not owed, whatever the liars say. A lapsed chunk is still served, and the count is read only after the
 rebuild has failed. The answer is 410 if the validator's own chunk has lapsed too, and otherwise 404. Deadlines are
 compared with log time. Of three new tests in `sim/retention`, two fail without the fix, one of them also without
-`Lapsed`. The third guards the day's last minutes, and fails if one voice fewer is enough.
+that message. The third guards the day's last minutes, and fails if one voice fewer is enough.
+
+The first version also counted plain "lack" answers, which name no request. A second reader saw that one from before the
+block was saved could then be counted in a later rebuild. `Released` now names the rebuild, and nothing else counts.
 
 The first 450 s then ran once, with a wipe each minute, all liars active from 120 s and a retention of 90 s. No promise
 was broken: 414 blocks were rebuilt and 1,550 were gone. **The drill failed on its p99,** 14.7 s against 12, in a debug

@@ -60,13 +60,10 @@ These were found by reading, and not reproduced.
   holders of a block that was saved and never included.
 - A block that was never included still answers 503 after its retention while a third are silent *and* another holder's
   deadline is later ([the rest is fixed](churn.md#why-and-the-fix)).
-- A "lack" does not name the request that it answers. One that was sent before a block was saved, and arrives during a
-  later rebuild, is counted. With a third lying and a third without a chunk, one such is enough for "unknown" about a
-  saved block that is not yet included. Asking again puts it right.
 - A validator that restarts every three periods or sooner never prunes. It keeps the periods' log times only in memory,
   and pruning by any later time could delete a chunk whose certificate is still good.
-- When answers usually take 12 s, liars who claim one after another can put off a raise for 44 s, and for 60 s if two
-  of them backed the block and overstated its cost. They need enough tickets to cover its shortfall twice.
+- When answers usually take 12 s, no-shows put off a raise for 24 s, and for 32 s if two liars backed the block and
+  overstated its cost.
 - A client with many addresses gets many shares of the places for rebuilding.
 - Damage that *zeroes or cuts off* the last votes, straight after a power cut,
   [cannot be seen](store.md#what-one-sync-cannot-tell).

@@ -181,7 +181,9 @@ impl Mouth {
             Message::Chunk { chunk, .. } => (&mut chunk.data, SLOW_CHUNK_MS),
             Message::Whole { bundle, .. } => (bundle, SLOW_BUNDLE_MS),
             // Saying "I lack it" would save the asker its wait.
-            Message::Lack { .. } if does(Behaviour::WithholdChunks) => return,
+            Message::Lack { .. } | Message::Released { .. } if does(Behaviour::WithholdChunks) => {
+                return;
+            }
             Message::Backing(_) if does(Behaviour::Censor) => {
                 let peers = self.receivers(to).into_iter().filter(|&one| self.mind.is_ally(one));
                 return self.links.send(To::Some(peers.collect()), lane, bytes);

@@ -164,7 +164,8 @@ impl State {
         let Some(block) = self.pending_at(serial) else { return };
         let (now, quiet_ms) = (self.now, self.quiet_ms(block));
         // Or liars could put off a raise again and again, by claiming one after another.
-        let too_late = now.is_past(block.step.opened_at, 2 * QUIET_HEIGHTS, 2 * quiet_ms);
+        let last_ms = quiet_ms + self.tuning.quiet_ms;
+        let too_late = now.is_past(block.step.opened_at, 2 * QUIET_HEIGHTS, last_ms);
         let waited = |c: &Checker| too_late || now.is_past(c.claimed_at, QUIET_HEIGHTS, quiet_ms);
         let goes_quiet = |c: &Checker| !c.quiet && c.approval.is_none() && waited(c);
         if block.checkers.iter().any(goes_quiet) {

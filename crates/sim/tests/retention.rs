@@ -2,10 +2,14 @@
 
 use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
 use lattice_host::Lane;
-use lattice_protocol::{ValidatorIndex, encode};
+use lattice_protocol::{ValidatorIndex, decode, encode};
 use lattice_sim::{Fate, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
-use lattice_validator::{Missing, wire::Message};
-use std::sync::Arc;
+use lattice_validator::{
+    Missing,
+    wire::{Message, Purpose},
+};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
 
 const HOUR_MS: u64 = 3_600_000;
 const PERIOD: u64 = 3;
@@ -176,7 +180,8 @@ fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_a_year() {
 }
 
 /// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders' chunks
-/// are slow. One of those, who is also asked, has a clock that is a year ahead.
+/// are slow. One of those, who is also asked, has a clock that is a year ahead. Another's answers to
+/// an earlier rebuild, from before it had its chunk, arrive only now.
 #[test]
 fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
@@ -192,13 +197,29 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         sleep_until(world, world.now_ms() + 24 * HOUR_MS - 120_000).await;
         world.net().surrender(lose_bulk_to(0));
         world.machine(2).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        let rebuilds = Arc::new(Mutex::new(BTreeSet::new()));
+        let overheard = rebuilds.clone();
+        world.net().tap(move |asker, _, bytes| {
+            if let Ok(Message::Want { purpose: Purpose::Client(rebuild), .. }) = decode(bytes) {
+                overheard.lock().insert((asker, rebuild));
+            }
+        });
         let asked = futures::future::join(refusal(world, 2, &truth), refusal(world, 5, &truth));
         let lying = async {
             for _ in 0..10 {
                 world.run_for(1000).await;
-                for (from, to) in [(0, 2), (1, 2), (0, 5), (1, 5)] {
-                    let bytes = encode(&Message::Lapsed(truth.id())).into();
-                    world.net().inject(Packet { from, to, lane: Lane::Duty, bytes });
+                let (block, rebuilds) = (truth.id(), rebuilds.lock().clone());
+                assert_eq!(rebuilds.len(), 2);
+                for (to, this) in rebuilds {
+                    let released = |rebuild| Message::Released { block, rebuild };
+                    let lack = Message::Lack { block, whole: false };
+                    let late = [(3, released(this - 1)), (3, lack)];
+                    for (from, message) in
+                        [[(0, released(this)), (1, released(this))], late].concat()
+                    {
+                        let bytes = encode(&message).into();
+                        world.net().inject(Packet { from, to, lane: Lane::Duty, bytes });
+                    }
                 }
             }
         };

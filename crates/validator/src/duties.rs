@@ -164,8 +164,10 @@ impl Duties {
                 let fetches = [self.checker.fetch_of(&block), self.rebuilds.fetch_of(&block)];
                 fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(desk, from, whole));
             }
-            Message::Lapsed(block) => {
-                self.rebuilds.fetch_of(&block).into_iter().for_each(|fetch| fetch.on_lapsed(from));
+            Message::Released { block, rebuild } => {
+                if let Some(fetch) = self.rebuilds.fetch_of(&block) {
+                    fetch.on_released(from, rebuild);
+                }
             }
             Message::Lookup(query) => self.server.on_lookup(desk, from, query),
             Message::Found { query, record } => {

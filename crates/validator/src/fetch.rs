@@ -96,8 +96,11 @@ impl Fetch {
         self.released.len() > committee.size() - committee.data_chunks()
     }
 
-    pub fn on_lapsed(&mut self, from: ValidatorIndex) {
-        self.released.insert(from);
+    /// An answer to an earlier rebuild may be from before the block was saved.
+    pub fn on_released(&mut self, from: ValidatorIndex, rebuild: u64) {
+        if self.purpose == Purpose::Client(rebuild) {
+            self.released.insert(from);
+        }
     }
 
     /// An unproven bundle is taken only from the validator that was asked last.
@@ -158,7 +161,6 @@ impl Fetch {
             }
         } else if self.asked.contains(from) && !self.given.contains(from) {
             self.lacking.insert(from);
-            self.released.insert(from);
             self.awaited.remove(&from);
             self.ask_holders(desk);
         }

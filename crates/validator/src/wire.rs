@@ -14,7 +14,8 @@ use lattice_protocol::{
 pub enum Purpose {
     Approval,
     Dispute,
-    Client,
+    /// With a number that tells the asker's rebuilds apart.
+    Client(u64),
     Repair,
 }
 
@@ -79,8 +80,11 @@ pub enum Message {
         blocks: Vec<BlockId>,
         next: Option<u64>,
     },
-    /// Comes with the answer to a `Want`: the chunk is past its deadline, and only awaits deletion.
-    Lapsed(BlockId),
+    /// Comes before the answer to a client's `Want`: the chunk is not here, or only awaits deletion.
+    Released {
+        block: BlockId,
+        rebuild: u64,
+    },
 }
 
 impl Message {

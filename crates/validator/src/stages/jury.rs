@@ -29,9 +29,9 @@ pub fn wave(committee: Committee, block: &Pending, validator: ValidatorIndex) ->
     lot.saturating_sub(first).div_ceil(LATER_WAVE_PERCENT)
 }
 
-/// The log time from which `wave` may begin. The first one's votes get a double wait to land.
-pub fn called_ms(wave: u64, dispute: &Dispute) -> u64 {
-    dispute.opened_ms + if wave == 0 { 0 } else { (wave + 1) * WAVE_MS }
+/// Whether `wave` may begin at this log time. The first one's votes get a double wait to land.
+pub fn is_called(wave: u64, dispute: &Dispute, time_ms: u64) -> bool {
+    wave == 0 || time_ms >= dispute.opened_ms + (wave + 1) * WAVE_MS
 }
 
 #[cfg(test)]

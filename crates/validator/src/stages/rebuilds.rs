@@ -35,8 +35,8 @@ pub enum Asker {
 }
 
 impl Asker {
-    fn purpose(self) -> Purpose {
-        if self == Self::Repair { Purpose::Repair } else { Purpose::Client }
+    fn is_client(self) -> bool {
+        self != Self::Repair
     }
 }
 
@@ -74,7 +74,9 @@ impl Rebuilds {
                 return waiters.push(waiter);
             }
         } else if self.make_room(desk, owner) {
-            let fetch = Some(Fetch::start(desk, header.clone(), owner.purpose(), Vec::new()));
+            let purpose =
+                if owner.is_client() { Purpose::Client(desk.now) } else { Purpose::Repair };
+            let fetch = Some(Fetch::start(desk, header.clone(), purpose, Vec::new()));
             let (began_at, moved_at, waiters) = (desk.now, desk.now, vec![waiter]);
             self.0.insert(block, Rebuild { header, owner, fetch, began_at, moved_at, waiters });
             return;
@@ -87,7 +89,8 @@ impl Rebuilds {
     fn make_room(&mut self, desk: &Desk, asker: Asker) -> bool {
         let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
         loop {
-            let rivals = || self.0.iter().filter(|(_, one)| one.owner.purpose() == asker.purpose());
+            let rivals =
+                || self.0.iter().filter(|(_, one)| one.owner.is_client() == asker.is_client());
             let mut shares = BTreeMap::from([(asker, 0)]);
             rivals().for_each(|(_, one)| *shares.entry(one.owner).or_default() += bytes(one));
             if shares.values().sum::<u32>() < MOST_BYTES {
@@ -138,7 +141,7 @@ impl Rebuilds {
             self.0.get_mut(block)
             && fetch.as_ref().is_some_and(|fetch| fetch.not_owed(desk))
         {
-            let first = |one: &mut Waiter| one.since == *began_at && one.asker != Asker::Repair;
+            let first = |one: &mut Waiter| one.since == *began_at && one.asker.is_client();
             waiters
                 .extract_if(.., first)
                 .for_each(|one| drop(one.reply.send(Err(Missing::Unknown))));

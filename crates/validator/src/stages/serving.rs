@@ -60,14 +60,16 @@ impl Server {
         let budget = match purpose {
             Purpose::Approval => Budget::Approval,
             Purpose::Dispute => Budget::Dispute,
-            Purpose::Client => Budget::Client,
+            Purpose::Client(_) => Budget::Client,
             Purpose::Repair => Budget::Repair,
         };
         if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
             return desk.meters.dropped("peer_over_budget");
         }
-        if purpose == Purpose::Client && desk.chunks.has_lapsed(&block, &desk.state) {
-            desk.send(To::One(from), &Message::Lapsed(block));
+        if let Purpose::Client(rebuild) = purpose
+            && (!desk.chunks.contains(&block) || desk.chunks.has_lapsed(&block, &desk.state))
+        {
+            desk.send(To::One(from), &Message::Released { block, rebuild });
         }
         let data_chunks = desk.committee().data_chunks();
         let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;

@@ -16,8 +16,8 @@ const TRANCHE_MS: u64 = 100;
 const SPARE_TRANCHE_MS: u64 = 1000;
 /// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
 const QUEUE_PLACE_MS: u64 = 1000;
-/// Blocks that look invalid go first, wave by wave. Then come blocks without a certificate, and
-/// earlier places. These two are more than there can be of each.
+/// Blocks that look invalid go first. Then earlier waves, blocks without a certificate, and earlier
+/// places, in that order. These two are more than there can be of each.
 const WAVES: u64 = 16;
 const QUEUE_PLACES: u64 = 4096;
 
@@ -51,7 +51,7 @@ impl Turns<'_> {
         let Some(tranche) = tranche else { return juror };
         let spare = tranche.saturating_sub(self.state.forecast(self.roster, pending));
         match juror {
-            Some(juror) if spare > 0 && juror.called && juror.share == Share::Dispute => {
+            Some(juror) if spare > 0 && self.wave(pending) == 0 => {
                 Some(Owed { drawn: true, ..juror })
             }
             // A needed checker keeps to the approvals' share: the certificate is what sends a false
@@ -64,21 +64,18 @@ impl Turns<'_> {
         }
     }
 
+    fn wave(&self, pending: &Pending) -> u64 {
+        jury::wave(self.roster.committee(), pending, self.me)
+    }
+
     fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
         let dispute = pending.dispute.as_ref()?;
-        let wave = jury::wave(self.roster.committee(), pending, self.me);
-        let called_ms = jury::called_ms(wave, dispute);
-        let queued = |tier| (Share::Dispute, (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS);
-        let (share, rank) = if !pending.approved && dispute.invalid.len() > dispute.valid.len() {
-            queued(wave)
-        } else if wave == 0 {
-            queued(WAVES + u64::from(pending.approved))
-        } else {
-            // The first wave should do. If approvals are queued, it is probably just as late.
-            (Share::Approval, called_ms)
-        };
-        let called = self.state.time_ms() >= called_ms;
-        Some(Owed { pending: pending.clone(), share, rank, drawn: false, called })
+        let wave = self.wave(pending);
+        let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
+        let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
+        let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
+        let called = jury::is_called(wave, dispute, self.state.time_ms());
+        Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called })
     }
 }
 
@@ -117,19 +114,16 @@ mod tests {
     }
 
     #[test]
-    fn later_waves_queue_with_approvals_unless_the_block_looks_invalid() {
+    fn a_spare_ticket_does_not_hold_back_a_juror_of_the_first_wave() {
         let mut net = two_blocks();
         net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
         let wave = |v| jury::wave(net.roster.committee(), &net.block(0), v);
         let [first, later] = [0, 1].map(|of| net.everyone().find(|&v| wave(v) == of).unwrap());
-        assert_eq!(owed(&net, later, 0, None).share, Share::Dispute);
-        net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
-        assert_eq!(owed(&net, later, 0, None).share, Share::Approval);
-        assert_eq!(owed(&net, first, 0, None).share, Share::Dispute);
-        assert!(owed(&net, first, 0, None).called && !owed(&net, later, 0, None).called);
-        // A spare ticket must not hold a juror of the first wave back.
-        assert_eq!(owed(&net, first, 0, Some(net.block(0).level)).share, Share::Dispute);
+        let spare = Some(net.block(0).level);
+        assert_eq!(owed(&net, first, 0, spare).share, Share::Dispute);
+        assert_eq!(owed(&net, later, 0, spare).share, Share::Approval);
         assert_eq!(owed(&net, first, 0, Some(1)).share, Share::Approval);
+        assert!(!owed(&net, later, 0, None).called);
         net.idle(4000);
         assert!(owed(&net, later, 0, None).called);
     }
