@@ -62,7 +62,7 @@ These were found by reading, and not reproduced.
   deadline is later ([the rest is fixed](churn.md#why-and-the-fix)).
 - A validator that restarts every three periods or sooner never prunes. It keeps the periods' log times only in memory,
   and pruning by any later time could delete a chunk whose certificate is still good.
-- When answers usually take 12 s, no-shows put off a raise for 24 s, and for 32 s if two liars backed the block and
+- When answers usually take 8 s, no-shows put off a raise for 20 s, and for 28 s if two liars backed the block and
   overstated its cost.
 - A client with many addresses gets many shares of the places for rebuilding.
 - Damage that *zeroes or cuts off* the last votes, straight after a power cut,

@@ -19,7 +19,7 @@ const SUDDEN: usize = WHOLE / 8;
 const ANSWERS_OWED: u8 = 3;
 /// Each answer moves the usual answer time by this part of itself, up to a limit.
 const ANSWER_STEPS: u64 = 128;
-const LONGEST_ANSWER_MS: u64 = 12_000;
+const LONGEST_ANSWER_MS: u64 = 8000;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Turnout {

@@ -178,6 +178,6 @@ fn when_answers_usually_take_long_a_claim_that_takes_longer_is_still_counted_on(
     net.step(&claims(&net, serial, &net.drawn(serial)));
     net.idle(17_000);
     assert_eq!(net.block(serial).timeline().quiet, 0);
-    net.idle(6000);
+    net.idle(1500);
     assert!(net.block(serial).timeline().quiet > 0, "but not for ever");
 }

@@ -11,9 +11,8 @@ use std::sync::Arc;
 
 /// Lowest ticket first, with ageing: a tranche is worth this much time.
 const TRANCHE_MS: u64 = 100;
-/// And this much more for each one beyond the forecast. A wrong forecast costs that time, so it is
-/// about what an approval takes to show on the log.
-const SPARE_TRANCHE_MS: u64 = 1000;
+/// And this much more for each one beyond the forecast. That is what a wrong forecast costs.
+const SPARE_TRANCHE_MS: u64 = 500;
 /// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
 const QUEUE_PLACE_MS: u64 = 1000;
 /// Blocks that look invalid go first. Then earlier waves, blocks without a certificate, and earlier
@@ -32,6 +31,14 @@ pub struct Owed {
     pub called: bool,
 }
 
+/// Where a block stands in the disputes' queue.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub index: u64,
+    /// For how long its verdict has been nearly proven.
+    pub stalled_ms: u64,
+}
+
 /// One validator's view of the log.
 pub struct Turns<'a> {
     pub roster: &'a Roster,
@@ -40,12 +47,12 @@ pub struct Turns<'a> {
 }
 
 impl Turns<'_> {
-    /// `tranche` is that of an open ticket, and `place` the block's in the disputes' queue.
+    /// `tranche` is that of an open ticket.
     pub fn owed(
         &self,
         pending: &Arc<Pending>,
         tranche: Option<Level>,
-        place: Option<u64>,
+        place: Option<Place>,
     ) -> Option<Owed> {
         let juror = place.and_then(|place| self.as_juror(pending, place));
         let Some(tranche) = tranche else { return juror };
@@ -68,12 +75,13 @@ impl Turns<'_> {
         jury::wave(self.roster.committee(), pending, self.me)
     }
 
-    fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
+    fn as_juror(&self, pending: &Arc<Pending>, place: Place) -> Option<Owed> {
         let dispute = pending.dispute.as_ref()?;
         let wave = self.wave(pending);
         let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
-        let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
-        let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
+        let turn = jury::moved_up(wave, place.stalled_ms);
+        let tier = if suspect { turn } else { WAVES + 2 * turn + u64::from(pending.approved) };
+        let rank = (tier * QUEUE_PLACES + place.index) * QUEUE_PLACE_MS;
         let called = jury::is_called(wave, dispute, self.state.time_ms());
         Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called })
     }
@@ -85,12 +93,11 @@ mod tests {
     use lattice_protocol::Verdict;
     use lattice_relay::testing::{Net, chain};
 
-    /// Two drawn blocks, a second apart. The first has all its claims, and some to spare.
+    /// Two drawn blocks, half a second apart. The first has all its claims, and some to spare.
     fn two_blocks() -> Net {
         let mut net = Net::new(150, 2);
         net.include(&chain(0));
         net.draw(0);
-        net.idle(500);
         net.include(&chain(1));
         net.draw(1);
         net.step(&Vec::from_iter(net.drawn(0).into_iter().map(|v| net.claim(v, 0))));
@@ -99,7 +106,7 @@ mod tests {
 
     fn owed(net: &Net, me: ValidatorIndex, serial: u64, tranche: Option<Level>) -> Owed {
         let block = net.block(serial);
-        let place = block.is_disputed().then_some(0);
+        let place = block.is_disputed().then_some(Place { index: 0, stalled_ms: 0 });
         Turns { roster: &net.roster, state: &net.state, me }.owed(&block, tranche, place).unwrap()
     }
 
@@ -126,5 +133,21 @@ mod tests {
         assert!(!owed(&net, later, 0, None).called);
         net.idle(4000);
         assert!(owed(&net, later, 0, None).called);
+    }
+
+    #[test]
+    fn a_dispute_that_lacks_a_few_votes_comes_to_go_before_the_first_waves_of_newer_ones() {
+        let mut net = two_blocks();
+        let votes = |v, verdict| net.votes(v, &[(0, verdict), (1, verdict)]);
+        net.step(&[votes(0, Verdict::Invalid), votes(1, Verdict::Invalid)]);
+        net.step(&[2, 3].map(|v| net.votes(v, &[(0, Verdict::Valid), (1, Verdict::Valid)])));
+        let wave = |v, serial| jury::wave(net.roster.committee(), &net.block(serial), v);
+        let me = net.everyone().find(|&v| (wave(v, 0), wave(v, 1)) == (1, 0)).unwrap();
+        let turns = Turns { roster: &net.roster, state: &net.state, me };
+        let rank = |index, stalled_ms| {
+            turns.owed(&net.block(index), None, Some(Place { index, stalled_ms })).unwrap().rank
+        };
+        assert!(rank(0, 3999) > rank(1, 0));
+        assert!(rank(0, 4000) < rank(1, 0));
     }
 }
