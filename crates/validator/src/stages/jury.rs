@@ -21,17 +21,6 @@ pub fn proven(committee: Committee, dispute: &Dispute) -> Option<Verdict> {
     sides.into_iter().find(|(_, voters)| voters.len() > committee.faulty()).map(|side| side.0)
 }
 
-/// Whether three quarters of a proof are in. If it stays so, the first wave has fallen short.
-pub fn is_nearly_proven(committee: Committee, dispute: &Dispute) -> bool {
-    4 * dispute.valid.len().max(dispute.invalid.len()) > 3 * committee.faulty()
-}
-
-/// The wave with which `wave` queues, once its dispute has been nearly proven for so long. Without
-/// this, a dispute that lacks a few votes would wait for the first waves of a whole flood.
-pub fn moved_up(wave: u64, stalled_ms: u64) -> u64 {
-    wave.saturating_sub(stalled_ms / (2 * WAVE_MS))
-}
-
 /// A validator's wave in a block's dispute, from 0. It need not be secret: it decides only who
 /// works first, and in the end everybody does.
 pub fn wave(committee: Committee, block: &Pending, validator: ValidatorIndex) -> u64 {

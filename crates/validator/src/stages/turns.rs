@@ -1,7 +1,7 @@
 //! In which order a validator takes the checks that it owes.
 //!
 //! With time to spare it does them all. With a queue, those that will probably not be needed wait,
-//! and most of them then never run. None waits for ever: every rank is a time, and ages.
+//! and most of them then never run. No approval waits for ever: its rank is a time, and ages.
 
 use super::jury;
 use crate::scheduler::Share;
@@ -31,14 +31,6 @@ pub struct Owed {
     pub called: bool,
 }
 
-/// Where a block stands in the disputes' queue.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub index: u64,
-    /// For how long its verdict has been nearly proven.
-    pub stalled_ms: u64,
-}
-
 /// One validator's view of the log.
 pub struct Turns<'a> {
     pub roster: &'a Roster,
@@ -47,12 +39,12 @@ pub struct Turns<'a> {
 }
 
 impl Turns<'_> {
-    /// `tranche` is that of an open ticket.
+    /// `tranche` is that of an open ticket, and `place` the block's in the disputes' queue.
     pub fn owed(
         &self,
         pending: &Arc<Pending>,
         tranche: Option<Level>,
-        place: Option<Place>,
+        place: Option<u64>,
     ) -> Option<Owed> {
         let juror = place.and_then(|place| self.as_juror(pending, place));
         let Some(tranche) = tranche else { return juror };
@@ -75,13 +67,12 @@ impl Turns<'_> {
         jury::wave(self.roster.committee(), pending, self.me)
     }
 
-    fn as_juror(&self, pending: &Arc<Pending>, place: Place) -> Option<Owed> {
+    fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
         let dispute = pending.dispute.as_ref()?;
         let wave = self.wave(pending);
         let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
-        let turn = jury::moved_up(wave, place.stalled_ms);
-        let tier = if suspect { turn } else { WAVES + 2 * turn + u64::from(pending.approved) };
-        let rank = (tier * QUEUE_PLACES + place.index) * QUEUE_PLACE_MS;
+        let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
+        let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
         let called = jury::is_called(wave, dispute, self.state.time_ms());
         Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called })
     }
@@ -106,7 +97,7 @@ mod tests {
 
     fn owed(net: &Net, me: ValidatorIndex, serial: u64, tranche: Option<Level>) -> Owed {
         let block = net.block(serial);
-        let place = block.is_disputed().then_some(Place { index: 0, stalled_ms: 0 });
+        let place = block.is_disputed().then_some(0);
         Turns { roster: &net.roster, state: &net.state, me }.owed(&block, tranche, place).unwrap()
     }
 
@@ -133,21 +124,5 @@ mod tests {
         assert!(!owed(&net, later, 0, None).called);
         net.idle(4000);
         assert!(owed(&net, later, 0, None).called);
-    }
-
-    #[test]
-    fn a_dispute_that_lacks_a_few_votes_comes_to_go_before_the_first_waves_of_newer_ones() {
-        let mut net = two_blocks();
-        let votes = |v, verdict| net.votes(v, &[(0, verdict), (1, verdict)]);
-        net.step(&[votes(0, Verdict::Invalid), votes(1, Verdict::Invalid)]);
-        net.step(&[2, 3].map(|v| net.votes(v, &[(0, Verdict::Valid), (1, Verdict::Valid)])));
-        let wave = |v, serial| jury::wave(net.roster.committee(), &net.block(serial), v);
-        let me = net.everyone().find(|&v| (wave(v, 0), wave(v, 1)) == (1, 0)).unwrap();
-        let turns = Turns { roster: &net.roster, state: &net.state, me };
-        let rank = |index, stalled_ms| {
-            turns.owed(&net.block(index), None, Some(Place { index, stalled_ms })).unwrap().rank
-        };
-        assert!(rank(0, 3999) > rank(1, 0));
-        assert!(rank(0, 4000) < rank(1, 0));
     }
 }

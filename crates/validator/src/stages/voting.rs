@@ -6,7 +6,7 @@
 use super::{
     draw::Draw,
     jury,
-    turns::{Owed, Place, Turns},
+    turns::{Owed, Turns},
 };
 use crate::{
     desk::{Chore, Desk},
@@ -30,8 +30,6 @@ struct Part {
     adopting: bool,
     /// It has offered its claim from the reserve.
     reserved: bool,
-    /// The log time since which its dispute has been nearly proven.
-    nearly_proven_ms: Option<u64>,
     claimed_at: Option<u64>,
     approved_at: Option<u64>,
     voted_at: Option<u64>,
@@ -88,8 +86,6 @@ impl Voter {
                 // Once we have upheld all before it, it need not wait for the log to do the same.
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
-                let place =
-                    place.map(|index| Place { index, stalled_ms: part.stalled_ms(desk, pending) });
                 if !part.adopt(desk, pending) {
                     let turns = Turns { roster: &desk.roster, state: &state, me: desk.me };
                     owed.extend(turns.owed(pending, tranche, place));
@@ -144,15 +140,6 @@ fn gap_ms(desk: &Desk, recorded: Recorded) -> u64 {
 }
 
 impl Part {
-    fn stalled_ms(&mut self, desk: &Desk, pending: &Pending) -> u64 {
-        let now_ms = desk.state.time_ms();
-        match pending.dispute.as_ref().is_some_and(|d| jury::is_nearly_proven(desk.committee(), d))
-        {
-            true => now_ms.saturating_sub(*self.nearly_proven_ms.get_or_insert(now_ms)),
-            false => 0,
-        }
-    }
-
     /// Takes over the verdict that a dispute's votes prove. Whether there is one.
     fn adopt(&mut self, desk: &mut Desk, pending: &Pending) -> bool {
         let open = pending.dispute.as_ref().filter(|_| pending.is_disputed() && !self.adopting);
