@@ -16,6 +16,7 @@ from record import Record
 PATIENCE_S = 90
 ATTACKERS_INTERVAL_MS = 1000
 LIED_ABOUT = 30
+STARVED = 8
 
 
 def drive(binaries, folder, plan):
@@ -236,15 +237,16 @@ def sweep(net):
     in_order = at_once(fetch, enumerate(blocks), 16)
     final = set(in_order)
     # Also those that were saved and never included, having lost to a twin.
+    not_final = sorted((set(net.saved) | net.record.told_saved) - final)
     at_once(
         lambda job: get(left[job[0] % len(left)], f"/v1/blocks/{job[1]}/bundle", timeout=30, last=True),
-        enumerate(sorted(set(net.saved) - final)),
+        enumerate(not_final),
         8,
     )
-    dwindle(net, left, [block for block in in_order if block])
+    dwindle(net, left, [block for block in in_order if block], not_final)
 
 
-def dwindle(net, left, blocks):
+def dwindle(net, left, blocks, not_final):
     """A third of the addresses lie to a gateway, while the honest validators dwindle to none."""
     kill(net, [net.validators[i] for i in net.plan.liars])
     chosen = blocks[:: max(1, len(blocks) // LIED_ABOUT)]
@@ -259,7 +261,10 @@ def dwindle(net, left, blocks):
 
     try:
         ask([*chosen[6:], NO_BLOCK], honest=True)
-        kill(net, leave_the_fewest(net, left, blocks))
+        few = leave_the_fewest(net, left, blocks)
+        kill(net, few[:1])
+        starve(net, few[1:], chosen[:STARVED] + not_final[:STARVED])
+        kill(net, few[1:])
         # Until now the gateway may have happened to ask only honest ones.
         ask(chosen[:6], honest=False)
     finally:
@@ -288,3 +293,13 @@ def leave_the_fewest(net, left, blocks):
 
     at_once(fetch, enumerate(blocks), 16)
     return few
+
+
+def starve(net, too_few, blocks):
+    """No rebuild can succeed now. That must not be taken for the block's being gone."""
+
+    def fetch(job):
+        turn, block = job
+        net.record.http(too_few[turn % len(too_few)], f"/v1/blocks/{block}/bundle", timeout=60, starved=True)
+
+    at_once(fetch, enumerate(blocks), 2 * STARVED)

@@ -8,6 +8,7 @@ import math
 import rules
 from history import History, block_of
 from impostors import NO_BLOCK
+from record import SAVED
 
 LAG_S = 60
 HEALTHY_WAIT_S = 6
@@ -17,7 +18,6 @@ WINDOW, BURST = 16, 16
 SETTLED_S = 10
 # "11 s at the default pace", and 2 s for what was under way.
 STALE_S = 13
-SAVED = ("saved", "included", "approved", "disputed", "final")
 CHECKS = {}
 
 
@@ -80,6 +80,7 @@ def saved_blocks_are_rebuilt(h, verify):
             yield f"no bundle: {brief(e)}"
     if h.of["finished"]:
         saved = h.finals.keys() | {status["id"] for e, status in h.statuses if e["at"] == "cli"}
+        saved |= {status["id"] for e, status in h.statuses if e.get("post") and status["stage"] in SAVED}
         yield from (f"{block} was not rebuilt at the end" for block in saved - fetched)
 
 
@@ -448,6 +449,24 @@ def the_disabled_do_no_more(h, verify):
             yield f"v{i} {deed} at {when}, but was disabled at {since[i]}"
 
 
+@promise(38)
+def a_failed_rebuild_is_no_denial(h, verify):
+    for e in h.asked(r"/v1/blocks/\w+/bundle"):
+        if e.get("starved") and e["status"] not in (200, 503):
+            yield f"with too few holders: {brief(e)}"
+
+
+@promise(39)
+def the_stale_deny_nothing(h, verify):
+    first = {}
+    for e in h.proofs:
+        first.setdefault(e["got"]["ruling"]["block"], e["t"])
+    for e in h.asked(r"/v1/blocks/\w+(/proof|/ruling)?"):
+        block = block_of(e)
+        if e["status"] == 404 and block in h.finals and first[block] + STALE_S < e["t0"]:
+            yield f"final since {first[block]} s, but denied: {brief(e)}"
+
+
 @promise(0)
 def the_run_tested_something(h, verify):
     outcomes = {d["outcome"] for _, d in disputes(h)}
@@ -460,6 +479,7 @@ def the_run_tested_something(h, verify):
         "a final block of 5 MiB": any(f["bundle_bytes"] == rules.MAX_BYTES for f in h.finals.values()),
         "a lie to a gateway": h.of["lie"],
         "a fetch from the fewest holders": any(e.get("fewest") for e in h.http),
+        "a rebuild that failed": any(e.get("starved") and e["status"] != 200 for e in h.http),
         "an event": any(e["events"] for e in h.of["stream"]),
         **{
             f"a final block of {chain}": any(f["chain"] == chain for f in h.finals.values())
@@ -499,6 +519,9 @@ def figures(events):
         "back in sync after a fault, s": spread(b["t"] - u["t"] for u, b in back),
         "bundles compared, MiB": [len(bundles), sum(e["bytes"] for e in bundles) >> 20],
         "of these, from the fewest holders": sum(bool(e.get("fewest")) for e in bundles),
+        "asked of too few holders": collections.Counter(
+            f"{'final' if block_of(e) in h.finals else 'not final'} {e['status']}" for e in h.http if e.get("starved")
+        ),
         "lies told to a gateway, questions to it": [len(h.of["lie"]), sum(bool(e.get("lied_to")) for e in h.http)],
         "proofs verified": len(h.proofs),
         "events": sum(len(e["events"]) for e in h.of["stream"]),

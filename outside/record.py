@@ -6,12 +6,15 @@ import json
 import threading
 import time
 
+SAVED = ("saved", "included", "approved", "disputed", "final")
+
 
 class Record:
     def __init__(self, path):
         self.file = open(path, "w")
         self.lock = threading.Lock()
         self.began = time.monotonic()
+        self.told_saved = set()
 
     def now(self):
         return round(time.monotonic() - self.began, 4)
@@ -51,6 +54,8 @@ class Record:
             event["error"] = repr(error)
         finally:
             connection.close()
+        if event["post"] and (event["got"] or {}).get("stage") in SAVED:
+            self.told_saved.add(event["got"]["id"])
         return self.add("http", **event)
 
     def stream(self, server, chain, after, for_s):

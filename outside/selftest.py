@@ -79,10 +79,31 @@ def disabled_backer(events):
         status["timeline"]["backers"] = guilty
 
 
+def denied_while_failing(status):
+    """To a reader, with the network too broken for check 1 to demand an answer."""
+
+    def tamper(events):
+        asked = marked(events, "starved")[-1]
+        asked.update(status=status, starved=False)
+
+    return tamper
+
+
+def told_saved_and_never_fetched(events):
+    post = next(e for e in answers(events, r"/blocks\?", at="g-mixed") if e["post"])
+    events.insert(events.index(post), {**post, "got": {**post["got"], "id": OTHER, "stage": "saved"}})
+
+
+def old_block_denied(events):
+    block = answers(events, "/proof")[0]
+    events.append({**block, "status": 404, "t0": events[-1]["t"], "t": events[-1]["t"]})
+
+
 TAMPERINGS = [
     (0, "the run stops early", lambda r: r.remove(of(r, "finished")[0])),
     (1, "other bytes", lambda r: last(r, "/bundle").update(sha256=OTHER)),
     (1, "a lost bundle", lambda r: last(r, "/bundle").update(status=404)),
+    (1, "a saved block is passed over", told_saved_and_never_fetched),
     (2, "too few receipts", lambda r: timelines(r)[-1].update(receipts=1)),
     (2, "too few approvals", lambda r: timelines(r)[-1].update(approvals=2, votes_valid=0)),
     (3, "the invalid block is final", invalid_made_final),
@@ -107,8 +128,12 @@ TAMPERINGS = [
     (30, "a gateway believes a third", lambda r: marked(r, "lied_to")[-1].update(status=404)),
     (30, "a third silences a gateway", lambda r: marked(r, "honest")[0].update(status=503)),
     (30, "expired early", lambda r: answers(r, "/bundle")[0].update(status=410)),
+    (30, "a saved bundle is unknown", denied_while_failing(404)),
+    (30, "a saved bundle has expired", denied_while_failing(410)),
     (31, "a restored chunk is not there", lambda r: marked(r, "fewest")[-1].update(status=503)),
     (32, "a disabled validator backs", disabled_backer),
+    (38, "a failed rebuild passes for gone", lambda r: marked(r, "starved")[-1].update(status=404)),
+    (39, "an old final block is denied", old_block_denied),
 ]
 
 
