@@ -124,4 +124,6 @@ full load that should restore the behaviour that was measured before, with cheap
 run on 64 machines:** we had no machine time left. That is the first thing to do. Note the calibration when you do,
 because on machines as slow as these the attack leaves almost no capacity to spare, whatever the code.
 
+[A model of this attack on one machine](backlog.md) later saved a tenth of the checks. That has not run there either.
+
 Our mistake was to judge two changes by one-machine runs alone, and to leave the large run for last.
