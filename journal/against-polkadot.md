@@ -100,5 +100,12 @@ in turn, on 67e4bc7 and an idle AMD EPYC:
 | ours | 23.2, 24.8, 21.8 | 5.1, 7.0, 5.7 | 117, 204 |
 | Polkadot's rule | some never ended; 86 to 90 blocks took over 60 s | **70.8, 64.1, 68.4** | 268, 401 |
 
-Our command cut off the first lines of the failed runs, so their percentiles are lost. Both rules ran with the
+`fetch-storm` ran the same way on fa6d848. Polkadot's rule is faster at the median, about as fast at p99, and much cheaper:
+
+| `fetch-storm` | p50 | p99 | checks | Mbit/s out |
+|---|---|---|---|---|
+| ours | 4.2, 4.1, 3.8 | 6.6, 5.4, 6.2 | 86 | 12.0 |
+| Polkadot's rule | 3.0, 3.0, 3.0 | 6.5, 8.0, 6.6 | 34 | 5.6 |
+
+In `cascade` our command cut off the first lines of the failed runs, so their percentiles are lost. Both rules ran with the
 first, eager [throttle](overload.md).

@@ -25,3 +25,6 @@ the history of every test, checker and scenario up to 7559221. No scenario was e
 | **The outside check's last kills excuse nobody, and one tampering delays later events too** (aea1159). | New kills at the end had blunted both. | Yes, says a second reader. | Nothing. |
 | **Rotten twins count as damage** (0c6d301), after seed 501912. This changed the system, and only added to a test. | No. | Yes, says a second reader. The new assertion fails without the fix. | The fix was right but narrow: it needed both headers legible and at most ten bad bytes. [It is now wider.](store.md#what-one-sync-cannot-tell) |
 | **Tests of real processes reserve their ports,** after two in `cli/validator` failed once under load, with no output kept. | Yes, though we cannot show that this was that failure. Ports were drawn from 5,000 and let go at once, so two validators could get the same one (we estimate one run in 100). 96 runs on one busy core passed. With only 30 ports, four runs of five failed, one of them in two tests. | No assertion or wait changed. With 36 ports, five of five pass. A second reader agrees, by reading: validators use no UDP, so the held twin shuts out only other tests. | Nothing more. |
+
+When `Lapsed` became `Released`, its test in `sim/retention` had to change. A reader who had not written that found it
+stricter, and so too `relay/escalation`. But the test in `turns.rs` had lost three assertions about jurors. They are back.

@@ -60,6 +60,8 @@ These were found by reading, and not reproduced.
   holders of a block that was saved and never included.
 - A block that was never included still answers 503 after its retention while a third are silent *and* another holder's
   deadline is later ([the rest is fixed](churn.md#why-and-the-fix)).
+- A rebuild is numbered by the validator's uptime. An answer from before a block was saved that outlived the asker's
+  restart, and met a rebuild of that block begun at the same millisecond of uptime, would still count towards "unknown".
 - A validator that restarts every three periods or sooner never prunes. It keeps the periods' log times only in memory,
   and pruning by any later time could delete a chunk whose certificate is still good.
 - When answers usually take 8 s, no-shows put off a raise for 20 s, and for 28 s if two liars backed the block and

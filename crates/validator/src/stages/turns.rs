@@ -121,8 +121,14 @@ mod tests {
         assert_eq!(owed(&net, first, 0, spare).share, Share::Dispute);
         assert_eq!(owed(&net, later, 0, spare).share, Share::Approval);
         assert_eq!(owed(&net, first, 0, Some(1)).share, Share::Approval);
-        assert!(!owed(&net, later, 0, None).called);
+        assert!(owed(&net, first, 0, None).called && !owed(&net, later, 0, None).called);
         net.idle(4000);
         assert!(owed(&net, later, 0, None).called);
+
+        let suspect = [first, later].map(|juror| owed(&net, juror, 0, None));
+        net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
+        let doubtful = [first, later].map(|juror| owed(&net, juror, 0, None));
+        assert!(suspect.iter().chain(&doubtful).all(|owed| owed.share == Share::Dispute));
+        assert!(suspect[1].rank < doubtful[0].rank, "a block that looks invalid goes first");
     }
 }
