@@ -18,7 +18,7 @@ We counted the checks that 46 honest validators finished. With 401 answering, a 
 dispute 201 (calculated).
 
 - **Disputes wasted little:** 213 checks each. We had guessed 300, from the later waves.
-- **Other blocks took 109.** An approval needs a second or two to show on the log. Meanwhile validators with a queue
+- **Other blocks took about 109.** An approval needs a second or two to show on the log. Meanwhile validators with a queue
   went on to tickets that the certificate did not need.
 - **Queued claims went quiet.** Levels rose to 220 claims, and honest validators were noted as quiet.
 
@@ -37,8 +37,8 @@ the checks that one honest validator finished.
 | 0.5 s and 18 s, and stalled waves move up (30030bc) | 24.4 | 38.0 | 41.6 | 273 |
 | row 4, with a lower `need` once liars are disabled | 11.2 | 29.2 | 29.3 | 194 |
 
-We kept the forecast, with 0.5 s and 18 s. Both have a price. With 22 s, three runs of `cascade-heavy` had a p99 of 28
-to 30 s against 26 before, whatever a spare tranche cost, so we stopped at 18.
+We kept the forecast, with 0.5 s and 18 s. Both have a price. With 22 s, three runs of `cascade-heavy` (two of them cut short) had a p99 of 28
+to 30 s against 26 before, whatever a spare tranche cost. We hoped that 18 would win that back, but it gave 28.2.
 
 Then old and new ran three times in turn, on an idle AMD EPYC whose 32 cores this scenario overloads:
 

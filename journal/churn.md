@@ -153,6 +153,23 @@ What still gets 503: a client who joins another's rebuild, as the block may have
 while `data_chunks` validators are silent or hold a chunk that has not lapsed. With silent liars the 404 takes 20 s.
 A block whose chunks have only begun to spread may now get 404 for its bundle, where it got 503.
 
+## The fourth hour
+
+On fa6d848, with a retention of 10 minutes and the stricter audit, on eight cores of a machine that was running other
+drills. **It passed.** All 14,880 honest blocks became final, and the longest wait was 4.2 s. At the end 2,700 blocks
+were rebuilt and 12,964 were gone, none too soon.
+
+![Memory, file handles, disk and the wait](churn-last.svg)
+
+| medians in minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| resident memory in MB | 61 | 70 | 72 | 74 | 74 | 76 |
+| live heap of the oldest validator in MiB, in the later five | 24.2 | 24.6 | 24.9 | 25.0 | 25.1 | 25.4 |
+| handles | 92 | 161 | 188 | 191 | 192 | 191 |
+| the wait's p99 in s | 2.8 | 2.4 | 2.8 | 2.3 | 2.5 | 2.2 |
+
+The live heap still gains about 1 MiB in the hour, so a very small leak is not ruled out.
+
 ## The new scenarios
 
 Each was committed before its first run, and has not changed. Each ran alone on an 8-core virtual
