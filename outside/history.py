@@ -65,6 +65,13 @@ class History:
     def answers(self, pattern):
         return [event for event in self.asked(pattern) if event["status"] == 200]
 
+    def first_proofs(self):
+        """When each block's first proof was given."""
+        first = {}
+        for event in self.proofs:
+            first.setdefault(event["got"]["ruling"]["block"], event["t"])
+        return first
+
     def find_statuses(self):
         """(event, status) wherever a block's status was given."""
         for event in self.http:

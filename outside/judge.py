@@ -325,9 +325,7 @@ def tips_never_go_back(h, verify):
 
 @promise(14)
 def synced_servers_answer(h, verify):
-    first = {}
-    for e in h.proofs:
-        first.setdefault(e["got"]["ruling"]["block"], e["t"])
+    first = h.first_proofs()
     for e in h.asked(r"/v1/blocks/\w+(/proof|/ruling)?|/v1/chains/\w+(/final/\d+)?"):
         known = "/chains/" in e["path"] or first.get(block_of(e), math.inf) < e["t0"] - SETTLED_S
         if e["status"] != 200 and (e.get("last") or (known and h.undisturbed(e, SETTLED_S))):
@@ -458,9 +456,7 @@ def a_failed_rebuild_is_no_denial(h, verify):
 
 @promise(39)
 def the_stale_deny_nothing(h, verify):
-    first = {}
-    for e in h.proofs:
-        first.setdefault(e["got"]["ruling"]["block"], e["t"])
+    first = h.first_proofs()
     for e in h.asked(r"/v1/blocks/\w+(/proof|/ruling)?"):
         block = block_of(e)
         if e["status"] == 404 and block in h.finals and first[block] + STALE_S < e["t0"]:
