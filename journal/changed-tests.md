@@ -28,3 +28,9 @@ the history of every test, checker and scenario up to 7559221. No scenario was e
 
 When `Lapsed` became `Released`, its test in `sim/retention` had to change. A reader who had not written that found it
 stricter, and so too `relay/escalation`. But the test in `turns.rs` had lost three assertions about jurors. They are back.
+
+The short outside check then failed once, on promises 17, 30 and 39, with eight wrong answers "from v7". But v7 was dead.
+The check's own impostor had its address, and a reader that was still asking there noted the lies under v7's name. This
+began when the impostors were kept up for 20 s, and the three runs before had been lucky. The judge now leaves out what
+is asked at a dead validator's address once an impostor has it. A second reader confirmed from the record that this
+explains all eight and hides no real answer, and asked for the same for event streams.

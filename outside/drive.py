@@ -251,6 +251,7 @@ def dwindle(net, left, blocks, not_final):
     kill(net, [net.validators[i] for i in net.plan.liars])
     chosen = blocks[:: max(1, len(blocks) // LIED_ABOUT)]
     dead = [validator for validator in net.validators if validator not in left]
+    net.record.add("impostors", of=[validator.name for validator in dead])
     impostors = Impostors(net.record, dead, left[0], lies_about(chosen, left[0]))
 
     def ask(blocks, honest):

@@ -46,6 +46,10 @@ class History:
         self.chains = {chain["name"]: chain for chain in self.plan["chains"]}
         liars = {f"v{i}" for i in self.liars}
         self.honest = {f"v{i}" for i in range(self.n)} - liars
+        # Readers go on asking at a dead validator's address when an impostor has taken it.
+        taken = {name: event["t"] for event in self.of["impostors"] for name in event["of"]}
+        for kind in ("http", "stream"):
+            self.of[kind] = [e for e in self.of[kind] if e["t0"] < taken.get(e["at"], math.inf)]
         # What a liar says is on the record, but proves nothing about the system.
         self.http = [event for event in self.of["http"] if event["at"] not in liars]
         self.posts = [event for event in self.http if event["post"] and "recipe" in event]
