@@ -4,7 +4,9 @@ use crate::{Behaviour, Mutator, double::Double, liar::Mind, producer::has_wrong_
 use bytes::Bytes;
 use lattice_host::{Lane, Links, To};
 use lattice_log::wire::{EngineMessage, LogMessage};
-use lattice_protocol::{Entry, Serial, Signed, ValidatorIndex, Verdict, Votes, decode, encode};
+use lattice_protocol::{
+    BeaconShare, Entry, Receipt, Serial, Signed, ValidatorIndex, Verdict, Votes, decode, encode,
+};
 use lattice_validator::wire::Message;
 use parking_lot::Mutex;
 use std::{
@@ -16,6 +18,8 @@ use std::{
 const SLOW_CHUNK_MS: u64 = 800;
 const SLOW_BUNDLE_MS: u64 = 250;
 const LATE_APPROVAL_MS: u64 = 1600;
+/// About what it takes to find one forgery among hundreds of signatures.
+const FORGERY_GAP_MS: u64 = 30;
 
 /// Delayed messages, and approvals whose time is noted. Further ones are dropped.
 const MOST_DELAYED: usize = 4096;
@@ -71,6 +75,14 @@ impl Mouth {
         let mut delayed = self.delayed.lock();
         if delayed.len() < MOST_DELAYED {
             delayed.push((due_ms, to, lane, message));
+        }
+    }
+
+    /// The first ally's forgery leaves at once, and each of the others a little after the last.
+    fn trickle(&self, to: To, lane: Lane, message: Bytes) {
+        match self.mind.allies.iter().position(|&ally| ally == self.mind.me).unwrap_or(0) as u64 {
+            0 => self.links.send(to, lane, message),
+            turn => self.send_at(self.mind.now_ms() + turn * FORGERY_GAP_MS, to, lane, message),
         }
     }
 
@@ -172,6 +184,7 @@ impl Mouth {
             Behaviour::CorruptChunks,
             Behaviour::SlowChunks,
             Behaviour::Censor,
+            Behaviour::TrickleForgeries,
         ];
         let meddles = meddles.into_iter().any(does) && to != To::One(self.mind.me);
         let Some(Ok(mut message)) = meddles.then(|| decode::<Message>(&bytes)) else {
@@ -183,6 +196,14 @@ impl Mouth {
             // Saying "I lack it" would save the asker its wait.
             Message::Lack { .. } | Message::Released { .. } if does(Behaviour::WithholdChunks) => {
                 return;
+            }
+            Message::Receipt(Receipt { signature, .. })
+            | Message::Share(BeaconShare { signature, .. })
+                if does(Behaviour::TrickleForgeries) =>
+            {
+                // Its negative is a point of the group too, so only a pairing can tell.
+                signature.0[0] ^= 0x20;
+                return self.trickle(to, lane, encode(&message).into());
             }
             Message::Backing(_) if does(Behaviour::Censor) => {
                 let peers = self.receivers(to).into_iter().filter(|&one| self.mind.is_ally(one));

@@ -32,10 +32,12 @@ pub enum Behaviour {
     Silent,
     /// Sends malformed, forged, replayed and oversized messages.
     Garbage,
+    /// Takes turns with its allies to spoil every aggregate with one bad signature.
+    TrickleForgeries,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -49,6 +51,7 @@ impl Behaviour {
         Self::Censor,
         Self::Silent,
         Self::Garbage,
+        Self::TrickleForgeries,
     ];
 }
 

@@ -1,13 +1,15 @@
 //! R5: the beacon, a threshold signature on a relay height. Nobody can know it early or change it.
 
-use crate::{BadSignature, BlsSignature, Digest, Roster, ValidatorIndex, ValidatorKeys, bls};
+use crate::{
+    BadSignature, BlsSignature, Digest, Partials, Roster, Sifted, Signers, ValidatorIndex,
+    ValidatorKeys, bls,
+};
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_cryptography::bls12381::primitives::group::Scalar;
 use commonware_math::algebra::Field;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 fn message(roster: &Roster, height: u64) -> bls::Hashed {
     roster.hashed("beacon", &height)
@@ -53,60 +55,37 @@ impl BeaconShare {
     }
 }
 
-/// Unchecked shares of one height's beacon.
+/// Shares of one height's beacon.
 #[derive(Clone, Debug)]
 pub struct BeaconShares {
     height: u64,
-    signatures: BTreeMap<ValidatorIndex, BlsSignature>,
+    pub signatures: Partials,
 }
 
 impl BeaconShares {
     pub fn new(height: u64) -> Self {
-        Self { height, signatures: BTreeMap::new() }
+        Self { height, signatures: Partials::default() }
     }
 
     /// Keeps `share` if it is for this height.
     pub fn add(&mut self, signer: ValidatorIndex, share: &BeaconShare) {
         if share.height == self.height {
-            self.signatures.entry(signer).or_insert(share.signature);
+            self.signatures.add(signer, share.signature);
         }
     }
 
-    pub fn remove(&mut self, signer: ValidatorIndex) {
-        self.signatures.remove(&signer);
-    }
-
-    pub fn count(&self) -> usize {
-        self.signatures.len()
-    }
-
-    /// Joins a quorum of shares and checks the result. If that fails, names the bad signers.
-    pub fn recover(&self, roster: &Roster) -> Result<Beacon, Vec<ValidatorIndex>> {
-        self.join(roster).filter(|beacon| beacon.check(roster).is_ok()).ok_or_else(|| {
-            let (mut parts, mut malformed) = (Vec::new(), Vec::new());
-            for (&signer, signature) in &self.signatures {
-                let key = roster.member(signer).and_then(|member| member.beacon.point());
-                match key.zip(signature.point()) {
-                    Some((key, point)) => parts.push((signer, key, point)),
-                    None => malformed.push(signer),
-                }
-            }
-            [malformed, bls::culprits(&message(roster, self.height), &parts)].concat()
-        })
-    }
-
-    /// Interpolates the shares at zero. Only the result is checked: checking that each share is in
-    /// the group would take twice as long as all the rest, and every checker waits for this.
-    fn join(&self, roster: &Roster) -> Option<Beacon> {
-        let quorum = roster.committee().quorum();
-        let parse = |(&signer, signature): (&ValidatorIndex, &BlsSignature)| {
-            Some((u64::from(signer) + 1, signature.point()?))
-        };
-        let (places, points): (Vec<_>, Vec<_>) =
-            self.signatures.iter().filter_map(parse).take(quorum).unzip();
-        (points.len() == quorum).then(|| {
+    /// Interpolates a quorum of shares at zero. Only the result is checked: checking that each share
+    /// is in the group would take twice as long as all the rest, and every checker waits for this.
+    /// If the result is no beacon, says which shares are good.
+    pub fn recover(&self, roster: &Roster) -> Result<Beacon, Sifted> {
+        let (quorum, message) = (roster.committee().quorum(), message(roster, self.height));
+        let key = |signer| roster.member(signer)?.beacon.point();
+        self.signatures.combine(&message, key, (quorum, &Signers::default()), |shares| {
+            let place = |&(signer, point): &(ValidatorIndex, _)| (u64::from(signer) + 1, point);
+            let (places, points): (Vec<_>, Vec<_>) = shares[..quorum].iter().map(place).unzip();
             let joined = points.mult(&lagrange_weights(&places), SCALAR_BITS).to_signature();
-            Beacon { height: self.height, signature: BlsSignature(joined.compress()) }
+            let beacon = Beacon { height: self.height, signature: BlsSignature(joined.compress()) };
+            beacon.check(roster).is_ok().then_some(beacon)
         })
     }
 }

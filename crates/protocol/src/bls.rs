@@ -151,11 +151,19 @@ pub(crate) fn culprits(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> 
     if parts.is_empty() || weighted_sum_holds(message, parts) {
         return Vec::new();
     }
+    culprits_among_spoiled(message, parts)
+}
+
+fn culprits_among_spoiled(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> {
     if let [(signer, ..)] = parts {
         return vec![*signer];
     }
     let (left, right) = parts.split_at(parts.len() / 2);
-    [culprits(message, left), culprits(message, right)].concat()
+    let found = culprits(message, left);
+    if found.is_empty() {
+        return culprits_among_spoiled(message, right);
+    }
+    [found, culprits(message, right)].concat()
 }
 
 fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {
@@ -168,7 +176,7 @@ fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {
     for signature in &signatures {
         hasher.update(&signature.compress());
     }
-    // A miss here costs one more attempt, never a wrong answer, so short weights do.
+    // A miss here costs one validator one aggregate, never a wrong answer, so short weights do.
     let mut weights = vec![0; parts.len() * 8];
     hasher.finalize_xof().fill(&mut weights);
     let key = keys.mult(&weights, 64).to_public_key();

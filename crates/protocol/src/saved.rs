@@ -1,12 +1,12 @@
 //! Receipts for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, Roster, Signers, ValidatorIndex, ValidatorKeys, bls,
+    BadSignature, BlockId, BlsSignature, Partials, Roster, Sifted, Signers, ValidatorIndex,
+    ValidatorKeys, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 fn message(roster: &Roster, block: &BlockId, period: u64) -> bls::Hashed {
     roster.hashed("receipt", &(block, period))
@@ -27,17 +27,17 @@ impl Receipt {
     }
 }
 
-/// Unchecked receipts for one block and period.
+/// Receipts for one block and period.
 #[derive(Clone, Debug)]
 pub struct Receipts {
     block: BlockId,
     period: u64,
-    signatures: BTreeMap<ValidatorIndex, BlsSignature>,
+    pub signatures: Partials,
 }
 
 impl Receipts {
     pub fn new(block: BlockId, period: u64) -> Self {
-        Self { block, period, signatures: BTreeMap::new() }
+        Self { block, period, signatures: Partials::default() }
     }
 
     pub fn period(&self) -> u64 {
@@ -47,60 +47,36 @@ impl Receipts {
     /// Keeps `receipt` if it is for this block and period.
     pub fn add(&mut self, signer: ValidatorIndex, receipt: &Receipt) {
         if (receipt.block, receipt.period) == (self.block, self.period) {
-            self.signatures.entry(signer).or_insert(receipt.signature);
+            self.signatures.add(signer, receipt.signature);
         }
     }
 
-    pub fn remove(&mut self, signer: ValidatorIndex) {
-        self.signatures.remove(&signer);
-    }
-
-    pub fn contains(&self, signer: ValidatorIndex) -> bool {
-        self.signatures.contains_key(&signer)
-    }
-
-    pub fn count(&self) -> usize {
-        self.signatures.len()
-    }
-
-    /// Sums the receipts and checks the sum. If it is no certificate, names the bad signers.
-    pub fn certify(&self, roster: &Roster) -> Result<SavedCertificate, Vec<ValidatorIndex>> {
+    /// Sums the receipts and checks the sum. If it is no certificate, says which are good.
+    pub fn certify(&self, roster: &Roster) -> Result<SavedCertificate, Sifted> {
         self.certify_beyond(roster, None)
     }
 
-    /// Adds the receipts to `earlier`, a certificate that some of them made, and checks the sum. If
-    /// it is no certificate, names the bad signers.
+    /// The same, but adds the receipts to `earlier`, a certificate that some of them made.
     pub fn certify_beyond(
         &self,
         roster: &Roster,
         earlier: Option<&SavedCertificate>,
-    ) -> Result<SavedCertificate, Vec<ValidatorIndex>> {
-        let mut signers = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
-        let (mut parts, mut malformed) = (Vec::new(), Vec::new());
-        for (&signer, signature) in self.signatures.iter().filter(|one| !signers.contains(*one.0)) {
-            match roster.voting_key(signer).zip(signature.point()) {
-                Some((key, point)) => parts.push((signer, *key, point)),
-                None => malformed.push(signer),
-            }
-        }
-        parts.iter().for_each(|part| _ = signers.insert(part.0));
-        let mut points: Vec<_> = parts.iter().map(|part| part.2).collect();
-        points.extend(earlier.and_then(|earlier| earlier.signature.point()));
-        if signers.len() < roster.committee().two_thirds() || points.is_empty() {
-            return Err(malformed);
-        }
-        let certificate = SavedCertificate {
-            period: self.period,
-            signers,
-            signature: BlsSignature(points.add().to_signature().compress()),
-        };
-        match certificate.check(roster, &self.block) {
-            Ok(()) => Ok(certificate),
-            Err(_) => {
-                let message = message(roster, &self.block, self.period);
-                Err([malformed, bls::culprits(&message, &parts)].concat())
-            }
-        }
+    ) -> Result<SavedCertificate, Sifted> {
+        let signed = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
+        let needed = roster.committee().two_thirds().saturating_sub(signed.len());
+        let message = message(roster, &self.block, self.period);
+        let key = |signer| roster.voting_key(signer).copied();
+        self.signatures.combine(&message, key, (needed, &signed), |parts| {
+            let mut points: Vec<_> = parts.iter().map(|part| part.1).collect();
+            points.extend(earlier.and_then(|earlier| earlier.signature.point()));
+            let sum = (!points.is_empty()).then(|| points.add())?;
+            let certificate = SavedCertificate {
+                period: self.period,
+                signers: signed.iter().chain(parts.iter().map(|part| part.0)).collect(),
+                signature: BlsSignature(sum.to_signature().compress()),
+            };
+            certificate.check(roster, &self.block).is_ok().then_some(certificate)
+        })
     }
 }
 

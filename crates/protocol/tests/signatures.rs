@@ -36,7 +36,7 @@ fn thresholds_at_600() {
 #[test]
 fn a_saved_certificate_takes_two_thirds_and_fits_one_block_and_period() {
     let (roster, keys) = network(9, 1);
-    assert_eq!(receipts(&roster, &keys[..5], BLOCK).certify(&roster), Err(vec![]));
+    assert_eq!(receipts(&roster, &keys[..5], BLOCK).certify(&roster).unwrap_err().bad, [0; 0]);
     let saved = receipts(&roster, &keys[..6], BLOCK).certify(&roster).unwrap();
     assert!(saved.check(&roster, &BLOCK).is_ok());
     assert!(saved.check(&roster, &BlockId([8; 32])).is_err());
@@ -63,7 +63,7 @@ fn bad_receipts_are_named() {
     let mut all = receipts(&roster, &keys[..7], BLOCK);
     all.add(7, &Receipt::new(&roster, &keys[0], BLOCK, 3));
     all.add(8, &Receipt { block: BLOCK, period: 3, signature: BlsSignature::ZERO });
-    assert_eq!(all.certify(&roster), Err(vec![8, 7]));
+    assert_eq!(all.certify(&roster).unwrap_err().bad, [8, 7]);
 }
 
 #[test]
@@ -79,10 +79,10 @@ fn any_quorum_gives_the_same_beacon_and_fewer_give_none() {
     let beacon = shares(0..7).recover(&roster).unwrap();
     assert_eq!(shares(2..9).recover(&roster), Ok(beacon));
     assert!(Beacon { height: 6, ..beacon }.check(&roster).is_err());
-    assert_eq!(shares(0..6).recover(&roster), Err(vec![]));
+    assert_eq!(shares(0..6).recover(&roster).unwrap_err().bad, [0; 0]);
     let mut spoiled = shares(1..8);
     spoiled.add(0, &BeaconShare::new(&roster, &keys[8], 5).unwrap());
-    assert_eq!(spoiled.recover(&roster), Err(vec![0]));
+    assert_eq!(spoiled.recover(&roster).unwrap_err().bad, [0]);
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn a_certificate_widens_with_later_receipts_and_names_a_bad_one() {
     let mut more = receipts(&roster, &keys[..8], BLOCK);
     assert_eq!(more.certify_beyond(&roster, Some(&first)), Ok(more.certify(&roster).unwrap()));
     more.add(8, &Receipt::new(&roster, &keys[0], BLOCK, 3));
-    assert_eq!(more.certify_beyond(&roster, Some(&first)), Err(vec![8]));
+    assert_eq!(more.certify_beyond(&roster, Some(&first)).unwrap_err().bad, [8]);
 }
 
 #[test]
@@ -152,4 +152,42 @@ fn checking_ahead_lets_no_forgery_through() {
     let all = [votes(0, 0), votes(1, 1), votes(2, 3), votes(3, 3)];
     Entry::check_ahead(&roster, &all.clone().map(Entry::Votes));
     assert_eq!(all.map(|votes| votes.check(&roster).is_ok()), [true, true, false, true]);
+}
+
+#[test]
+fn a_new_forgery_before_every_try_spoils_only_the_first() {
+    let (roster, keys) = network(31, 10);
+    let (mut receipts, mut shares) = (receipts(&roster, &keys[..21], BLOCK), BeaconShares::new(1));
+    for signer in 0..21 {
+        // The last quorum of shares, so that forgeries are among those that are interpolated.
+        let share = BeaconShare::new(&roster, &keys[usize::from(signer) + 10], 1).unwrap();
+        shares.add(signer + 10, &share);
+    }
+    let signature = Receipt::new(&roster, &keys[0], BlockId::ZERO, 0).signature;
+    let failed = |liar: &u16| {
+        receipts.add(21 + liar, &Receipt { block: BLOCK, period: 3, signature });
+        receipts.certify(&roster).is_err_and(|sifted| receipts.signatures.learn(&sifted))
+    };
+    assert_eq!((0..10).take_while(failed).count(), 1);
+    let failed = |liar: &u16| {
+        shares.add(*liar, &BeaconShare { height: 1, signature });
+        shares.recover(&roster).is_err_and(|sifted| shares.signatures.learn(&sifted))
+    };
+    assert_eq!((0..10).take_while(failed).count(), 1);
+}
+
+#[test]
+fn a_known_forger_spoils_nothing_and_still_counts_when_it_is_needed() {
+    let (roster, keys) = network(9, 11);
+    let mut spoiled = receipts(&roster, &keys[..6], BLOCK);
+    spoiled.add(8, &Receipt::new(&roster, &keys[0], BLOCK, 3));
+    spoiled.signatures.defer(8);
+    assert!(spoiled.certify(&roster).is_ok());
+
+    let mut bare = receipts(&roster, &keys[..6], BLOCK);
+    bare.signatures.defer(5);
+    assert_eq!(bare.signatures.count(), 5);
+    assert!(bare.signatures.admit_deferred());
+    let sifted = bare.certify(&roster).unwrap_err();
+    assert!(bare.signatures.learn(&sifted) && bare.certify(&roster).is_ok());
 }

@@ -3,10 +3,10 @@
 use futures::{FutureExt, future::join_all};
 use lattice_host::Lane;
 use lattice_protocol::{BlockId, decode, encode};
-use lattice_sim::{Fate, Packet, Setup, World, simulate};
+use lattice_sim::{Conduct, Fate, Packet, Setup, World, simulate};
 use lattice_validator::{
     Missing,
-    wire::{Message, Purpose},
+    wire::{Message, Purpose, Spread},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -128,6 +128,61 @@ fn a_client_that_has_every_rebuild_place_must_share_them() {
         assert!(answers.iter().flatten().all(|one| matches!(one, Ok(_) | Err(Missing::Busy))));
         let served = answers.iter().map(|turn| turn.iter().flatten().count());
         assert_eq!(served.collect::<Vec<_>>(), [16, 15, 16, 0, 1]);
+    })
+    .unwrap();
+}
+
+#[test]
+fn replayed_spreads_are_as_dear_as_asks() {
+    const VICTIM: u16 = 3;
+    let setup =
+        Setup { period_heights: 10_000, chains: vec![Conduct::Honest; 10], ..Setup::new(22, 4) };
+    simulate(&setup, async |world| {
+        world.run_heights(1).await;
+        while world.checker().saved().len() < 600 {
+            for producer in &world.producers[1..] {
+                let missing = producer.make(producer.tip(), None).header.body.tip();
+                producer.hand_in(&producer.make(missing, None));
+            }
+            world.run_for(1000).await;
+        }
+        world.run_for(40_000).await;
+        let committee = world.roster().committee();
+        let spread = |truth: &lattice_sim::Truth, period| {
+            let chunk = truth.chunks.chunk(committee.chunk_of(&truth.id(), VICTIM));
+            let spread = Spread { header: truth.header.clone(), period, backers: vec![], chunk };
+            encode(&Message::Spread(Box::new(spread))).into()
+        };
+        let signed = Arc::new(Mutex::new(Vec::new()));
+        let heard = signed.clone();
+        world.net().tap(move |from, lane, bytes| {
+            if let (VICTIM, Lane::Duty, Ok(Message::Receipt(receipt))) = (from, lane, decode(bytes))
+            {
+                heard.lock().push(receipt.block);
+            }
+        });
+        // One liar, within its budget. With more keys than `RECEIPTS_KEPT`, each is signed afresh.
+        let old = world.checker().saved();
+        let mut replays = (1..2)
+            .chain(0..1)
+            .cycle()
+            .flat_map(|period| old.iter().map(move |truth| (truth, period)));
+        for _ in 0..100 {
+            for (truth, period) in replays.by_ref().take(20) {
+                world.net().inject(Packet {
+                    from: 0,
+                    to: VICTIM,
+                    lane: Lane::Bulk,
+                    bytes: spread(truth, period),
+                });
+            }
+            world.run_for(100).await;
+        }
+        let count = signed.lock().len();
+        assert!(
+            count <= 280,
+            "one liar got {count} receipts for old blocks in 10 s; asks allow 280"
+        );
     })
     .unwrap();
 }

@@ -14,7 +14,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_erasure::{Chunk, RebuildError};
 use lattice_host::{Urgency, Workers};
-use lattice_protocol::{Beacon, BlockId, RulingKind, SavedCertificate, ValidatorIndex};
+use lattice_protocol::{Beacon, BlockId, RulingKind, SavedCertificate, Sifted, ValidatorIndex};
 use std::sync::Arc;
 
 /// The result of a [`Chore`].
@@ -23,8 +23,8 @@ pub enum Done {
     Prepared,
     Recorded(Recorded),
     Held { block: BlockId, period: u64, held: Option<Held> },
-    Certified(BlockId, Result<SavedCertificate, Vec<ValidatorIndex>>),
-    Recovered(u64, Result<Beacon, Vec<ValidatorIndex>>),
+    Certified(BlockId, Result<SavedCertificate, Sifted>),
+    Recovered(u64, Result<Beacon, Sifted>),
     ChunkRead(BlockId, Option<Chunk>),
     Answer(ValidatorIndex, Message),
     Rebuilt(BlockId, Result<Bytes, Missing>),

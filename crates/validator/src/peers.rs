@@ -33,6 +33,7 @@ struct Peer {
     asked_at: u64,
     seen_at: u64,
     distrusted_until: u64,
+    has_forged: bool,
     budgets: [Bucket; 6],
 }
 
@@ -115,6 +116,16 @@ impl Peers {
 
     pub fn distrust(&mut self, peer: ValidatorIndex, now: u64) {
         self.peer(peer).distrusted_until = now + DISTRUST_MS;
+    }
+
+    /// Finding a forgery among hundreds of signatures is dear, so it is remembered for good. That
+    /// does an honest peer no harm: its signatures still count whenever they are needed.
+    pub fn note_forgers(&mut self, forgers: &[ValidatorIndex]) {
+        forgers.iter().for_each(|&forger| self.peer(forger).has_forged = true);
+    }
+
+    pub fn has_forged(&self, peer: ValidatorIndex) -> bool {
+        self.peers[usize::from(peer)].has_forged
     }
 
     /// Takes `price_us` from a budget that refills in real time. False if the peer is over it.

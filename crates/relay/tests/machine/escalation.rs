@@ -181,3 +181,25 @@ fn when_answers_usually_take_long_a_claim_that_takes_longer_is_still_counted_on(
     net.idle(1500);
     assert!(net.block(serial).timeline().quiet > 0, "but not for ever");
 }
+
+/// Inclusion guarantees only `faulty + 1` honest tickets, and the other holders never answer.
+#[test]
+fn a_block_that_many_honest_books_missed_is_approved_within_a_minute() {
+    let is_liar = |v: u16| v.is_multiple_of(3) && v < 597;
+    let mut net = Net::at_genesis(600, 1, lattice_protocol::Params::default());
+    let late: Vec<_> = net.everyone().filter(|&v| !is_liar(v)).take(199).collect();
+    let early = net.everyone().filter(|v| !late.contains(v)).map(|v| net.book(v, 0));
+    net.step(&Vec::from_iter(early));
+    let serial = net.include(&chain(0));
+    net.step(&net.books_due());
+    net.draw(serial);
+    let since_ms = net.state.time_ms();
+    while net.state.pending_at(serial).is_some() {
+        let (liars, honest): (Vec<_>, Vec<_>) =
+            net.drawn(serial).iter().partition(|&&v| is_liar(v));
+        let mut entries = net.checks(serial, &honest);
+        entries.extend(liars.iter().map(|&v| net.claim(v, serial)));
+        net.step(&entries);
+        assert!(net.state.time_ms() < since_ms + 60_000);
+    }
+}

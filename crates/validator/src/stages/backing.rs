@@ -14,8 +14,8 @@ use crate::{
 use lattice_erasure::Encoding;
 use lattice_host::To;
 use lattice_protocol::{
-    Backing, BlockId, Candidate, Entry, Receipt, Roster, SavedCertificate, Signed, SignedHeader,
-    ValidatorIndex, Verdict,
+    Backing, BlockId, Candidate, Entry, Receipt, Roster, SavedCertificate, Sifted, Signed,
+    SignedHeader, ValidatorIndex, Verdict,
 };
 use lattice_relay::State;
 use std::{
@@ -318,7 +318,7 @@ impl Backer {
         &mut self,
         desk: &mut Desk,
         block: BlockId,
-        result: Result<SavedCertificate, Vec<ValidatorIndex>>,
+        result: Result<SavedCertificate, Sifted>,
     ) {
         if let Some(work) = self.works.get_mut(&block) {
             if result.is_ok() {

@@ -9,7 +9,7 @@ use crate::{
     wire::Message,
 };
 use lattice_host::To;
-use lattice_protocol::{Beacon, BeaconShare, BeaconShares, Digest, Entry, Signers, ValidatorIndex};
+use lattice_protocol::{Beacon, BeaconShare, BeaconShares, Digest, Entry, Sifted, ValidatorIndex};
 use std::collections::BTreeMap;
 
 const COLLECTORS: usize = 4;
@@ -26,7 +26,7 @@ struct Height {
     own: Option<Own>,
     /// Only a collector gets any.
     shares: Option<BeaconShares>,
-    barred: Signers,
+    first_share_at: u64,
     recovering: bool,
 }
 
@@ -56,6 +56,12 @@ impl Draw {
         for &height in &awaited {
             self.heights.entry(height).or_default();
         }
+        for (&height, entry) in &mut self.heights {
+            let overdue = desk.now >= entry.first_share_at + PATIENCE_MS;
+            if overdue && entry.shares.as_mut().is_some_and(|all| all.signatures.admit_deferred()) {
+                entry.recover(desk, height);
+            }
+        }
         if desk.may_sign() {
             for (&height, entry) in self.heights.range_mut(..=finalized) {
                 entry.release(desk, height);
@@ -84,10 +90,16 @@ impl Draw {
     }
 
     pub fn on_share(&mut self, desk: &mut Desk, from: ValidatorIndex, share: BeaconShare) {
-        if let Some(entry) = self.open(desk, share.height).filter(|e| !e.barred.contains(from)) {
-            entry.shares.get_or_insert_with(|| BeaconShares::new(share.height)).add(from, &share);
-            entry.recover(desk, share.height);
+        let Some(entry) = self.open(desk, share.height) else { return };
+        let shares = entry.shares.get_or_insert_with(|| {
+            entry.first_share_at = desk.now;
+            BeaconShares::new(share.height)
+        });
+        shares.add(from, &share);
+        if desk.peers.has_forged(from) {
+            shares.signatures.defer(from);
         }
+        entry.recover(desk, share.height);
     }
 
     /// Whether a beacon became known.
@@ -95,7 +107,7 @@ impl Draw {
         &mut self,
         desk: &mut Desk,
         height: u64,
-        result: Result<Beacon, Vec<ValidatorIndex>>,
+        result: Result<Beacon, Sifted>,
     ) -> bool {
         let Some(entry) = self.heights.get_mut(&height) else { return false };
         entry.recovering = false;
@@ -108,13 +120,10 @@ impl Draw {
                 entry.learn(desk, beacon);
                 true
             }
-            Err(culprits) => {
-                for &culprit in &culprits {
-                    desk.meters.dropped("bad_share");
-                    entry.barred.insert(culprit);
-                    entry.shares.iter_mut().for_each(|shares| shares.remove(culprit));
-                }
-                if !culprits.is_empty() {
+            Err(sifted) => {
+                sifted.bad.iter().for_each(|_| desk.meters.dropped("bad_share"));
+                desk.peers.note_forgers(&sifted.bad);
+                if entry.shares.as_mut().is_some_and(|shares| shares.signatures.learn(&sifted)) {
                     entry.recover(desk, height);
                 }
                 false
@@ -148,7 +157,8 @@ impl Height {
     }
 
     fn recover(&mut self, desk: &mut Desk, height: u64) {
-        let enough = |shares: &&BeaconShares| shares.count() >= desk.committee().quorum();
+        let enough =
+            |shares: &&BeaconShares| shares.signatures.count() >= desk.committee().quorum();
         if let Some(shares) = self.shares.as_ref().filter(enough).filter(|_| !self.recovering) {
             self.recovering = true;
             desk.chore(Chore::Recover(height, shares.clone()));

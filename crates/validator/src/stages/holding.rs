@@ -62,9 +62,12 @@ impl Holder {
             desk.meters.dropped("bad_spread");
             return None;
         };
-        let paid = desk.chunks.lasts(&block, desk.state.time_ms())
-            || self.writing.range((block, 0)..=(block, u64::MAX)).next().is_some();
-        if !paid {
+        // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
+        if desk.chunks.lasts(&block, desk.state.time_ms()) {
+            self.sign_again(desk, from, (block, period), &backers);
+            return None;
+        }
+        if self.writing.range((block, 0)..=(block, u64::MAX)).next().is_none() {
             let chain = desk.state.chain(&header.body.chain)?;
             if self.buckets.wait(desk.now, chain, &header.key) > 0 {
                 desk.meters.dropped("chain_over_rate");
@@ -79,13 +82,23 @@ impl Holder {
     }
 
     pub fn on_ask(&mut self, desk: &mut Desk, from: ValidatorIndex, block: BlockId, period: u64) {
-        // An ask costs its sender nothing, so asks leave most of the room to new chunks.
-        if self.still_to_sign(desk, from, (block, period), &[from])
-            && desk.chunks.contains(&block)
-            && self.writing.len() < MOST_WRITING / 4
+        if self.still_to_sign(desk, from, (block, period), &[from]) && desk.chunks.contains(&block)
         {
+            self.sign_again(desk, from, (block, period), &[from]);
+        }
+    }
+
+    /// An ask costs its sender nothing, so it is dear, and leaves most of the room to new chunks.
+    fn sign_again(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        (block, period): (BlockId, u64),
+        to: &[ValidatorIndex],
+    ) {
+        if self.writing.len() < MOST_WRITING / 4 {
             desk.peers.charge(from, Budget::Receipts, ASK_PRICE_US, desk.now);
-            self.writing.insert((block, period), [from].into_iter().collect());
+            self.writing.insert((block, period), to.iter().copied().collect());
             desk.chore(Chore::Hold { block, period, new: None });
         }
     }
@@ -106,6 +119,7 @@ impl Holder {
             to.iter().for_each(|&backer| _ = waiting.insert(backer));
         } else if let Some(receipt) = self.signed.get(&key).filter(|_| desk.chunks.contains(&key.0))
         {
+            desk.peers.charge(from, Budget::Receipts, ASK_PRICE_US, desk.now);
             desk.send(To::One(from), &Message::Receipt(receipt.clone()));
         } else if self.writing.len() >= MOST_WRITING {
             desk.meters.dropped("holding_full");

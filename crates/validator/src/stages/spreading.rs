@@ -10,7 +10,7 @@ use crate::{
 use lattice_erasure::Encoding;
 use lattice_host::To;
 use lattice_protocol::{
-    BlockId, Receipt, Receipts, SavedCertificate, SignedHeader, Signers, ValidatorIndex,
+    BlockId, Receipt, Receipts, SavedCertificate, Sifted, SignedHeader, Signers, ValidatorIndex,
 };
 use std::sync::Arc;
 
@@ -32,9 +32,8 @@ pub struct Spreading {
     encoding: Option<Arc<Encoding>>,
     backers: Vec<ValidatorIndex>,
     receipts: Receipts,
-    /// Those who signed for any period, and those whose signature was bad.
+    /// Those who signed for any period.
     heard: Signers,
-    barred: Signers,
     certifying: bool,
     /// How many receipts there were at the last tick, and how often the certificate was widened.
     ticked_receipts: usize,
@@ -64,7 +63,6 @@ impl Spreading {
             backers,
             receipts: Receipts::new(block, desk.state.period()),
             heard: Signers::default(),
-            barred: Signers::default(),
             certifying: false,
             ticked_receipts: 0,
             widenings: 0,
@@ -115,11 +113,11 @@ impl Spreading {
 
     pub fn on_receipt(&mut self, desk: &mut Desk, from: ValidatorIndex, receipt: &Receipt) {
         let first = self.heard.insert(from);
-        if self.barred.contains(from) {
-            return;
+        self.receipts.add(from, receipt);
+        if desk.peers.has_forged(from) {
+            self.receipts.signatures.defer(from);
         }
         if self.saved.is_some() {
-            self.receipts.add(from, receipt);
             return self.certify(desk);
         }
         if first && self.spreader_of(from) == desk.me {
@@ -130,7 +128,6 @@ impl Spreading {
             }
         }
         if receipt.period == self.period() {
-            self.receipts.add(from, receipt);
             self.certify(desk);
         } else if first {
             // Another backer was on the other side of a period's end.
@@ -144,10 +141,12 @@ impl Spreading {
     /// Makes a certificate as soon as there can be one, and again when everybody has signed.
     fn certify(&mut self, desk: &mut Desk) {
         if self.saved.is_some() {
-            if self.receipts.count() == desk.committee().size() {
+            if self.receipts.signatures.count() == desk.committee().size() {
                 self.widen(desk);
             }
-        } else if !self.certifying && self.receipts.count() >= desk.committee().two_thirds() {
+        } else if !self.certifying
+            && self.receipts.signatures.count() >= desk.committee().two_thirds()
+        {
             self.certifying = true;
             desk.chore(Chore::Certify(self.block, self.receipts.clone(), None));
         }
@@ -156,7 +155,8 @@ impl Spreading {
     /// Adds the later receipts to the certificate. Every validator must verify it, and those of one
     /// relay block that have the same signers cost a third as much.
     fn widen(&mut self, desk: &mut Desk) {
-        let narrow = |saved: &&SavedCertificate| saved.signers.len() < self.receipts.count();
+        let narrow =
+            |saved: &&SavedCertificate| saved.signers.len() < self.receipts.signatures.count();
         if let Some(saved) = self.saved.as_ref().filter(narrow)
             && desk.committee().size() >= WIDEN_FROM_VALIDATORS
             && self.widenings < MOST_WIDENINGS
@@ -169,11 +169,7 @@ impl Spreading {
         }
     }
 
-    pub fn on_certified(
-        &mut self,
-        desk: &mut Desk,
-        result: Result<SavedCertificate, Vec<ValidatorIndex>>,
-    ) {
+    pub fn on_certified(&mut self, desk: &mut Desk, result: Result<SavedCertificate, Sifted>) {
         self.certifying = false;
         match result {
             Ok(saved) => {
@@ -184,13 +180,10 @@ impl Spreading {
                 }
                 self.certify(desk);
             }
-            Err(culprits) => {
-                for &culprit in &culprits {
-                    desk.meters.dropped("bad_receipt");
-                    self.barred.insert(culprit);
-                    self.receipts.remove(culprit);
-                }
-                if !culprits.is_empty() {
+            Err(sifted) => {
+                sifted.bad.iter().for_each(|_| desk.meters.dropped("bad_receipt"));
+                desk.peers.note_forgers(&sifted.bad);
+                if self.receipts.signatures.learn(&sifted) {
                     self.certify(desk);
                 }
             }
@@ -199,7 +192,7 @@ impl Spreading {
 
     /// `included` means that the block is on the log, by whoever's certificate.
     pub fn on_tick(&mut self, desk: &mut Desk, included: bool) {
-        let receipts = self.receipts.count();
+        let receipts = self.receipts.signatures.count();
         if std::mem::replace(&mut self.ticked_receipts, receipts) == receipts && !included {
             self.widen(desk);
         }
@@ -217,7 +210,10 @@ impl Spreading {
             self.encoding = None;
         } else if !self.certifying {
             desk.meters.done("covered");
-            self.send(desk, |one| !self.receipts.contains(one) && !self.barred.contains(one));
+            self.send(desk, |one| !self.receipts.signatures.contains(one));
+            if self.receipts.signatures.admit_deferred() {
+                self.certify(desk);
+            }
             self.patience_ms *= 2;
             self.cover_at = desk.now + self.patience_ms;
         }
