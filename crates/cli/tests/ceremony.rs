@@ -106,13 +106,16 @@ fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
     let me = plan.index_of(&seed.identity().public()).unwrap();
     let say = |author, body| folder.post(&Letter::new(plan, seed, author, body)).unwrap();
     let honest = Founder::new(plan, seed).unwrap().speak(false, None).remove(0);
-    let Body::Dealing { commitment, mut shares } = honest.body().clone() else { panic!() };
+    let Body::Dealing { commitment, possession, mut shares } = honest.body().clone() else {
+        panic!()
+    };
     let mut bent = commitment.clone();
     // Two coefficients swapped: every share decrypts, and none fits.
     bent[1..193].rotate_left(96);
-    say(me, Body::Dealing { commitment: bent, shares: shares.clone() });
+    let proof = possession.clone();
+    say(me, Body::Dealing { commitment: bent, possession: proof, shares: shares.clone() });
     shares[..4].reverse();
-    say(me, Body::Dealing { commitment, shares });
+    say(me, Body::Dealing { commitment, possession, shares });
     say(me, Body::Acks(plan.committee().indices().map(|to| (to, vec![1; 64])).collect()));
     say(me, Body::Log(vec![0; 900]));
     for author in 0..9 {

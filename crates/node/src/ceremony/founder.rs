@@ -1,16 +1,20 @@
 //! One founder's side of the key generation: letters in, letters out.
 
-use super::{Body, Error, Letter, Outcome, Plan, letter};
+use super::{Body, Error, Letter, Outcome, Plan, letter, possession};
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_cryptography::{
     bls12381::{
         dkg::feldman_desmedt::{Dealer, DealerPrivMsg, DealerPubMsg, Player, PlayerAck},
-        primitives::variant::MinSig,
+        primitives::{
+            group::{Private, Share},
+            variant::MinSig,
+        },
     },
     ed25519::PrivateKey,
 };
+use commonware_math::algebra::Random;
 use commonware_parallel::Sequential;
-use commonware_utils::N3f1;
+use commonware_utils::{N3f1, Participant};
 use lattice_protocol::{Digest, Seed, Signers, ValidatorIndex, ValidatorKeys};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -37,19 +41,22 @@ impl<'a> Founder<'a> {
         let me = plan.index_of(&key.public()).ok_or(Error::NotInPlan)?;
         // The same polynomial after a restart, and another for each plan.
         let secret = Digest::of("polynomial", &(seed.0, plan.fingerprint()));
-        let rng = ChaCha20Rng::from_seed(secret.0);
+        let mut rng = ChaCha20Rng::from_seed(secret.0);
+        let constant = Private::random(&mut rng);
+        let dealt = Share::new(Participant::new(me.into()), constant.clone());
         let (dealer, commitment, shares) =
-            Dealer::start::<N3f1>(rng, plan.round(), key.parsed(), None)
+            Dealer::start::<N3f1>(rng, plan.round(), key.parsed(), Some(dealt))
                 .map_err(|_| Error::NotInPlan)?;
         let shares = (0..).zip(shares);
         let shares =
             shares.map(|(to, (_, share))| letter::encrypt(plan, seed, to, &share.encode()));
-        let commitment = commitment.encode().into();
+        let commitment = commitment.encode().to_vec();
+        let possession = possession::prove(plan, me, &commitment, &constant);
         Ok(Self {
             plan,
             seed,
             me,
-            dealing: Some(Body::Dealing { commitment, shares: shares.collect() }),
+            dealing: Some(Body::Dealing { commitment, possession, shares: shares.collect() }),
             dealer: Some(dealer),
             acked_by: Signers::default(),
             player: Player::new(plan.round(), key.parsed()).map_err(|_| Error::NotInPlan)?,
@@ -62,9 +69,11 @@ impl<'a> Founder<'a> {
     pub fn hear(&mut self, letter: &Letter) -> bool {
         let own = letter.author == self.me;
         match &letter.body {
-            Body::Dealing { commitment, shares } => {
+            Body::Dealing { commitment, possession, shares } => {
                 self.dealing.take_if(|_| own);
-                return self.accept(letter.author, commitment, shares).is_some();
+                // A log needs a quorum's acks on its commitment, so some honest founder checks this.
+                return possession::holds(self.plan, letter.author, commitment, possession)
+                    && self.accept(letter.author, commitment, shares).is_some();
             }
             Body::Acks(acks) => _ = self.count_ack(letter.author, acks),
             Body::Log(_) => drop(self.dealer.take_if(|_| own)),

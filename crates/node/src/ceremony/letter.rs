@@ -7,8 +7,9 @@ use lattice_protocol::{Digest, Seed, Signature, ValidatorIndex, decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    /// A commitment to the author's polynomial, and each founder's share of it, encrypted.
-    Dealing { commitment: Vec<u8>, shares: Vec<Vec<u8>> },
+    /// A commitment to the author's polynomial, a proof that it knows the constant term, and each
+    /// founder's share of it, encrypted.
+    Dealing { commitment: Vec<u8>, possession: Vec<u8>, shares: Vec<Vec<u8>> },
     /// For each of these dealers: its share for the author matched its commitment.
     Acks(Vec<(ValidatorIndex, Vec<u8>)>),
     /// The author's dealing, with each founder's ack or else its share in the clear.

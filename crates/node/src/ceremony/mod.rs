@@ -14,6 +14,9 @@ mod founder;
 mod letter;
 mod outcome;
 mod plan;
+mod possession;
+#[cfg(test)]
+mod rogue_tests;
 
 pub use card::Card;
 pub use folder::Folder;

@@ -31,7 +31,7 @@ pub struct Outcome {
 
 impl Outcome {
     /// `None` unless `choice` holds a quorum of sound logs.
-    fn of(plan: &Plan, choice: &[u8]) -> Option<Self> {
+    pub(super) fn of(plan: &Plan, choice: &[u8]) -> Option<Self> {
         let chosen: Vec<Vec<u8>> = decode(choice).ok()?;
         if chosen.len() != plan.committee().quorum() {
             return None;
