@@ -9,6 +9,8 @@ mod problems;
 mod reads;
 mod records;
 
+pub use lattice_client::http::serve_over;
+
 use axum::{
     Router,
     routing::{get, post},

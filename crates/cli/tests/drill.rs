@@ -101,6 +101,20 @@ fn a_drill_with_liars_and_faults_passes() {
     assert!(report["witnessed"]["statements"].as_u64() > Some(100), "{report:#}");
 }
 
+/// Only lower bounds are asserted, and a slow machine cannot break those.
+#[test]
+fn a_drill_imposes_its_links_and_its_retention() {
+    let scenario = NETWORK.replace("[1, 300000]", "[250000, 250000]");
+    let links = "[network]\nround_trip_ms = 200\nmbit_s = 10";
+    let report = drill(&format!("retention_s = 3600\n{scenario}{links}"), true);
+    assert_eq!(report["blocks"]["final"], 6, "{report:#}");
+    assert_eq!(report["settings"]["retention_ms"], 3_600_000);
+    // A fetch is a round trip to a validator, and then 0.2 s of bytes.
+    assert!(report["fetch_s"]["p50"].as_f64() >= Some(0.39), "{report:#}");
+    // So is a hand-in. Then come a round trip to save the block, and two for each relay block.
+    assert!(report["wait_s"]["p50"].as_f64() >= Some(1.2), "{report:#}");
+}
+
 #[test]
 fn two_hosts_play_one_drill() {
     let dir = tempfile::tempdir().unwrap();

@@ -51,9 +51,21 @@ struct Shared {
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
     pub fn new(roster: Arc<Roster>) -> Self {
+        Self::with_proxy(roster, None)
+    }
+
+    /// Reaches them through the HTTP proxy at `url`.
+    pub fn through(roster: Arc<Roster>, url: &str) -> Result<Self, Error> {
+        Ok(Self::with_proxy(roster, Some(reqwest::Proxy::http(url)?)))
+    }
+
+    fn with_proxy(roster: Arc<Roster>, proxy: Option<reqwest::Proxy>) -> Self {
         let http = || {
-            reqwest::Client::builder()
-                .no_proxy()
+            let mut builder = reqwest::Client::builder().no_proxy();
+            if let Some(proxy) = &proxy {
+                builder = builder.proxy(proxy.clone());
+            }
+            builder
                 .redirect(reqwest::redirect::Policy::none())
                 .tcp_nodelay(true)
                 .pool_max_idle_per_host(IDLE_CONNECTIONS)

@@ -5,6 +5,7 @@
 
 pub mod audit;
 pub mod devnet;
+pub mod link;
 mod machine;
 pub mod plan;
 mod play;

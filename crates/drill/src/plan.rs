@@ -2,7 +2,7 @@
 //!
 //! Times are milliseconds from the start of the scenario's clock.
 
-use crate::scenario::{Action, Chains, Phase, Producer, Scenario};
+use crate::scenario::{Action, Chains, Links, Phase, Producer, Scenario};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{ChainName, Committee, Digest, ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ pub const NEVER: u64 = u64::MAX;
 pub struct Plan {
     pub committee: Committee,
     pub duration_ms: u64,
+    pub links: Option<Links>,
     pub chains: Vec<ChainPlan>,
     pub attackers: BTreeMap<ValidatorIndex, Attacker>,
     /// In order of time.
@@ -68,7 +69,14 @@ impl Plan {
             attackers.extend(drawn.into_iter().map(|validator| (validator, role.clone())));
         }
         let (chains, strikes) = (chains(scenario), strikes(scenario, &unused));
-        Self { committee, duration_ms: ms(scenario.duration_s), chains, attackers, strikes }
+        Self {
+            committee,
+            duration_ms: ms(scenario.duration_s),
+            links: scenario.network,
+            chains,
+            attackers,
+            strikes,
+        }
     }
 
     pub fn is_honest(&self, validator: ValidatorIndex) -> bool {

@@ -27,6 +27,9 @@ pub struct Scenario {
     pub seed: u64,
     pub duration_s: f64,
     pub validators: usize,
+    /// How long saved blocks are kept, in place of 24 hours.
+    pub retention_s: Option<f64>,
+    pub network: Option<Links>,
     #[serde(default)]
     pub chains: Vec<Chains>,
     #[serde(default)]
@@ -35,6 +38,16 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub expect: Expect,
+}
+
+/// The link that the drill puts in front of each validator and each producer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Links {
+    #[serde(default)]
+    pub round_trip_ms: f64,
+    /// Each way, for all its traffic, with the packets' headers.
+    pub mbit_s: Option<f64>,
 }
 
 /// Some chains that are alike.
@@ -143,6 +156,9 @@ impl Scenario {
         require(liars <= self.validators / 3, "at most a third of the validators may attack")?;
         let limits = [p99_s, max_lag_s, recover_within_s];
         require(limits.into_iter().flatten().all(is_time), "[expect] takes times in seconds")?;
+        let retention = self.retention_s.is_none_or(|kept| is_time(kept) && kept >= 1.0);
+        require(retention, "retention_s must be from 1 to a day")?;
+        self.network.iter().try_for_each(Links::check)?;
         for group in &self.adversaries {
             require(is_time(group.from_s), "from_s must be a time in seconds")?;
             require(!group.behaviours.is_empty(), "adversaries need a behaviour")?;
@@ -158,6 +174,19 @@ impl std::str::FromStr for Scenario {
     fn from_str(text: &str) -> Result<Self, ScenarioError> {
         let scenario: Self = toml::from_str(text)?;
         scenario.check().map(|()| scenario)
+    }
+}
+
+impl Links {
+    pub const MAX_MBIT_S: f64 = 1e6;
+
+    fn check(&self) -> Result<(), ScenarioError> {
+        require(
+            (0.0..=10_000.0).contains(&self.round_trip_ms),
+            "round_trip_ms must be 0 to 10000",
+        )?;
+        let rate = self.mbit_s.is_none_or(|rate| (0.1..=Self::MAX_MBIT_S).contains(&rate));
+        require(rate, "mbit_s must be 0.1 to a million")
     }
 }
 

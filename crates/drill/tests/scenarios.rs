@@ -47,6 +47,9 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (with_fault("action = 'kill'\ncount = 11"), "more validators"),
         (with_fault("action = 'slow'\ncount = 1"), "needs a factor"),
         (with_fault("action = 'kill'\ncount = 1\nevery_s = 0"), "every_s"),
+        (format!("{SMOKE}\n[network]\nmbit_s = 0"), "mbit_s"),
+        (format!("{SMOKE}\n[network]\nround_trip_ms = -1"), "round_trip_ms"),
+        (format!("retention_s = 0\n{SMOKE}"), "retention_s"),
         (String::new(), "name"),
     ];
     for (text, reason) in cases {

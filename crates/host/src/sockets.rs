@@ -3,8 +3,28 @@
 //! Linux opens a connection's receive window over several round trips, as data comes. Ours carry
 //! little for a long time and then a bundle or a relay block, so they would always be cold.
 
-use std::{io, net::SocketAddr, sync::LazyLock};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, LazyLock},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+};
+
+/// A connection's bytes, in both directions.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for S {}
+
+/// The seam between a socket and all that uses it. Drills put a slow link there.
+pub type Transport = Arc<dyn Fn(TcpStream) -> Box<dyn Stream> + Send + Sync>;
+
+/// The socket as it is.
+pub fn direct() -> Transport {
+    Arc::new(|stream| Box::new(stream))
+}
 
 /// A limit, not an allocation.
 const RECEIVE_BYTES: u32 = 4 << 20;

@@ -7,7 +7,7 @@ use commonware_runtime::{
     tokio::{self as runtime, Context, Runner},
 };
 use lattice_executor::Executor;
-use lattice_host::{Network, Threads, mesh};
+use lattice_host::{Network, Threads, mesh, sockets::Transport};
 use lattice_validator::{Handle, Referee};
 use std::{
     panic,
@@ -101,7 +101,9 @@ async fn serve(
         format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
     })?;
     let parts = Parts { context: context.child("seams"), roster, keys, me };
-    let mut network = join_mesh(&context.child("lattice"), door, config, &parts)?;
+    let transport = seams.transport();
+    let mut network =
+        join_mesh(&context.child("lattice"), transport.clone(), door, config, &parts)?;
     if let Some(tape) = &config.tape {
         network = tape.attach(network).context("cannot open the tape")?;
     }
@@ -119,12 +121,13 @@ async fn serve(
     tracing::info!(%genesis, listen = %config.listen, "validator {me} is at http://{}", config.api);
     tokio::select! {
         error = failure => Err(explain(error, config)),
-        ended = tokio::spawn(serve_api(context, api, validator)) => ended?.context("the API failed"),
+        ended = tokio::spawn(serve_api(context, transport, api, validator)) => ended?.context("the API failed"),
     }
 }
 
 fn join_mesh(
     context: &Context,
+    transport: Transport,
     door: TcpListener,
     config: &Config,
     parts: &Parts,
@@ -135,12 +138,17 @@ fn join_mesh(
         member.with_context(|| format!("`peers` names {peer}, which is no validator"))?.1 =
             address.clone();
     }
-    Ok(mesh::start(context, door, settings)?)
+    Ok(mesh::start_over(transport, context, door, settings)?)
 }
 
-async fn serve_api(context: Context, api: TcpListener, validator: Handle) -> std::io::Result<()> {
+async fn serve_api(
+    context: Context,
+    transport: Transport,
+    api: TcpListener,
+    validator: Handle,
+) -> std::io::Result<()> {
     let router = lattice_api::router(validator, Arc::new(move || context.encode()));
-    lattice_api::serve(api, router).await
+    match lattice_api::serve_over(move |stream| transport(stream), api, router).await {}
 }
 
 fn explain(error: lattice_validator::Error, config: &Config) -> anyhow::Error {

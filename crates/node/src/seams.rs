@@ -1,7 +1,10 @@
 //! Where a drill may wrap a validator's parts. The validator itself cannot tell.
 
 use commonware_runtime::tokio::Context;
-use lattice_host::{Network, Workers};
+use lattice_host::{
+    Network, Workers,
+    sockets::{self, Transport},
+};
 use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
 use lattice_validator::{Handle, Judge};
 use std::sync::Arc;
@@ -17,6 +20,11 @@ pub struct Parts {
 
 /// Each method is called once, inside the runtime, in this order. `()` changes nothing.
 pub trait Seams {
+    /// Carries both the mesh and the HTTP API.
+    fn transport(&mut self) -> Transport {
+        sockets::direct()
+    }
+
     fn network(&mut self, _parts: &Parts, network: Network) -> Network {
         network
     }

@@ -13,4 +13,4 @@ pub use events::event_stream;
 pub use extract::{Path, Query};
 pub use routes::{Binary, Reads, Site};
 pub use seats::{Limits, Seat, Seats};
-pub use serve::{Caller, serve};
+pub use serve::{Caller, serve, serve_over};

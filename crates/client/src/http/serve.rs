@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 
@@ -44,6 +44,15 @@ impl From<IpAddr> for Caller {
 
 /// Serves `router` until the future is dropped.
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+    serve_over(|stream| stream, listener, router).await
+}
+
+/// As [`serve`], with each connection passed through `transport`.
+pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    transport: impl Fn(TcpStream) -> S,
+    listener: TcpListener,
+    router: Router,
+) -> Infallible {
     let seats = Seats::new("connections", CONNECTIONS, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
     loop {
@@ -68,7 +77,7 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME)
             .max_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), service)
+            .serve_connection(TokioIo::new(transport(stream)), service)
             .without_shutdown();
         let life = async move {
             if let Ok(parts) = connection.await {
@@ -81,7 +90,7 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
 
 /// Closing on a client that is still sending would reset the connection, and it would never read
 /// why its body was refused.
-async fn linger(mut stream: TcpStream) {
+async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
     let _ = stream.shutdown().await;
     let mut sink = tokio::io::sink();
     let _ = tokio::time::timeout(LINGER_TIME, tokio::io::copy(&mut stream, &mut sink)).await;

@@ -19,7 +19,7 @@ pub fn raise_file_limit() {
     // SAFETY: both calls touch only `limit`, which outlives them.
     unsafe {
         if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(1 << 16));
+            limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(1 << 20));
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }

@@ -87,6 +87,8 @@ impl Run {
         let layout = Layout::new(hosts, scenario.validators)?;
         let mut chores = JoinSet::new();
         let busy = chores.spawn(layout.show_busy().await?);
+        let retention_ms = tuning.retention_ms.or(scenario.retention_s.map(crate::plan::ms));
+        let tuning = Tuning { retention_ms, ..tuning };
         let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
         let settings = Settings { rounds_per_ms: Toy::calibrate(), ..fitted };
         let chosen = settings.clone();

@@ -7,6 +7,7 @@ mod toy;
 pub use toy::Toy;
 
 use crate::{
+    link::{Link, Proxy},
     plan::{ChainPlan, Turn},
     play::{Stage, blocking},
     record::{Flaw, Sent},
@@ -27,14 +28,25 @@ struct Producer {
 
 /// Produces one chain's blocks. An honest producer returns once all of them are final.
 pub async fn run(stage: Arc<Stage>, index: usize) {
-    let roster = stage.net.roster.clone();
-    let rules = roster.genesis().chains[index].rules.hash();
-    let producer = Producer { stage, index, rules, client: Client::new(roster) };
+    let rules = stage.net.roster.genesis().chains[index].rules.hash();
+    let (client, _proxy) = match connect(&stage).await {
+        Ok(connected) => connected,
+        Err(error) => return stage.net.mishap(format!("a producer has no link: {error}")),
+    };
+    let producer = Producer { stage, index, rules, client };
     if producer.plan().is_honest() {
         honest::run(producer).await;
     } else {
         malicious::run(producer).await;
     }
+}
+
+/// A client, and the link that it sits behind if the scenario has links.
+async fn connect(stage: &Stage) -> anyhow::Result<(Client, Option<Proxy>)> {
+    let roster = stage.net.roster.clone();
+    let Some(links) = stage.net.plan.links else { return Ok((Client::new(roster), None)) };
+    let proxy = Proxy::start(Link::new(links)).await?;
+    Ok((Client::through(roster, &proxy.url)?, Some(proxy)))
 }
 
 impl Producer {

@@ -1,4 +1,5 @@
-//! A validator with something wrong inside its process: it lies, is cut off, or is slow.
+//! A validator with something wrong inside its process: it lies, is cut off, is slow, or sits
+//! behind a slow link.
 //!
 //! This is the honest validator with its seams wrapped. It is told its whole schedule in advance,
 //! and learns from one more file when the scenario's clock started, so a restart changes nothing.
@@ -7,14 +8,18 @@ mod cut;
 mod slow;
 
 use crate::{
+    link::Link,
     plan::{Attacker, NEVER, Plan, Strike},
     play::unix_ms,
-    scenario::Action,
+    scenario::{Action, Links},
 };
 use anyhow::{Context, Result};
 use commonware_runtime::Supervisor;
 use lattice_adversary::{Liar, Plot};
-use lattice_host::Network;
+use lattice_host::{
+    Network,
+    sockets::{self, Transport},
+};
 use lattice_node::{Config, Parts, Seams, files};
 use lattice_protocol::ValidatorIndex;
 use lattice_validator::{Handle, Judge};
@@ -34,6 +39,7 @@ pub(crate) struct Orders {
     attack: Option<Attacker>,
     allies: Vec<ValidatorIndex>,
     strikes: Vec<Strike>,
+    links: Option<Links>,
     clock: PathBuf,
 }
 
@@ -44,7 +50,8 @@ impl Orders {
         let inside = plan.strikes_on(validator).filter(|strike| !strike.action.stops());
         let strikes: Vec<_> = inside.cloned().collect();
         let (allies, clock) = (plan.attackers.keys().copied().collect(), root.join(CLOCK_FILE));
-        (attack.is_some() || !strikes.is_empty()).then_some(Self { attack, allies, strikes, clock })
+        let needs_seam = attack.is_some() || !strikes.is_empty() || plan.links.is_some();
+        needs_seam.then_some(Self { attack, allies, strikes, links: plan.links, clock })
     }
 
     pub fn start_clock(root: &Path, started_ms: u64) -> io::Result<()> {
@@ -89,6 +96,13 @@ pub fn run(config: Config, orders: &Path) -> Result<()> {
 }
 
 impl Seams for Rogue {
+    fn transport(&mut self) -> Transport {
+        match self.schedule.orders.links.map(Link::new) {
+            Some(link) => Arc::new(move |stream| Box::new(link.attach(stream))),
+            None => sockets::direct(),
+        }
+    }
+
     fn network(&mut self, parts: &Parts, mut network: Network) -> Network {
         let Orders { attack, allies, .. } = &self.schedule.orders;
         if let Some(Attacker { behaviours, .. }) = attack.clone() {

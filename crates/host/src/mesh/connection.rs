@@ -10,7 +10,7 @@ use super::{
     outbox::Outbox,
     peer::{Peer, SHORTEST_PAUSE},
 };
-use crate::Lane;
+use crate::{Lane, sockets::Stream};
 use futures::{FutureExt, future::BoxFuture};
 use lattice_protocol::ValidatorIndex;
 use std::{
@@ -53,7 +53,7 @@ pub struct Connection<'a> {
     shared: &'a Shared,
     peer: &'a Peer,
     index: ValidatorIndex,
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     sending: Cipher,
     receiving: Cipher,
     /// Sealed bytes that the socket had no room for.
@@ -82,7 +82,7 @@ impl<'a> Connection<'a> {
             shared,
             peer,
             index,
-            stream,
+            stream: (shared.transport)(stream),
             sending,
             receiving,
             unsent: Vec::new(),

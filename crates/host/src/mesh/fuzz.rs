@@ -226,6 +226,7 @@ impl Scene {
             sleep(Duration::from_millis(5)).await;
         }
         let liar = Shared {
+            transport: crate::sockets::direct(),
             me: LIAR,
             namespace,
             identity: key(LIAR),

@@ -19,7 +19,10 @@ mod line;
 mod outbox;
 mod peer;
 
-use crate::{Lane, Links, MAX_MESSAGE_BYTES, Network, To};
+use crate::{
+    Lane, Links, MAX_MESSAGE_BYTES, Network, To,
+    sockets::{self, Transport},
+};
 use bytes::Bytes;
 use commonware_runtime::{
     Metrics,
@@ -74,11 +77,21 @@ pub enum Error {
 
 /// Takes the port that peers connect to. Call it within a tokio runtime.
 pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    crate::sockets::listen(address).map_err(|cause| Error::Listen { address, cause })
+    sockets::listen(address).map_err(|cause| Error::Listen { address, cause })
 }
 
 /// Joins the mesh, on the current tokio runtime, until the network's links are dropped.
 pub fn start(
+    metrics: &impl Metrics,
+    listener: TcpListener,
+    config: Config,
+) -> Result<Network, Error> {
+    start_over(sockets::direct(), metrics, listener, config)
+}
+
+/// As [`start`]. Each connection goes through `transport` once its handshake is done.
+pub fn start_over(
+    transport: Transport,
     metrics: &impl Metrics,
     listener: TcpListener,
     config: Config,
@@ -93,6 +106,7 @@ pub fn start(
         me,
         namespace,
         identity,
+        transport,
         peers: members.into_iter().map(|(key, address)| Peer::new(key, address)).collect(),
         lines: [a.0, b.0, c.0, d.0],
         metrics: MeshMetrics::new(&metrics.child("mesh")),
@@ -129,6 +143,7 @@ struct Shared {
     me: ValidatorIndex,
     namespace: Vec<u8>,
     identity: SigningKey,
+    transport: Transport,
     peers: Vec<Peer>,
     lines: [Line; 4],
     metrics: MeshMetrics,

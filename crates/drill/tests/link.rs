@@ -1,0 +1,67 @@
+//! The emulated link. Only lower bounds on time are asserted, which a slow machine cannot break.
+
+use futures::future::join_all;
+use lattice_drill::{
+    link::{Link, Shaped},
+    scenario::Links,
+};
+use std::time::{Duration, Instant};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+
+fn link(round_trip_ms: f64, mbit_s: Option<f64>) -> Link {
+    Link::new(Links { round_trip_ms, mbit_s })
+}
+
+async fn connect(near: &Link, far: &Link) -> (Shaped, Shaped) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (near.attach(stream), far.attach(listener.accept().await.unwrap().0))
+}
+
+/// Sends 250 kB, which is 0.2 s at 10 Mbit/s, and then closes.
+async fn transfer(from: &Link, to: &Link) {
+    let (mut near, mut far) = connect(from, to).await;
+    let sent: Vec<u8> = (0..250_000).map(|_| rand::random()).collect();
+    let mut received = Vec::new();
+    let send = async {
+        near.write_all(&sent).await.unwrap();
+        near.shutdown().await.unwrap();
+    };
+    tokio::join!(send, far.read_to_end(&mut received)).1.unwrap();
+    assert!(received == sent);
+}
+
+#[tokio::test]
+async fn an_answer_takes_a_round_trip() {
+    let (mut near, mut far) = connect(&link(200.0, None), &link(200.0, None)).await;
+    let began = Instant::now();
+    near.write_u8(1).await.unwrap();
+    let question = far.read_u8().await.unwrap();
+    far.write_u8(question + 1).await.unwrap();
+    assert_eq!(near.read_u8().await.unwrap(), 2);
+    assert!(began.elapsed() >= Duration::from_millis(200));
+}
+
+#[tokio::test]
+async fn all_connections_share_the_cap_in_each_direction() {
+    let (thin, wide) = (link(0.0, Some(10.0)), link(0.0, None));
+    for (from, to) in [(&thin, &wide), (&wide, &thin)] {
+        let began = Instant::now();
+        join_all((0..4).map(|_| transfer(from, to))).await;
+        assert!(began.elapsed() >= Duration::from_millis(800), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn a_receiver_that_does_not_read_stops_its_sender() {
+    let (mut near, _far) = connect(&link(10.0, Some(100.0)), &link(10.0, Some(100.0))).await;
+    let mut written = 0;
+    while let Ok(more) = timeout(Duration::from_millis(500), near.write(&[0; 10_000])).await {
+        written += more.unwrap();
+        assert!(written < 1 << 20, "the link holds more than its window and the kernel's buffers");
+    }
+}
