@@ -26,6 +26,12 @@ With 10 liars of 31 who each forge before a try, the old loop failed ten times a
 (`a_new_forgery_before_every_try_spoils_only_the_first`). Drills and the simulator have the attack as
 `trickle-forgeries`.
 
+## What failed
+
+At first a forgery kept its signer's place in that aggregate for good, as it had before. The simulator's new liars
+showed the flaw at once (seeds 5095 and 5097): with two forgers of six, a beacon needs one of them, and it never
+came even after they had turned honest. A later signature now replaces a forged one.
+
 ## What is left
 
 A validator that meets 199 new forgers at once searches for about 0.8 s, once in its life as a process. Beacons

@@ -31,19 +31,21 @@ pub struct Partials {
 }
 
 impl Partials {
-    /// Only a signer's first signature counts.
+    /// A signer's first signature counts, unless it was forged or set aside. A bare quorum needs
+    /// everybody, even one whose key file was wrong a moment ago.
     pub(crate) fn add(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
-        self.signatures.entry(signer).or_insert_with(|| {
+        if !self.contains(signer) {
+            self.signatures.insert(signer, (signature, Trust::Unchecked));
             self.usable += 1;
-            (signature, Trust::Unchecked)
-        });
+        }
     }
 
+    /// Whether this signer's signature is proven or may be good, and is not deferred.
     pub fn contains(&self, signer: ValidatorIndex) -> bool {
-        self.signatures.contains_key(&signer)
+        matches!(self.signatures.get(&signer), Some((_, Trust::Unchecked | Trust::Proven)))
     }
 
-    /// How many are proven or may be good, without the deferred.
+    /// How many it [contains](Self::contains).
     pub fn count(&self) -> usize {
         self.usable
     }

@@ -191,3 +191,14 @@ fn a_known_forger_spoils_nothing_and_still_counts_when_it_is_needed() {
     let sifted = bare.certify(&roster).unwrap_err();
     assert!(bare.signatures.learn(&sifted) && bare.certify(&roster).is_ok());
 }
+
+#[test]
+fn a_forger_can_still_complete_a_bare_quorum() {
+    let (roster, keys) = network(9, 12);
+    let mut bare = receipts(&roster, &keys[..5], BLOCK);
+    bare.add(5, &Receipt::new(&roster, &keys[0], BLOCK, 3));
+    bare.signatures.learn(&bare.certify(&roster).unwrap_err());
+    bare.add(5, &Receipt::new(&roster, &keys[5], BLOCK, 3));
+    bare.signatures.learn(&bare.certify(&roster).unwrap_err());
+    assert!(bare.certify(&roster).is_ok());
+}
