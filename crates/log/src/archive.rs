@@ -1,11 +1,14 @@
 //! The log on disk: blocks by digest, seals by height, and one snapshot of the state.
 //!
-//! Whatever is damaged or unreadable counts as absent, so it is fetched again and never served.
+//! Whatever is damaged counts as absent, so it is fetched again and never served.
 
 use crate::{Error, wire::SealedBlock};
 use bytes::Bytes;
 use lattice_host::Runtime;
-use lattice_protocol::{Digest, RelayHeader, Roster, Seal, decode, encode};
+use lattice_protocol::{
+    Digest, RelayHeader, Roster, Seal, decode, encode,
+    format::{self, Format},
+};
 use lattice_relay::State;
 use lattice_store::{Config, Key, Shelf};
 use std::sync::Arc;
@@ -57,13 +60,15 @@ pub struct Archive {
 
 impl Archive {
     pub async fn open(context: impl Runtime, roster: &Roster) -> Result<Self, Error> {
-        let open = |name: &str, segment_bytes, segment_ms| {
-            let config = Config { name: name.into(), segment_bytes, segment_ms };
+        let open = |name: &str, Format { version, .. }, segment_bytes, segment_ms| {
+            let config = Config { name: name.into(), version, segment_bytes, segment_ms };
             Shelf::open(context.child("store"), config)
         };
         let keep_ms = KEEP_MS.min(roster.params().retention_ms);
-        let blocks = open("log-blocks", 64 << 20, keep_ms.div_ceil(6)).await?;
-        Ok(Self { blocks, snapshots: open("log-snapshots", 1 << 20, u64::MAX).await?, keep_ms })
+        let blocks =
+            open("log-blocks", format::RELAY_ARCHIVE, 64 << 20, keep_ms.div_ceil(6)).await?;
+        let snapshots = open("log-snapshots", format::SNAPSHOT, 1 << 20, u64::MAX).await?;
+        Ok(Self { blocks, snapshots, keep_ms })
     }
 
     fn seal_key(height: u64) -> Key {
@@ -135,11 +140,19 @@ impl Archive {
         Ok(())
     }
 
-    /// The stored snapshot, or else the genesis.
+    /// The stored snapshot, or the genesis if there is none. One that is intact but makes no sense
+    /// was written by other software, and starting over would only hide that.
     pub async fn newest_snapshot(&self, roster: &Roster) -> Result<Tip, Error> {
-        let stored = self.snapshots.get(SNAPSHOT).await.ok().flatten();
-        if let Some(tip) = stored.and_then(|bytes| Tip::from_snapshot(roster, &bytes)) {
-            return Ok(tip);
+        match self.snapshots.get(SNAPSHOT).await {
+            Ok(Some(bytes)) => {
+                return Tip::from_snapshot(roster, &bytes)
+                    .ok_or(Error::Unreadable(format::SNAPSHOT));
+            }
+            Ok(None) if self.snapshots.damage_at_open() == 0 => {}
+            Ok(None) | Err(lattice_store::Error::Damaged) => {
+                tracing::warn!("the snapshot is damaged; catching up from the genesis");
+            }
+            Err(error) => return Err(error.into()),
         }
         let state = Arc::new(State::genesis(roster).map_err(Error::Genesis)?);
         Ok(Tip { state, digest: roster.hash(), seal: None })

@@ -88,6 +88,12 @@ pub enum Error {
     Keys,
     #[error("this validator has a record already, and founding it again could make it sign twice")]
     Founded,
+    #[error(
+        "the stored {} passes its checksum but is not format version {} as this software knows it; \
+         use the release that wrote it",
+        .0.name, .0.version
+    )]
+    Unreadable(lattice_protocol::format::Format),
     #[error("the record of votes could not be replayed: {0}")]
     Replay(String),
 }

@@ -6,6 +6,7 @@
 use crate::files;
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
+use lattice_protocol::format::{KEY_FILE, UnknownVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs::File,
@@ -29,10 +30,26 @@ pub enum Error {
     Loose(PathBuf, u32),
     #[error("{0} is damaged, or holds another kind of key")]
     Malformed(PathBuf),
+    #[error("cannot read {0}: {1}")]
+    Version(PathBuf, UnknownVersion),
     #[error("{0} is encrypted; set LATTICE_PASSPHRASE or LATTICE_PASSPHRASE_FILE")]
     Locked(PathBuf),
     #[error("the passphrase does not open {0}")]
     WrongPassphrase(PathBuf),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents<T> {
+    version: u8,
+    secret: T,
+}
+
+fn to_json(secret: impl Serialize) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec(&Contents { version: KEY_FILE.version, secret })
+}
+
+fn from_json<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
+    serde_json::from_slice(json).ok().map(|contents: Contents<T>| contents.secret)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,12 +76,12 @@ fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
 
 /// Writes a new key file with mode 0600. It never replaces one.
 pub fn write(path: &Path, secret: &impl Serialize, passphrase: Option<&str>) -> Result<(), Error> {
-    let mut bytes = serde_json::to_vec(secret).map_err(|_| Error::Malformed(path.into()))?;
+    let mut bytes = to_json(secret).map_err(|_| Error::Malformed(path.into()))?;
     if let Some(passphrase) = passphrase {
         let (salt, nonce): (_, [u8; 24]) = rand::random();
         let ciphertext = cipher(passphrase, &salt).encrypt(&nonce.into(), &*bytes);
         let ciphertext = ciphertext.expect("a key is far below the cipher's limit");
-        bytes = serde_json::to_vec(&Encrypted::V1 { salt, nonce, ciphertext }).expect("only hex");
+        bytes = to_json(Encrypted::V1 { salt, nonce, ciphertext }).expect("only hex");
     }
     bytes.push(b'\n');
     files::create(path, &bytes, files::PRIVATE).map_err(|error| match error.kind() {
@@ -83,12 +100,13 @@ pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Resul
     }
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).map_err(failed)?;
-    if let Ok(Encrypted::V1 { salt, nonce, ciphertext }) = serde_json::from_slice(&bytes) {
+    KEY_FILE.check_json(&bytes).map_err(|unknown| Error::Version(path.into(), unknown))?;
+    if let Some(Encrypted::V1 { salt, nonce, ciphertext }) = from_json(&bytes) {
         let passphrase = passphrase.ok_or_else(|| Error::Locked(path.into()))?;
         let opened = cipher(passphrase, &salt).decrypt(&nonce.into(), &*ciphertext);
         bytes = opened.map_err(|_| Error::WrongPassphrase(path.into()))?;
     }
-    serde_json::from_slice(&bytes).map_err(|_| Error::Malformed(path.into()))
+    from_json(&bytes).ok_or_else(|| Error::Malformed(path.into()))
 }
 
 /// The passphrase in `LATTICE_PASSPHRASE`, or in the file that `LATTICE_PASSPHRASE_FILE` names.

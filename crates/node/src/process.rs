@@ -154,9 +154,9 @@ async fn serve_api(
 fn explain(error: lattice_validator::Error, config: &Config) -> anyhow::Error {
     anyhow!(
         "the validator stopped: {:#}\n\
-         Check that the disk under {} is healthy and has room (`lattice doctor` measures it), then \
-         start it again. If it stops the same way, move that directory aside: from an empty one it \
-         rejoins safely and restores its chunks from its peers. See docs/operating.md.",
+         Keep the data directory {}. Without it this validator loses its chunks and cannot vote \
+         until a quorum of the others lets it, so if a third do that at once, the network stops for \
+         good. See docs/operating.md.",
         anyhow::Error::from(error),
         config.data.display()
     )

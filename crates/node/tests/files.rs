@@ -1,7 +1,7 @@
 //! Configuration and key files.
 
-use lattice_node::{Config, ConfigError, keyfile};
-use lattice_protocol::{Seed, ValidatorKeys};
+use lattice_node::{Config, ConfigError, ceremony::Plan, files, keyfile};
+use lattice_protocol::{Digest, Roster, Seed, ValidatorKeys};
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use tempfile::TempDir;
 
@@ -70,4 +70,17 @@ fn an_error_never_quotes_a_key() {
     keyfile::write(&dir.path().join("key"), &Seed([0xab; 32]), None).unwrap();
     let error = keyfile::read::<ValidatorKeys>(&dir.path().join("key"), None).unwrap_err();
     assert!(!format!("{:?}", anyhow::Error::from(error)).contains("abababab"));
+}
+
+#[test]
+fn documents_of_another_version_are_refused_as_such_whatever_their_shape() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join(Digest::ZERO.to_string()).join("plan.json");
+    files::create(&path, br#"{"new": [], "version": 200}"#, files::PRIVATE).unwrap();
+    let errors = [
+        keyfile::read::<Seed>(&path, None).unwrap_err().to_string(),
+        Plan::load(dir.path(), Digest::ZERO).unwrap_err().to_string(),
+        Roster::from_json(&fs::read(&path).unwrap()).unwrap_err().to_string(),
+    ];
+    assert!(errors.iter().all(|error| error.contains("format version 200")), "{errors:#?}");
 }

@@ -53,6 +53,7 @@ pub fn deal(
     }
     let registrar = Seed::random(rng);
     let genesis = Genesis {
+        version: crate::format::GENESIS.version,
         nonce: Digest(Seed::random(rng).0),
         params,
         registrar: SigningKey::new(&registrar).public(),

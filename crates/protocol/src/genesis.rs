@@ -2,7 +2,7 @@
 
 use crate::{
     BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_VALIDATORS, PublicKey,
-    Registration, bls,
+    Registration, bls, format,
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
+    #[error(transparent)]
+    Version(#[from] format::UnknownVersion),
     #[error("the genesis is not well formed: {0}")]
     Json(#[from] serde_json::Error),
     #[error("a network has 4 to {MAX_VALIDATORS} validators, not {0}")]
@@ -115,6 +117,8 @@ impl Default for Params {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// The protocol's version: [`format::GENESIS`].
+    pub version: u8,
     /// Makes the hash of each network new.
     pub nonce: Digest,
     pub params: Params,
@@ -137,6 +141,7 @@ impl Genesis {
 
     /// The checks that are cheap enough for every start.
     pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
+        format::GENESIS.check(self.version)?;
         if !(4..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }

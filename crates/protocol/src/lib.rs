@@ -9,6 +9,7 @@ mod committee;
 mod digest;
 mod engine_vote;
 mod entry;
+pub mod format;
 mod founding;
 mod genesis;
 mod keys;

@@ -2,7 +2,7 @@
 
 use crate::{
     BlockId, Digest, EngineFinalization, EngineScheme, Header, RelayHeader, Roster, Serial,
-    chain::hex_blob, merkle::climb,
+    chain::hex_blob, format, merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -15,6 +15,8 @@ use utoipa::ToSchema;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
+    #[error(transparent)]
+    Version(#[from] format::UnknownVersion),
     #[error("the proof is from another genesis")]
     OtherGenesis,
     #[error("the ruling is about another block than the proof's header")]
@@ -143,6 +145,8 @@ impl Seal {
 )]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
+    /// The version of this format.
+    pub version: u8,
     pub genesis: Digest,
     pub header: Header,
     pub ruling: Ruling,
@@ -155,6 +159,7 @@ pub struct Proof {
 impl Proof {
     /// The ruling that it proves, of whatever kind.
     pub fn verify_ruling(&self, roster: &Roster) -> Result<Ruling, ProofError> {
+        format::PROOF.check(self.version)?;
         if self.genesis != roster.hash() {
             return Err(ProofError::OtherGenesis);
         }

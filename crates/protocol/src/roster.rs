@@ -66,6 +66,7 @@ impl Roster {
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
+        crate::format::GENESIS.check_json(json)?;
         Self::new(serde_json::from_slice(json)?)
     }
 

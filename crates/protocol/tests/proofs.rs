@@ -40,6 +40,7 @@ fn proof(roster: &Roster, signers: &[ValidatorKeys], kind: RulingKind) -> Option
     let finalization = finalize_as(roster, signers, &child)?;
     let seal = Seal { headers: vec![ruled, child], finalization };
     Some(Proof {
+        version: lattice_protocol::format::PROOF.version,
         genesis: roster.hash(),
         ruling: ruling(2),
         header,
@@ -86,6 +87,7 @@ fn a_proof_with_a_part_cut_out_is_rejected() {
     assert_eq!(verdict(|p| p.path.truncate(2)), Err(ProofError::NotRuled));
     assert_eq!(verdict(|p| p.seal.headers.truncate(1)), Err(ProofError::NotFinalized));
     assert_eq!(verdict(|p| _ = p.seal.headers.remove(0)), Err(ProofError::NotRuled));
+    assert!(matches!(verdict(|p| p.version += 1), Err(ProofError::Version(_))));
     assert_eq!(verdict(|p| p.seal.headers.clear()), Err(ProofError::BrokenChain));
 }
 

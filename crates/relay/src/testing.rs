@@ -185,6 +185,7 @@ impl Net {
         let finalization = finalize_as(&self.roster, &self.keys, &header).expect("every key");
         let leaves = applied.ruled.iter().map(|ruled| ruled.ruling.leaf());
         Proof {
+            version: lattice_protocol::format::PROOF.version,
             genesis: self.roster.hash(),
             header: applied.ruled[index].header.body.clone(),
             ruling: applied.ruled[index].ruling,

@@ -48,7 +48,12 @@ fn report(what: &str, mut micros: Vec<u128>) {
 }
 
 async fn measure(context: tokio::Context, args: Args) -> anyhow::Result<()> {
-    let config = Config { name: "chunks".into(), segment_bytes: 64 << 20, segment_ms: 3_600_000 };
+    let config = Config {
+        name: "chunks".into(),
+        version: 1,
+        segment_bytes: 64 << 20,
+        segment_ms: 3_600_000,
+    };
     let (before_mb, start) = (resident_mb()?, Instant::now());
     let shelf = Shelf::open(context, config).await?;
     let (held, grown_mb) = (shelf.len() as u64, resident_mb()? - before_mb);

@@ -1,12 +1,15 @@
 //! A shelf's files, and reading them without naming the runtime's types.
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, Clock, Error, ReadOptions, Storage};
+use commonware_runtime::{Blob, BlobVersion, Clock, Error, ReadOptions, Storage};
 use futures::future::BoxFuture;
 use std::{sync::Arc, time::Duration};
 
 /// A shorter segment gets no index file. It is read, and so checked, at every opening.
 pub const INDEXED_FROM_BYTES: u32 = 1 << 20;
+
+/// The version of the marks, headers and index files.
+const LAYOUT_VERSION: u8 = 1;
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(10);
 const REOPEN_TRIES: u32 = 500;
@@ -39,6 +42,8 @@ impl File {
 pub struct Files<E> {
     pub context: E,
     pub partition: String,
+    /// The version of the shelf's contents.
+    pub version: u8,
 }
 
 impl<E: Storage + Clock> Files<E> {
@@ -55,13 +60,32 @@ impl<E: Storage + Clock> Files<E> {
 
     /// Opens or creates a file. A shelf that was just dropped gets time to let go of it.
     pub async fn open(&self, file: File) -> Result<(Arc<E::Blob>, u64), Error> {
+        // The runtime keeps this in each file's header, under a checksum, so damage cannot pass
+        // for another version.
+        let version = BlobVersion::new(u16::from_be_bytes([LAYOUT_VERSION, self.version]));
         let mut tries = 0;
         loop {
-            match self.context.open(&self.partition, &file.name()).await {
+            match self
+                .context
+                .open_versioned(&self.partition, &file.name(), version..=version)
+                .await
+            {
                 Err(Error::BlobAlreadyOpen(..)) if tries < REOPEN_TRIES => tries += 1,
-                opened => return opened.map(|(blob, len)| (Arc::new(blob), len)),
+                opened => return opened.map(|(blob, len, _)| (Arc::new(blob), len)),
             }
             self.context.sleep(REOPEN_PAUSE).await;
+        }
+    }
+
+    /// Opens a segment. `None` if its file's header is damaged: the runtime then shows none of it.
+    pub async fn open_segment(&self, number: u32) -> Result<Option<(Arc<E::Blob>, u32)>, Error> {
+        match self.open(File::Segment(number)).await {
+            Ok((blob, len)) => Ok(Some((blob, u32::try_from(len).unwrap_or(u32::MAX)))),
+            Err(cause @ Error::BlobCorrupt(..)) => {
+                tracing::warn!(%cause, "a segment is damaged, and its records count as lost");
+                Ok(None)
+            }
+            Err(cause) => Err(cause),
         }
     }
 
@@ -81,5 +105,14 @@ impl<B: Blob> Source for B {
             let read = self.read_at(offset.into(), len as usize, ReadOptions::default()).await?;
             Ok(read.coalesce().freeze().into())
         })
+    }
+}
+
+/// Keeps the place of a segment that cannot be opened, so that it is pruned in its turn.
+pub struct Unreadable;
+
+impl Source for Unreadable {
+    fn read(&self, _: u32, _: u32) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(async { Err(Error::ReadFailed) })
     }
 }

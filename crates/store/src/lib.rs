@@ -28,6 +28,8 @@ pub const MAX_VALUE_BYTES: usize = 1 << 30;
 pub struct Config {
     /// The storage partition: letters, digits, `-` and `_`.
     pub name: String,
+    /// The version of the keys and values. Files of any other are refused.
+    pub version: u8,
     /// A segment is sealed once it is this long (1 GiB at most).
     pub segment_bytes: u64,
     /// A segment is also sealed before it takes a deadline this much later than its first.
@@ -48,8 +50,7 @@ pub enum Error {
     /// because nobody knows what reached the disk.
     #[error(
         "the disk failed under the store `{shelf}` ({cause}); free some space or repair the disk \
-         that holds the data directory, then restart; if it fails again, empty that directory \
-         and the validator will restore itself from its peers"
+         that holds the data directory, then restart"
     )]
     Disk {
         /// The shelf's [`Config::name`].
@@ -57,6 +58,13 @@ pub enum Error {
         /// What the runtime reported.
         cause: String,
     },
+    /// Another release wrote the shelf. Each version is the segment layout's, then the contents'.
+    #[error(
+        "the store `{shelf}` has format version {}.{}, and this software reads only version \
+         {}.{}; its data is intact, so use a release of that version",
+        found[0], found[1], known[0], known[1]
+    )]
+    Version { shelf: String, found: [u8; 2], known: [u8; 2] },
     /// The value is longer than [`MAX_VALUE_BYTES`].
     #[error("a value of {0} bytes is too large to store")]
     TooLarge(usize),
@@ -67,6 +75,14 @@ pub enum Error {
 
 impl Error {
     fn disk(shelf: &str, cause: &commonware_runtime::Error) -> Self {
-        Self::Disk { shelf: shelf.to_owned(), cause: cause.to_string() }
+        let shelf = shelf.to_owned();
+        match cause {
+            commonware_runtime::Error::BlobVersionMismatch { expected, found } => {
+                let (found, known) =
+                    (found.get().to_be_bytes(), expected.end().get().to_be_bytes());
+                Self::Version { shelf, found, known }
+            }
+            _ => Self::Disk { shelf, cause: cause.to_string() },
+        }
     }
 }

@@ -4,7 +4,7 @@
 
 use crate::{
     Key,
-    files::{File, Files, Source},
+    files::{File, Files, Source, Unreadable},
     index::Index,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
     tail,
@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error, Storage, WriteOptions};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
@@ -66,6 +66,11 @@ struct Replay {
 }
 
 impl Replay {
+    fn lose_segment(&mut self, number: u32) {
+        self.index.add_segment(number, Arc::new(Unreadable));
+        self.holes += 1;
+    }
+
     fn apply(&mut self, contents: &Contents) {
         for Record { offset, header, is_sound } in &contents.records {
             self.index.apply(*offset, header);
@@ -102,8 +107,10 @@ pub async fn recover<E: Storage + Clock>(
         (_, any) => any.map_or(0, |number| number + 1),
     };
     for number in numbers.into_iter().filter(|number| *number != last) {
-        let (blob, len) = files.open(File::Segment(number)).await?;
-        let len = u32::try_from(len).unwrap_or(u32::MAX);
+        let Some((blob, len)) = files.open_segment(number).await? else {
+            replay.lose_segment(number);
+            continue;
+        };
         let listed =
             if indexed.contains(&number) { read_index(files, number, len).await? } else { None };
         let mut contents = match listed {
@@ -127,8 +134,10 @@ async fn recover_last<E: Storage + Clock>(
     only_key: Option<Key>,
     replay: &mut Replay,
 ) -> Result<OpenSegment<E::Blob>, Error> {
-    let (blob, len) = files.open(File::Segment(number)).await?;
-    let len = u32::try_from(len).unwrap_or(u32::MAX);
+    let Some((blob, len)) = files.open_segment(number).await? else {
+        replay.lose_segment(number);
+        return begin_segment(files, number + 1, replay).await;
+    };
     let mut contents = read_segment(&*blob, number, len).await?;
     if let [.., first, second] = &contents.records[..]
         && first.offset >= contents.synced
@@ -161,11 +170,19 @@ async fn recover_last<E: Storage + Clock>(
     }
     if contents.end < contents.synced {
         // Nothing written after a hole could be found again.
-        let (blob, _) = files.open(File::Segment(number + 1)).await?;
-        replay.index.add_segment(number + 1, blob.clone());
-        return Ok(OpenSegment::new(number + 1, blob, []));
+        return begin_segment(files, number + 1, replay).await;
     }
     Ok(OpenSegment::new(number, blob, contents.records.iter().map(|record| record.header)))
+}
+
+async fn begin_segment<E: Storage + Clock>(
+    files: &Files<E>,
+    number: u32,
+    replay: &mut Replay,
+) -> Result<OpenSegment<E::Blob>, Error> {
+    let (blob, _) = files.open(File::Segment(number)).await?;
+    replay.index.add_segment(number, blob.clone());
+    Ok(OpenSegment::new(number, blob, []))
 }
 
 /// Whether these are two bad copies of one value, each with a few other bits flipped. Both were

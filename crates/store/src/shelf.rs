@@ -84,7 +84,11 @@ impl Shelf {
     ) -> Result<Self, Error> {
         let name = config.name.clone();
         let context = context.child("shelf").with_attribute("shelf", &name);
-        let files = Files { context: context.child("files"), partition: name.clone() };
+        let files = Files {
+            context: context.child("files"),
+            partition: name.clone(),
+            version: config.version,
+        };
         let Recovered { index, open, indexed, damage } =
             recover(&files, only_key).await.map_err(|cause| Error::disk(&name, &cause))?;
         let metrics = ShelfMetrics {

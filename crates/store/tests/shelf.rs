@@ -6,8 +6,8 @@ use bytes::Bytes;
 use common::{config, key, open, simulate, value};
 use commonware_runtime::{Clock, Runner, Supervisor, tokio};
 use futures::future::try_join_all;
-use lattice_store::{Shelf, disk::SimDisk};
-use std::time::Duration;
+use lattice_store::{Config, Error, Shelf, disk::SimDisk};
+use std::{path::Path, time::Duration};
 
 #[test]
 fn the_newest_put_wins_on_a_real_disk_and_after_reopening() {
@@ -102,4 +102,57 @@ fn listing_goes_from_newest_to_oldest_across_a_restart() {
         let shelf = open(&context, &disk, 300).await.unwrap();
         assert_eq!(shelf.list(next, 3).await, Ok(([3, 1, 0].map(key).to_vec(), None)));
     });
+}
+
+/// Runs `test` on a shelf in `dir`, with a runtime of its own, as a restart would.
+fn on_disk<T>(dir: &Path, config: Config, test: impl AsyncFnOnce(Result<Shelf, Error>) -> T) -> T {
+    let runtime = tokio::Config::new().with_storage_directory(dir);
+    tokio::Runner::new(runtime)
+        .start(|context| async move { test(Shelf::open(context.child("run"), config).await).await })
+}
+
+#[test]
+fn a_shelf_of_another_version_is_refused_and_left_as_it_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let newer = || Config { version: 2, ..config(1000) };
+    on_disk(dir.path(), newer(), async |shelf| shelf?.put(key(0), value(0, 9), 1).await).unwrap();
+    let error = on_disk(dir.path(), config(1000), async |shelf| shelf.err()).unwrap().to_string();
+    assert!(error.contains("version 1.2") && error.contains("only version 1.1"), "{error}");
+    let kept = on_disk(dir.path(), newer(), async |shelf| shelf?.get(key(0)).await);
+    assert_eq!(kept, Ok(Some(value(0, 9))));
+}
+
+/// The simulated disk has no file headers, so these bits need a real one.
+#[test]
+fn a_flipped_bit_in_a_files_header_is_a_hole_until_its_segment_is_pruned() {
+    // The magic, the runtime's version, ours, their checksum, and the padding.
+    for (segment, byte) in [(0, 0), (1, 3), (2, 0), (2, 5), (1, 7), (2, 9), (0, 4095)] {
+        let dir = tempfile::tempdir().unwrap();
+        on_disk(dir.path(), config(1000), async |shelf| {
+            let shelf = shelf.unwrap();
+            for n in 0..3 {
+                shelf.put(key(n), value(n, 1000), 1).await.unwrap();
+            }
+        });
+        let path = dir.path().join(format!("test/{segment:08x}00"));
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[byte] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        for restart in [3, 4] {
+            on_disk(dir.path(), config(1000), async |shelf| {
+                let shelf = shelf.unwrap();
+                assert_eq!(shelf.damage_at_open(), 1);
+                for n in 0..restart {
+                    let expected = (n != segment).then(|| value(n, 1000));
+                    assert_eq!(shelf.get(key(n)).await, Ok(expected));
+                }
+                shelf.put(key(restart), value(restart, 1000), 10).await.unwrap();
+            });
+        }
+        on_disk(dir.path(), config(1000), async |shelf| shelf?.prune(5).await).unwrap();
+        let left = on_disk(dir.path(), config(1000), async |shelf| {
+            shelf.map(|shelf| (shelf.len(), shelf.damage_at_open()))
+        });
+        assert_eq!((left, path.exists()), (Ok((2, 0)), false));
+    }
 }

@@ -87,6 +87,7 @@ impl Archive {
         let tree = Tree::new(finalized.ruled.iter().map(|ruled| ruled.ruling.leaf()).collect());
         let writes = finalized.ruled.iter().zip(0..).map(|(ruled, index)| {
             let proof = Proof {
+                version: lattice_protocol::format::PROOF.version,
                 genesis: roster.hash(),
                 header: ruled.header.body.clone(),
                 ruling: ruled.ruling,

@@ -19,7 +19,8 @@ pub fn slack_ms(params: &Params) -> u64 {
 /// Reads a record. A damaged one is as good as absent: the shelf forgets it, and repair follows.
 pub async fn read<T: BorshDeserialize>(shelf: &Shelf, key: Key) -> Option<T> {
     let bytes = shelf.get(key).await.inspect_err(|error| tracing::warn!(%error, "a read failed"));
-    decode(&bytes.ok()??).ok()
+    let value = decode(&bytes.ok()??);
+    value.inspect_err(|error| tracing::error!(%error, "an intact record cannot be decoded")).ok()
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

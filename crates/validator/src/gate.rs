@@ -161,6 +161,7 @@ mod tests {
                 let config = lattice_store::Config {
                     name: "gate".into(),
                     segment_bytes: 1000,
+                    version: 1,
                     segment_ms: 1,
                 };
                 let shelf = Shelf::open(WithDisk::new(context.child(run), disk.clone()), config);

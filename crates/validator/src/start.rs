@@ -22,7 +22,10 @@ use crate::{
 use futures::future::select;
 use lattice_host::{Network, Runtime, Workers};
 use lattice_log::{Mode, Update};
-use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{
+    Roster, ValidatorIndex, ValidatorKeys,
+    format::{self, Format},
+};
 use lattice_store::Shelf;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -64,11 +67,12 @@ fn identify(roster: &Roster, keys: &ValidatorKeys) -> Result<ValidatorIndex, Err
 async fn open(
     context: &impl Runtime,
     name: &'static str,
+    Format { version, .. }: Format,
     segment_bytes: u64,
     roster: &Roster,
 ) -> Result<Shelf, Error> {
     let segment_ms = slack_ms(roster.params()).max(1);
-    let config = lattice_store::Config { name: name.into(), segment_bytes, segment_ms };
+    let config = lattice_store::Config { name: name.into(), version, segment_bytes, segment_ms };
     Ok(Shelf::open(context.child(name), config).await?)
 }
 
@@ -81,11 +85,16 @@ pub async fn start<E: Runtime>(
     let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
     let me = identify(&roster, &keys)?;
     let params = roster.params();
-    let chunks =
-        Chunks::new(open(&context, "chunks", SEGMENT_BYTES, &roster).await?, params.clone());
-    let archive =
-        Archive::new(open(&context, "archive", SEGMENT_BYTES, &roster).await?, params.retention_ms);
-    let verdicts = open(&context, "verdicts", VERDICT_SEGMENT_BYTES, &roster).await?;
+    let chunks = Chunks::new(
+        open(&context, "chunks", format::CHUNKS, SEGMENT_BYTES, &roster).await?,
+        params.clone(),
+    );
+    let archive = Archive::new(
+        open(&context, "archive", format::RULINGS, SEGMENT_BYTES, &roster).await?,
+        params.retention_ms,
+    );
+    let verdicts =
+        open(&context, "verdicts", format::VERDICTS, VERDICT_SEGMENT_BYTES, &roster).await?;
     let gate = Arc::new(Gate::new(roster.clone(), keys.clone(), me, verdicts));
 
     let log = lattice_log::Config {

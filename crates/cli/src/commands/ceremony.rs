@@ -105,7 +105,9 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
 }
 
 fn read_card(path: &Path, earlier: &[Card]) -> anyhow::Result<Card> {
-    let card: Card = serde_json::from_slice(&fs::read(path)?).context("it is not a card")?;
+    let json = fs::read(path)?;
+    lattice_protocol::format::CEREMONY.check_json(&json)?;
+    let card: Card = serde_json::from_slice(&json).context("it is not a card")?;
     card.check()?;
     let repeats = |other: &Card| other.identity == card.identity || other.voting == card.voting;
     ensure!(!earlier.iter().any(repeats), "an earlier card has the same key");

@@ -4,7 +4,7 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_client::wire::BlockStatus;
-use lattice_protocol::{Proof, Roster};
+use lattice_protocol::{Proof, Roster, format};
 use lattice_relay::Offence;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -36,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         one if one.get("offence").is_some() => offence(&roster, one, output),
         // Parsed from the bytes, so that a repeated member is an error.
         _ => {
+            format::PROOF.check_json(&bytes)?;
             let proof: Proof = serde_json::from_slice(&bytes).context("this is not a proof")?;
             let id = proof.verify(&roster)?;
             output.print(&BlockStatus::ruled(&proof), id)

@@ -2,13 +2,16 @@
 //!
 //! | file | holds |
 //! |---|---|
-//! | `owner` | the genesis and chain that it belongs to; locked while a gateway runs |
+//! | `owner` | the format's version, and the genesis and chain that it belongs to; locked while a gateway runs |
 //! | `queue/NUMBER-ID` | an accepted block that has not ended |
 //! | `dead/NUMBER-ID` | the status of a block that will not be final |
 //! | `final` | the newest block that was seen final |
 
 use crate::{Draft, draft::describes, wire::BlockStatus};
-use lattice_protocol::{ChainName, Header, Roster, SignedHeader, Tip, decode, encode};
+use lattice_protocol::{
+    ChainName, Header, Roster, SignedHeader, Tip, decode, encode,
+    format::{GATEWAY_DISK, UnknownVersion},
+};
 use parking_lot::Mutex;
 use std::{
     fs::{self, File, TryLockError},
@@ -25,6 +28,8 @@ pub enum DiskError {
     Locked(PathBuf),
     #[error("the data directory {0} belongs to another chain or genesis")]
     Foreign(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
     Damaged(PathBuf),
 }
@@ -58,7 +63,7 @@ impl Disk {
         for folder in ["queue", "dead"] {
             fs::create_dir_all(root.join(folder)).map_err(at(root))?;
         }
-        let _lock = claim(root, &format!("{} {chain}\n", roster.hash()))?;
+        let _lock = claim(root, &format!("{} {} {chain}\n", GATEWAY_DISK.version, roster.hash()))?;
         let disk = Self { root: root.to_owned(), roster, final_number: Mutex::new(0), _lock };
         let mut found = Found::default();
         // Losing either of these costs only an answer that the network can give again.
@@ -159,6 +164,10 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     })?;
     let mut written = String::new();
     file.read_to_string(&mut written).map_err(at(&path))?;
+    if let Some((version, _)) = written.split_once(' ') {
+        let known = GATEWAY_DISK.check(version.parse::<u64>().unwrap_or(0));
+        known.map_err(|unknown| DiskError::Version(root.to_owned(), unknown))?;
+    }
     let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
     file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
     sync(root)?;
@@ -194,4 +203,17 @@ fn json(value: &impl serde::Serialize) -> Vec<u8> {
 
 fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_of_another_version_is_refused_as_such() {
+        let root = tempfile::tempdir().unwrap();
+        fs::write(root.path().join("owner"), "200 genesis chain\n").unwrap();
+        let error = claim(root.path(), "1 genesis chain\n").unwrap_err();
+        assert!(error.to_string().contains("format version 200"), "{error}");
+    }
 }

@@ -10,9 +10,16 @@ use commonware_cryptography::{
     handshake::sake::{self, Ack, Syn, SynAck},
     transcript::Transcript,
 };
-use lattice_protocol::ValidatorIndex;
+use lattice_protocol::{
+    ValidatorIndex,
+    format::{MESH, UnknownVersion},
+};
+use parking_lot::Mutex;
 use rand::RngExt;
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -20,8 +27,10 @@ use tokio::{
 
 /// Generous, since hundreds of validators may start at once on one machine.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
-/// Changes whenever the wire format does.
-const MAGIC: [u8; 4] = *b"LRM1";
+/// A greeting starts with this, and then the version as a digit.
+const MAGIC: [u8; 3] = *b"LRM";
+/// Anybody can claim another version, so that is logged no more often than this.
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// An authenticated socket.
 pub struct Session {
@@ -31,18 +40,33 @@ pub struct Session {
 }
 
 pub fn greeting(me: ValidatorIndex) -> Vec<u8> {
-    [&MAGIC[..], &me.to_le_bytes()].concat()
+    [&MAGIC[..], &[b'0' + MESH.version], &me.to_le_bytes()].concat()
 }
 
 /// The index that a caller claims. Nothing is proven yet.
 pub async fn read_greeting(stream: &mut TcpStream) -> io::Result<ValidatorIndex> {
     let mut greeting = [0; 6];
     stream.read_exact(&mut greeting).await?;
-    let [magic @ .., low, high] = greeting;
+    parse_greeting(greeting)
+}
+
+fn parse_greeting([magic @ .., version, low, high]: [u8; 6]) -> io::Result<ValidatorIndex> {
     if magic != MAGIC {
-        return Err(io::Error::other("not a validator of this version"));
+        return Err(io::Error::other("not a validator"));
     }
-    Ok(ValidatorIndex::from_le_bytes([low, high]))
+    let from = ValidatorIndex::from_le_bytes([low, high]);
+    let known = MESH.check(version.wrapping_sub(b'0'));
+    known.inspect_err(|unknown| warn(from, unknown)).map_err(io::Error::other)?;
+    Ok(from)
+}
+
+fn warn(from: ValidatorIndex, unknown: &UnknownVersion) {
+    static WARNED: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut warned = WARNED.lock();
+    if warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+        *warned = Some(Instant::now());
+        tracing::warn!("refused a caller that claims to be validator {from}: {unknown}");
+    }
 }
 
 pub async fn dial(
@@ -95,4 +119,16 @@ async fn read<M: DecodeExt<()> + FixedSize>(stream: &mut TcpStream) -> io::Resul
     let mut bytes = vec![0; M::SIZE];
     stream.read_exact(&mut bytes).await?;
     M::decode(bytes::Bytes::from(bytes)).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greeting_of_another_version_is_refused_as_such() {
+        assert_eq!(parse_greeting(greeting(7).try_into().unwrap()).unwrap(), 7);
+        let error = parse_greeting(*b"LRM9\0\0").unwrap_err();
+        assert!(error.to_string().contains("format version 9"), "{error}");
+    }
 }

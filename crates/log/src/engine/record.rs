@@ -16,7 +16,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use lattice_host::Runtime;
-use lattice_protocol::{EngineDigest, decode, encode};
+use lattice_protocol::{EngineDigest, decode, encode, format::VOTE_RECORD};
 use lattice_store::Shelf;
 use std::collections::BTreeMap;
 
@@ -126,8 +126,9 @@ pub struct RecordFile(Shelf);
 
 impl RecordFile {
     pub async fn open(context: impl Runtime) -> Result<Self, Error> {
-        let name = "log-record".into();
-        let config = lattice_store::Config { name, segment_bytes: 512 << 10, segment_ms: u64::MAX };
+        let (name, version) = ("log-record".into(), VOTE_RECORD.version);
+        let config =
+            lattice_store::Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
         Ok(Self(Shelf::open_for_one(context, config, KEY).await?))
     }
 
@@ -135,13 +136,18 @@ impl RecordFile {
         !self.0.is_empty() || self.0.damage_at_open() > 0
     }
 
-    /// A record that is missing or damaged reads as a fenced one (R12).
+    /// A record that is missing or damaged reads as a fenced one (R12). One that is intact but
+    /// makes no sense is an error: if a bad release fenced a third of the validators, the network
+    /// would stop for good.
     pub async fn read(&self) -> Result<Record, Error> {
         let stored = match self.0.get(KEY).await {
             Err(lattice_store::Error::Damaged) => None,
             stored => stored?,
         };
-        let mut record: Record = stored.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
+        let mut record: Record = match stored {
+            Some(bytes) => decode(&bytes).map_err(|_| Error::Unreadable(VOTE_RECORD))?,
+            None => Record::default(),
+        };
         if self.0.damage_at_open() > 0 {
             record.fence();
         }

@@ -3,7 +3,7 @@
 use super::Error;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{Signer, Verifier, ed25519};
-use lattice_protocol::{BlsKey, BlsSignature, Digest, Member, PublicKey, Seed, Signature};
+use lattice_protocol::{BlsKey, BlsSignature, Digest, Member, PublicKey, Seed, Signature, format};
 use serde::{Deserialize, Serialize};
 use x25519_dalek::StaticSecret;
 
@@ -28,6 +28,7 @@ pub(super) fn exchange_secret(seed: &Seed) -> StaticSecret {
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
+    pub version: u8,
     pub identity: PublicKey,
     pub voting: BlsKey,
     pub possession: BlsSignature,
@@ -44,8 +45,9 @@ impl Card {
         let Member { identity, voting, possession, address, api, .. } =
             seed.member(BlsKey::ZERO, address, api);
         let exchange = x25519_dalek::PublicKey::from(&exchange_secret(seed)).to_bytes();
-        let signature = Signature::ZERO;
-        Self { identity, voting, possession, exchange, address, api, signature }.signed(seed)
+        let (version, signature) = (format::CEREMONY.version, Signature::ZERO);
+        Self { version, identity, voting, possession, exchange, address, api, signature }
+            .signed(seed)
     }
 
     /// The same card with a fresh signature.
@@ -54,6 +56,7 @@ impl Card {
     }
 
     pub fn check(&self) -> Result<(), Error> {
+        format::CEREMONY.check(self.version)?;
         let signed = verify(&self.identity, &self.message(), &self.signature);
         (signed && self.member(BlsKey::ZERO).holds_its_key()).then_some(()).ok_or(Error::BadCard)
     }

@@ -25,7 +25,7 @@ pub use letter::{Body, Letter};
 pub use outcome::{Outcome, Tally};
 pub use plan::Plan;
 
-use lattice_protocol::{Digest, GenesisError, Seed, ValidatorKeys};
+use lattice_protocol::{Digest, GenesisError, Seed, ValidatorKeys, format::UnknownVersion};
 use std::{
     io,
     path::Path,
@@ -47,6 +47,8 @@ pub enum Error {
     BadPlan,
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Version(#[from] UnknownVersion),
     #[error("this key's card is not in the plan")]
     NotInPlan,
     #[error("a dealing that this founder accepted is lost; restore its notebook")]

@@ -11,7 +11,7 @@ use commonware_cryptography::{
 };
 use commonware_utils::{N3f1, ordered::Set};
 use lattice_protocol::{
-    Committee, Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, ValidatorIndex,
+    Committee, Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, ValidatorIndex, format,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, num::NonZeroU32, path::Path};
@@ -19,6 +19,7 @@ use std::{collections::BTreeSet, num::NonZeroU32, path::Path};
 #[derive(Clone, Debug, borsh::BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Terms {
+    version: u8,
     nonce: Digest,
     params: Params,
     registrar: PublicKey,
@@ -37,7 +38,8 @@ impl Plan {
     /// A plan for a new network. It has a fresh nonce, so no two ceremonies share a message.
     pub fn new(params: Params, registrar: PublicKey, mut cards: Vec<Card>) -> Result<Self, Error> {
         cards.sort_by_key(|card| card.identity);
-        Self::checked(Terms { nonce: Digest(rand::random()), params, registrar, cards })
+        let version = format::CEREMONY.version;
+        Self::checked(Terms { version, nonce: Digest(rand::random()), params, registrar, cards })
     }
 
     fn checked(terms: Terms) -> Result<Self, Error> {
@@ -58,6 +60,7 @@ impl Plan {
     /// Reads the plan from the shared folder. The fingerprint must come by a trusted road.
     pub fn load(shared: &Path, fingerprint: Digest) -> Result<Self, Error> {
         let json = folder::read(&shared.join(fingerprint.to_string()).join("plan.json")).ok();
+        format::CEREMONY.check_json(json.as_deref().unwrap_or_default())?;
         let terms = json.and_then(|json| serde_json::from_slice::<Terms>(&json).ok());
         let terms = terms.filter(|terms| Digest::of("plan", terms) == fingerprint);
         Self::checked(terms.ok_or(Error::NoPlan(fingerprint))?)

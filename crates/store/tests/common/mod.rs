@@ -16,7 +16,7 @@ pub fn value(n: u64, len: usize) -> Bytes {
 }
 
 pub fn config(segment_bytes: u64) -> Config {
-    Config { name: "test".into(), segment_bytes, segment_ms: 20 }
+    Config { name: "test".into(), version: 1, segment_bytes, segment_ms: 20 }
 }
 
 pub fn simulate<F: Future>(test: impl FnOnce(deterministic::Context) -> F) -> F::Output {

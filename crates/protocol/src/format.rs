@@ -1,0 +1,66 @@
+//! The version of everything that is stored or sent. `docs/formats.md` says where each is written.
+//!
+//! Raise a version whenever its bytes, or their meaning, change after a release. The golden vectors
+//! show when that is.
+
+use serde::Deserialize;
+
+/// The protocol itself: ids, signed statements, the state and its rules. The genesis hash covers
+/// it, and every signature covers the genesis hash.
+pub const GENESIS: Format = Format::new("genesis", 1);
+pub const PROOF: Format = Format::new("proof", 1);
+pub const KEY_FILE: Format = Format::new("key file", 1);
+/// Cards and plans. Every letter is signed for a plan, and so for its version.
+pub const CEREMONY: Format = Format::new("ceremony", 1);
+/// The handshake, and every message between validators.
+pub const MESH: Format = Format::new("peer protocol", 1);
+pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 1);
+pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
+pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
+pub const SNAPSHOT: Format = Format::new("snapshot", 1);
+pub const CHUNKS: Format = Format::new("store of chunks", 1);
+pub const VERDICTS: Format = Format::new("store of verdicts", 1);
+pub const RULINGS: Format = Format::new("archive of rulings", 1);
+
+/// A format, and the only version of it that this software reads and writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Format {
+    pub name: &'static str,
+    pub version: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the {} has format version {found}, and this software reads only version {}; \
+     use a release of that version",
+    format.name, format.version
+)]
+pub struct UnknownVersion {
+    pub format: Format,
+    /// Zero if it names none.
+    pub found: u64,
+}
+
+impl Format {
+    const fn new(name: &'static str, version: u8) -> Self {
+        Self { name, version }
+    }
+
+    pub fn check(self, found: impl Into<u64>) -> Result<(), UnknownVersion> {
+        let found = found.into();
+        (found == u64::from(self.version))
+            .then_some(())
+            .ok_or(UnknownVersion { format: self, found })
+    }
+
+    /// Checks a JSON object's `version`. Do this before parsing it, as another version may have any
+    /// shape. What is no JSON object passes, so that the parser can say what is wrong with it.
+    pub fn check_json(self, json: &[u8]) -> Result<(), UnknownVersion> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            #[serde(default)]
+            version: u64,
+        }
+        serde_json::from_slice(json).map_or(Ok(()), |Versioned { version }| self.check(version))
+    }
+}

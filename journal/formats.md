@@ -1,0 +1,35 @@
+# Telling another version from damage
+
+## The problem
+
+No format had a version. A record of votes that could not be decoded was read as a lost one, so the
+validator fenced itself without a word. A review added one byte to two records of four, as a careless
+release would, and the log stopped for good. An undecodable snapshot became the genesis, and every
+fatal error advised emptying the data directory, which has the same effect when a third obey.
+
+The opposite mistake was there too. One flipped bit in a segment's first byte stopped the start. Our
+tests flip every bit of the simulated disk, but that disk has no file headers, so they never met it.
+
+## Where a stored version goes
+
+These were weighed on paper, and only the last was built.
+
+| option | what decided it |
+|---|---|
+| A byte before each value | Found only when a value is read, perhaps days after the start. Verdicts have no value: their key is the record |
+| One file in the data directory | It misses a folder that was restored from another release, and needs its own defence against damage |
+| **The version field in the runtime's file header** | Chosen. It costs nothing for each record, has a checksum, and every file is opened at the start |
+
+JSON documents have a `version` member, which is read before the rest because another version may have
+any shape. Letters need none, since each is signed for a plan that has one.
+
+A version helps only if somebody raises it. So a record of votes or a snapshot that is intact but
+undecodable also stops the start, and the golden vectors fail when any pinned bytes change.
+
+## What it does not do
+
+There are no migrations, and validators of two versions cannot talk, so an upgrade that changes a format
+is a new network for now. A damaged file header costs the whole segment, up to 128 MiB of chunks to
+repair, because the runtime will not open the file at all. A header layout from a future runtime looks
+like damage and not like a version; that is logged, but it would fence, so check it when the runtime's
+pinned version is raised.
