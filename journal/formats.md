@@ -33,3 +33,14 @@ is a new network for now. A damaged file header costs the whole segment, up to 1
 repair, because the runtime will not open the file at all. A header layout from a future runtime looks
 like damage and not like a version; that is logged, but it would fence, so check it when the runtime's
 pinned version is raised.
+
+## A slow network that a lucky seed had hidden
+
+The version changed every genesis hash, and with it the leaders' order in the log's tests. Then
+`a_network_far_slower_than_the_time_outs_still_moves_and_then_recovers_its_speed` failed. The cause was
+older: every finalization reset the lengthened time-outs, so on a network that was still slow, five views
+failed before each one that succeeded. An entry that missed that one view waited for a second round.
+
+Now a finalization resets them only if it came within an ordinary time-out of the last notarization.
+Over 16 seeds, with 13 validators and a delay of two time-outs, an entry after the first took 31 to 76
+time-outs before, and three seeds broke the test's limit of 60. It now takes 10 or 11 in all of them.

@@ -52,6 +52,8 @@ pub struct Router {
     usual: Usual,
     /// Views in a row that timed out although their leaders seemed live.
     failures: u32,
+    /// When the newest notarization came.
+    notarized_ms: u64,
 }
 
 impl Router {
@@ -59,7 +61,18 @@ impl Router {
         let (waiting, collected, certified, newest) = Default::default();
         let mut usual = Usual::default();
         usual.observe(timing.patience_ms * 2);
-        Self { committee, me, timing, waiting, collected, certified, newest, usual, failures: 0 }
+        Self {
+            committee,
+            me,
+            timing,
+            waiting,
+            collected,
+            certified,
+            newest,
+            usual,
+            failures: 0,
+            notarized_ms: 0,
+        }
     }
 
     fn others(&self, mut peers: Vec<ValidatorIndex>) -> To {
@@ -141,8 +154,10 @@ impl Router {
             self.newest.insert(about.kind, (about.view, certificate.clone()));
             match about.kind {
                 Kind::Nullify => self.failures += u32::from(schedule.was_awaited(about.view)),
+                Kind::Notarize => self.notarized_ms = now_ms,
+                // If one round of votes outlasts the usual time-out, the next views would fail again.
+                Kind::Finalize if now_ms > self.notarized_ms + self.timing.leader_ms() => {}
                 Kind::Finalize => self.failures = 0,
-                Kind::Notarize => {}
             }
         }
         if let Some(waited) = self.waiting.remove(&slot).filter(|_| about.kind != Kind::Nullify) {
