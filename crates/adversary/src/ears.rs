@@ -1,6 +1,9 @@
 //! What a liar lets its validator hear.
 
-use crate::{Behaviour, mouth::Mouth};
+use crate::{
+    Behaviour,
+    mouth::{Mouth, is_finalize},
+};
 use bytes::Bytes;
 use lattice_host::{Inbox, Lane, Runtime, To};
 use lattice_log::wire::{EngineMessage, LogMessage, Shown};
@@ -13,7 +16,8 @@ use tokio::sync::mpsc;
 const WAITING: usize = 16;
 
 pub fn wrap(context: impl Runtime, mouth: Arc<Mouth>, lane: Lane, mut inbox: Inbox) -> Inbox {
-    let listens = [Behaviour::Censor, Behaviour::DoubleVote, Behaviour::Garbage];
+    let listens =
+        [Behaviour::Censor, Behaviour::DoubleVote, Behaviour::Garbage, Behaviour::NeverFinalize];
     if !listens.into_iter().any(|behaviour| mouth.mind.will(behaviour)) {
         return inbox;
     }
@@ -40,6 +44,10 @@ fn hear(mouth: &Mouth, from: ValidatorIndex, lane: Lane, message: Bytes) -> Opti
         && let Some(EngineMessage::Shown(Shown { newest, .. })) = EngineMessage::decode(&message)
     {
         return Some(EngineMessage::Shown(Shown { newest, ..Shown::default() }).encode());
+    }
+    // Its validator would add its own vote to the others', and publish the certificate.
+    if lane == Lane::Engine && mind.does(Behaviour::NeverFinalize) && is_finalize(&message) {
+        return None;
     }
     if !mind.is_ally(from) {
         return if mind.does(Behaviour::Censor) { censor(lane, message) } else { Some(message) };

@@ -3,10 +3,10 @@
 use crate::{Behaviour, Mutator, double::Double, liar::Mind, producer::has_wrong_head};
 use bytes::Bytes;
 use lattice_host::{Lane, Links, To};
-use lattice_log::wire::{EngineMessage, LogMessage};
 use lattice_protocol::{
     BeaconShare, Entry, Receipt, Serial, Signed, ValidatorIndex, Verdict, Votes, decode, encode,
 };
+use lattice_log::wire::{About, EngineMessage, Kind, LogMessage};
 use lattice_validator::wire::Message;
 use parking_lot::Mutex;
 use std::{
@@ -35,6 +35,14 @@ pub struct Mouth {
     approvals_due: Mutex<BTreeMap<Serial, u64>>,
 }
 
+/// Whether a message on the engine's lane is a vote to finalize.
+pub fn is_finalize(message: &[u8]) -> bool {
+    let Some(EngineMessage::Vote { vote, .. }) = EngineMessage::decode(message) else {
+        return false;
+    };
+    About::read(&vote).is_some_and(|about| about.kind == Kind::Finalize)
+}
+
 impl Links for Mouth {
     fn send(&self, to: To, lane: Lane, message: Bytes) {
         if !self.mind.is_lying() {
@@ -42,6 +50,7 @@ impl Links for Mouth {
         }
         match lane {
             _ if self.mind.does(Behaviour::Silent) => {}
+            Lane::Engine if self.mind.does(Behaviour::NeverFinalize) && is_finalize(&message) => {}
             Lane::Engine => self.send_engine(to, message),
             Lane::Log => self.send_log(to, message),
             Lane::Duty | Lane::Bulk => self.send_duty(to, lane, message),

@@ -34,10 +34,12 @@ pub enum Behaviour {
     Garbage,
     /// Takes turns with its allies to spoil every aggregate with one bad signature.
     TrickleForgeries,
+    /// Votes to notarize relay blocks, and never to finalize them.
+    NeverFinalize,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -52,6 +54,7 @@ impl Behaviour {
         Self::Silent,
         Self::Garbage,
         Self::TrickleForgeries,
+        Self::NeverFinalize,
     ];
 }
 

@@ -1,7 +1,7 @@
 //! Answering the engine: propose, verify and certify.
 
 use super::{
-    Done, Follower,
+    Done, Follower, UNFINALIZED_VIEWS,
     block::{Block, Outcome},
     tree::{Check, Step, Storage},
 };
@@ -14,9 +14,6 @@ use lattice_host::Runtime;
 use lattice_protocol::{Digest, EngineDigest};
 use lattice_relay::State;
 
-/// With this many heights waiting to be final, a leader adds no more entries to the pile.
-const UNFINAL_HEIGHTS: u64 = 32;
-
 impl<E: Runtime> Follower<E> {
     /// Answers `question` if it can, and otherwise gives it back.
     pub(super) fn try_answer(&mut self, question: Question, asked_ms: u64) -> Option<Question> {
@@ -27,12 +24,21 @@ impl<E: Runtime> Follower<E> {
         match question {
             _ if question.is_closed() => None,
             Question::Propose { view, .. } if !self.signs_in(view) => None,
+            Question::Propose { view, parent, reply } if !self.takes_new_block(view) => {
+                // The engine keeps something of every view until one is final, so do not hurry.
+                let due_ms = asked_ms + self.shared.timing.heartbeat_ms();
+                if self.now_ms() < due_ms {
+                    self.wake_at(due_ms);
+                    return Some(Question::Propose { view, parent, reply });
+                }
+                if reply.send(parent.0.into()).is_ok() {
+                    self.shared.schedule.lock().note_proposal(view);
+                }
+                None
+            }
             Question::Propose { view, parent, reply } => match self.reach(parent) {
                 Step::Have(state) if self.is_time_to_propose(&state, asked_ms) => {
-                    let (mut pool, now_ms) = (self.pool.clone(), self.now_ms());
-                    if state.height() > self.catch_up.known + UNFINAL_HEIGHTS {
-                        pool = lattice_relay::Pool::new(self.shared.roster.clone());
-                    }
+                    let (pool, now_ms) = (self.pool.clone(), self.now_ms());
                     self.work(move || {
                         Done::Built(
                             Box::new(Block::build(&pool, (parent, &state), view, now_ms)),
@@ -63,6 +69,10 @@ impl<E: Runtime> Follower<E> {
 
     fn signs_in(&self, view: u64) -> bool {
         matches!(self.standing, Standing::Signing(first) if view >= first)
+    }
+
+    fn takes_new_block(&self, view: u64) -> bool {
+        view <= self.applied_view + UNFINALIZED_VIEWS
     }
 
     fn is_time_to_propose(&mut self, parent: &State, asked_ms: u64) -> bool {
@@ -99,6 +109,14 @@ impl<E: Runtime> Follower<E> {
 
     /// `None` until it is known.
     fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Option<bool> {
+        // The parent again. A quorum has accepted it, and the log does not grow.
+        if digest == parent {
+            return Some(true);
+        }
+        // No refusal, since the leader may know of a finalization that is on its way to us.
+        if !self.takes_new_block(view) {
+            return None;
+        }
         let Some(node) = self.tree.get(&digest) else {
             self.wanted.insert(digest);
             self.reach(parent);
@@ -127,10 +145,15 @@ impl<E: Runtime> Follower<E> {
 
     /// Works towards having the block synced, and says whether it is.
     fn store(&mut self, digest: Digest) -> bool {
+        // A final block that is proposed again was synced by those who finalized it.
+        if digest == self.tree.tip.digest {
+            return true;
+        }
         let Some(node) = self.tree.get_mut(&digest) else {
             self.wanted.insert(digest);
             return false;
         };
+        node.needed = true;
         if node.storage == Storage::Memory {
             node.storage = Storage::Writing;
             let (archive, block) = (self.shared.archive.clone(), node.block.clone());

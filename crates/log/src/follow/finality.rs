@@ -15,8 +15,12 @@ const MAX_DELIVERIES: usize = 4;
 
 impl<E: Runtime> Follower<E> {
     pub(super) fn on_finalization(&mut self, view: u64, block: Digest, signed: Finalization) {
-        if view > self.tree.tip.view() {
-            self.final_view = self.final_view.max(view);
+        if view > self.final_view {
+            (self.final_view, self.final_block) = (view, block);
+        }
+        if block == self.tree.tip.digest {
+            self.applied_view = self.applied_view.max(view);
+        } else if view > self.applied_view {
             self.finalizations.insert(view, (block, signed));
             if self.finalizations.len() > MAX_FINALIZATIONS {
                 self.finalizations.pop_first();
@@ -26,11 +30,11 @@ impl<E: Runtime> Follower<E> {
     }
 
     pub(super) fn finalize(&mut self) {
-        let tip_view = self.tree.tip.view();
+        let applied_view = self.applied_view;
         self.finalizations.retain(|&view, (block, finalization)| {
             let height = self.tree.seal(block, finalization);
             self.catch_up.known = self.catch_up.known.max(height.unwrap_or(0));
-            view > tip_view && height.is_none()
+            view > applied_view && height.is_none()
         });
         if let Some((_, (block, _))) = self.finalizations.last_key_value() {
             self.wanted.insert(*block);
@@ -53,18 +57,22 @@ impl<E: Runtime> Follower<E> {
 
     pub(super) fn on_new_tip(&mut self) {
         let (now_ms, tip) = (self.now_ms(), &self.tree.tip);
-        self.stuck_ms = (self.final_view > tip.view()).then_some(now_ms);
+        let view = if self.final_block == tip.digest { self.final_view } else { tip.view() };
+        self.applied_view = self.applied_view.max(view);
+        self.stuck_ms = (self.final_view > self.applied_view).then_some(now_ms);
         self.catch_up.known = self.catch_up.known.max(tip.height());
         self.pool.prune(&tip.state);
         self.outbox.prune(&self.shared.roster, &tip.state);
         self.shared.schedule.lock().note_disabled(|peer| tip.state.is_disabled(peer));
         self.again = true;
-        // R12. The seal's last header is the one that was finalized in its own view.
-        let last = tip.seal.as_ref().and_then(|seal| seal.headers.last());
-        if let Some(last) = last
+        // R12. Only the certificate's view is sure not to have been skipped before the nonce
+        // existed. The header's may be earlier, if the block was proposed again.
+        let certificate = tip.seal.as_ref().filter(|_| self.nonce.is_some());
+        if let Some(certificate) =
+            certificate.and_then(|seal| seal.finalization.parsed(&self.shared.roster))
             && self.nonce.take_if(|nonce| tip.state.nonce(self.shared.me) == Some(*nonce)).is_some()
         {
-            self.engine.unfence(last.view);
+            self.engine.unfence(certificate.proposal.round.view().get());
         }
     }
 
@@ -84,7 +92,8 @@ impl<E: Runtime> Follower<E> {
     fn is_behind(&mut self) -> bool {
         let (tip, known) = (&self.tree.tip, self.catch_up.known);
         if self.mode != Mode::Voting {
-            return !self.catch_up.replayed || known > tip.height() || self.final_view > tip.view();
+            let unapplied = known > tip.height() || self.final_view > self.applied_view;
+            return !self.catch_up.replayed || unapplied;
         }
         let too_long_ms = self.stuck_ms.map(|since_ms| since_ms + self.shared.timing.patience_ms);
         let far = known > tip.height() + SLACK_HEIGHTS;

@@ -47,6 +47,9 @@ const BYTES_PER_SECOND: u64 = 64 << 20;
 const MESSAGE_BYTES: u64 = 16 << 10;
 /// Messages taken between two looks at what is needed.
 const BATCH: usize = 32;
+/// A new block gets a vote only this many views after a finalization. From then on leaders propose
+/// their parent again, which adds nothing to hold and lets a later view finalize what is waiting.
+const UNFINALIZED_VIEWS: u64 = 32;
 
 /// What the validator asks for.
 pub enum Command {
@@ -97,7 +100,12 @@ struct Follower<E> {
     /// The block that the next leader is most likely to build on.
     head: Digest,
     finalizations: BTreeMap<u64, (Digest, Finalization)>,
+    /// The newest finalization's view and block.
     final_view: u64,
+    final_block: Digest,
+    /// The newest view that is known to have finalized the tip or an ancestor. It is later than
+    /// the tip's own view if the tip was proposed again.
+    applied_view: u64,
     /// The height of the newest beacon that the validator has heard, and when it did.
     beacon: Option<(u64, u64)>,
     /// Since when the tip has not moved although it should.
@@ -142,6 +150,8 @@ pub fn start(
             questions: Vec::new(),
             finalizations: BTreeMap::new(),
             final_view: 0,
+            final_block: Digest::ZERO,
+            applied_view: 0,
             beacon: None,
             stuck_ms: None,
             standing: Standing::Starting,
@@ -207,6 +217,7 @@ impl<E: Runtime> Follower<E> {
             self.pull(&wanted);
             self.catch_up();
         }
+        self.tree.trim();
         self.update_mode();
         self.server.expire(now_ms);
         match self.outbox.due_ms() {

@@ -1,13 +1,16 @@
 //! The blocks above the final tip, and their speculative states.
 
-use super::block::{Block, Outcome};
+use super::{
+    UNFINALIZED_VIEWS,
+    block::{Block, Outcome},
+};
 use crate::{Finalized, archive::Tip};
 use bytes::Bytes;
 use lattice_protocol::{Digest, Finalization, Seal};
 use lattice_relay::State;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Beyond this many bytes of blocks, the unsealed of the oldest views make room.
+/// Beyond either bound, the blocks that nothing needs make room, oldest view first.
 const MAX_BYTES: usize = 64 << 20;
 const MAX_BLOCKS: usize = 1024;
 
@@ -31,6 +34,8 @@ pub struct Node {
     pub storage: Storage,
     /// Checked already.
     pub seal: Option<Seal>,
+    /// Something has asked for it, or for a descendant, since the last [`Tree::trim`].
+    pub needed: bool,
 }
 
 /// The next step towards a block's state.
@@ -65,28 +70,31 @@ impl Tree {
     }
 
     pub fn insert(&mut self, block: Block) -> &mut Node {
-        if !self.nodes.contains_key(&block.digest) {
-            self.make_room();
-        }
-        let new = |block| Node { block, check: Check::Due, storage: Storage::Memory, seal: None };
-        self.nodes.entry(block.digest).or_insert_with(|| new(block))
+        self.nodes.entry(block.digest).or_insert_with(|| Node {
+            block,
+            check: Check::Due,
+            storage: Storage::Memory,
+            seal: None,
+            needed: false,
+        })
     }
 
-    fn bytes(&self) -> usize {
-        self.nodes.values().map(|node| node.block.bytes.len()).sum()
-    }
-
-    fn make_room(&mut self) {
-        while self.nodes.len() >= MAX_BLOCKS || self.bytes() > MAX_BYTES {
-            // Those just above the tip are needed first, and the newest are being voted on.
-            let sealed_to = self.sealed_to();
-            let spare = self.nodes.values().min_by_key(|node| {
-                let needed = node.seal.is_some() && node.block.header.height <= sealed_to;
-                (needed || matches!(node.check, Check::Valid(_)), node.block.header.view)
-            });
-            let Some(digest) = spare.map(|node| node.block.digest) else { return };
+    /// Keeps the tree within its bounds. What the next finalization could need is never given up,
+    /// or it would be fetched and given up in turn for ever. Voters keep that part short.
+    pub fn trim(&mut self) {
+        let near = self.tip.height() + 2 * UNFINALIZED_VIEWS;
+        let mut bytes: usize = self.nodes.values().map(|node| node.block.bytes.len()).sum();
+        while self.nodes.len() > MAX_BLOCKS || bytes > MAX_BYTES {
+            let is_spare = |node: &&Node| {
+                node.block.header.height > near || !(node.needed || node.seal.is_some())
+            };
+            let spare = self.nodes.values().filter(is_spare);
+            let Some(oldest) = spare.min_by_key(|node| node.block.header.view) else { break };
+            let digest = oldest.block.digest;
+            bytes -= oldest.block.bytes.len();
             self.nodes.remove(&digest);
         }
+        self.nodes.values_mut().for_each(|node| node.needed = false);
     }
 
     /// Notes that a block is final, if it is here.
@@ -113,30 +121,37 @@ impl Tree {
         heights.into_iter().fold(self.tip.height(), |to, next| to + u64::from(next == to + 1))
     }
 
+    /// It looks at every ancestor down to the tip, even below one whose state is known, because
+    /// `goal` cannot become the tip while any of them is missing.
     pub fn step(&mut self, goal: Digest) -> Step {
-        let (mut at, mut child) = (goal, None::<&Node>);
-        let state = loop {
-            if at == self.tip.digest {
-                break self.tip.state.clone();
-            }
-            let height = child.map(|child| child.block.header.height.saturating_sub(1));
+        let (mut at, mut height, mut path) = (goal, None, Vec::new());
+        while at != self.tip.digest {
             if height.is_some_and(|height| height <= self.tip.height()) {
                 return Step::Past;
             }
-            let Some(node) = self.nodes.get(&at) else { return Step::Fetch(at, height) };
+            let Some(node) = self.nodes.get_mut(&at) else { return Step::Fetch(at, height) };
+            if matches!(node.check, Check::Invalid) {
+                return Step::Invalid;
+            }
+            node.needed = true;
+            path.push(at);
+            at = node.block.header.parent;
+            height = Some(node.block.header.height.saturating_sub(1));
+        }
+        let mut state = self.tip.state.clone();
+        for digest in path.iter().rev() {
+            let node = self.nodes.get_mut(digest).expect("it was found a moment ago");
             match &node.check {
-                Check::Valid(outcome) => break outcome.state.clone(),
+                Check::Valid(outcome) => state = outcome.state.clone(),
                 Check::Running => return Step::Wait,
                 Check::Invalid => return Step::Invalid,
-                Check::Due => (at, child) = (node.block.header.parent, Some(node)),
+                Check::Due => {
+                    node.check = Check::Running;
+                    return Step::Apply(Box::new(node.block.clone()), state);
+                }
             }
-        };
-        let child = child.map(|child| child.block.digest);
-        let Some(node) = child.and_then(|child| self.nodes.get_mut(&child)) else {
-            return Step::Have(state);
-        };
-        node.check = Check::Running;
-        Step::Apply(Box::new(node.block.clone()), state)
+        }
+        Step::Have(state)
     }
 
     /// Moves the tip up by one, if the next block is known to be final and has been applied.
@@ -167,5 +182,41 @@ impl Tree {
             node.block.header.height > tip.height() && node.block.header.view > tip.view()
         });
         self.tip = tip;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_relay::{Pool, testing::Net};
+
+    /// Adds a valid, empty block.
+    fn grow(tree: &mut Tree, pool: &Pool, parent: Digest, view: u64) -> Digest {
+        let Step::Have(state) = tree.step(parent) else { panic!("the parent has no state") };
+        let (block, outcome) = Block::build(pool, (parent, &state), view, 0);
+        let digest = block.digest;
+        tree.insert(block).check = Check::Valid(outcome);
+        digest
+    }
+
+    #[test]
+    fn later_forks_never_push_out_the_ancestors_of_a_block_in_use() {
+        let net = Net::new(4, 1);
+        let pool = Pool::new(net.roster.clone());
+        let state = Arc::new(net.state.clone());
+        let mut tree = Tree::new(Tip { state, digest: Digest::ZERO, seal: None });
+        let first = grow(&mut tree, &pool, Digest::ZERO, 1);
+        let second = grow(&mut tree, &pool, first, 2);
+        for view in 3..MAX_BLOCKS as u64 + 10 {
+            grow(&mut tree, &pool, Digest::ZERO, view);
+            assert!(matches!(tree.step(second), Step::Have(_)));
+            tree.trim();
+        }
+        assert_eq!(tree.nodes.len(), MAX_BLOCKS);
+
+        // An ancestor that was given up while nothing needed it is asked for again.
+        grow(&mut tree, &pool, Digest::ZERO, 2000);
+        tree.trim();
+        assert!(matches!(tree.step(second), Step::Fetch(missing, _) if missing == first));
     }
 }

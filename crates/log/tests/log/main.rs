@@ -6,3 +6,4 @@ mod formats;
 mod net;
 mod progress;
 mod restarts;
+mod unfinalized;
