@@ -36,6 +36,8 @@ pub(crate) struct Mind {
     /// The dispute votes that it has signed on purpose.
     pub lies: Mutex<Vec<Signed<Votes>>>,
     pub scraps: Mutex<Scraps>,
+    /// The newest nonces on the log, oldest first.
+    pub nonces: Mutex<Vec<Entry>>,
 }
 
 impl Mind {
@@ -100,6 +102,7 @@ impl Liar {
             state: Mutex::default(),
             lies: Mutex::default(),
             scraps: Mutex::default(),
+            nonces: Mutex::default(),
         };
         Self { mind: Arc::new(mind), started: Arc::default() }
     }
@@ -126,6 +129,9 @@ impl Liar {
                 clock.sleep(TICK).await;
                 mind.now_ms.store(now_ms(&clock), Relaxed);
                 mouth.send_what_is_due();
+                if mind.does(Behaviour::ReplayNonces) {
+                    crate::replay::send_nonces(&mouth);
+                }
                 if mind.does(Behaviour::Garbage) {
                     crate::garbage::spew(&mouth, &mut rng);
                 }

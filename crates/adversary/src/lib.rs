@@ -13,6 +13,7 @@ mod mouth;
 mod mutate;
 mod plot;
 pub mod producer;
+mod replay;
 mod tactics;
 
 pub use liar::Liar;

@@ -3,10 +3,10 @@
 use crate::{Behaviour, Mutator, double::Double, liar::Mind, producer::has_wrong_head};
 use bytes::Bytes;
 use lattice_host::{Lane, Links, To};
+use lattice_log::wire::{About, EngineMessage, Kind, LogMessage};
 use lattice_protocol::{
     BeaconShare, Entry, Receipt, Serial, Signed, ValidatorIndex, Verdict, Votes, decode, encode,
 };
-use lattice_log::wire::{About, EngineMessage, Kind, LogMessage};
 use lattice_validator::wire::Message;
 use parking_lot::Mutex;
 use std::{

@@ -36,10 +36,12 @@ pub enum Behaviour {
     TrickleForgeries,
     /// Votes to notarize relay blocks, and never to finalize them.
     NeverFinalize,
+    /// Sends the nonces that it has seen on the relay log to everybody, again and again.
+    ReplayNonces,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -55,6 +57,7 @@ impl Behaviour {
         Self::Garbage,
         Self::TrickleForgeries,
         Self::NeverFinalize,
+        Self::ReplayNonces,
     ];
 }
 

@@ -24,7 +24,11 @@ pub async fn pursue(mind: Arc<Mind>, handle: oneshot::Receiver<Handle>) {
     let mut made = BTreeSet::<(Serial, Move)>::new();
     while !matches!(finalized.recv().await, Err(RecvError::Closed)) {
         let state = handle.state();
-        *mind.state.lock() = Some(state.clone());
+        let before = mind.state.lock().replace(state.clone());
+        if mind.will(Behaviour::ReplayNonces) {
+            let first = before.map_or(state.height(), |before| before.height() + 1);
+            crate::replay::collect_nonces(&mind, handle.log(), first..=state.height()).await;
+        }
         made.retain(|(serial, _)| state.pending_at(*serial).is_some());
         for block in state.pending() {
             for next in [Move::Approve, Move::Defend, Move::Accuse, Move::VoteBothWays] {

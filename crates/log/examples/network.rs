@@ -83,7 +83,7 @@ async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) ->
         let update = tokio::select! {
             update = updates.recv() => update.context("the log has stopped")?,
             () = context.sleep_until(UNIX_EPOCH + Duration::from_millis(due_ms)) => {
-                let body = Nonce { validator: me, nonce: Digest::of("load", &due_ms) };
+                let body = Nonce { validator: me, number: due_ms, nonce: Digest::of("load", &due_ms) };
                 if submitted.is_none() {
                     submitted = Some((body.nonce, now_ms(&context)));
                     log.submit(Entry::Nonce(Signed::new(&roster, &identity, body)));

@@ -49,6 +49,9 @@ pub struct Votes {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Nonce {
     pub validator: ValidatorIndex,
+    /// It must be above that of the validator's last nonce on the log, so that nobody can replay
+    /// an old one over a fresh one.
+    pub number: u64,
     pub nonce: Digest,
 }
 

@@ -119,14 +119,14 @@ impl<'a> Draft<'a> {
     }
 
     fn nonce(&mut self, signed: &Signed<Nonce>) -> Result<(), Rejection> {
-        let Nonce { validator, nonce } = signed.body;
+        let Nonce { validator, nonce, .. } = signed.body;
         self.state.vet_nonce(self.roster, &signed.body)?;
         if self.nonced.contains(validator) {
             return Err(Rejection::Awaits("the next relay block"));
         }
         signed.check(self.roster)?;
         self.nonced.insert(validator);
-        self.state.nonces.edit().insert(validator, nonce);
+        self.state.nonces.edit().insert(validator, signed.body.clone());
         self.events.push(Event::Nonce { validator, nonce });
         Ok(())
     }

@@ -33,7 +33,7 @@ pub struct State {
     /// One for each disabled validator.
     pub(crate) offences: Shared<Vec<Shared<Offence>>>,
     /// Each validator's newest (R12).
-    pub(crate) nonces: Shared<BTreeMap<ValidatorIndex, Digest>>,
+    pub(crate) nonces: Shared<BTreeMap<ValidatorIndex, Nonce>>,
 }
 
 commit_whole!(Digest);
@@ -142,7 +142,12 @@ impl State {
 
     /// The newest of this validator's nonces on the log.
     pub fn nonce(&self, validator: ValidatorIndex) -> Option<Digest> {
-        self.nonces.get(&validator).copied()
+        self.nonces.get(&validator).map(|newest| newest.nonce)
+    }
+
+    /// The number of this validator's newest nonce on the log, or 0.
+    pub fn nonce_number(&self, validator: ValidatorIndex) -> u64 {
+        self.nonces.get(&validator).map_or(0, |newest| newest.number)
     }
 
     /// Whether `entry` could go on the log now. It checks no signature.
@@ -165,7 +170,7 @@ impl State {
 
     pub(crate) fn vet_nonce(&self, roster: &Roster, nonce: &Nonce) -> Result<(), Rejection> {
         known(roster, nonce.validator)?;
-        if self.nonce(nonce.validator) == Some(nonce.nonce) {
+        if nonce.number <= self.nonce_number(nonce.validator) {
             return Err(Rejection::Duplicate);
         }
         Ok(())
@@ -184,6 +189,8 @@ impl State {
         self.pending().filter(|block| test(block)).map(|block| block.serial).collect()
     }
 }
+
+crate::shared::commit_whole!(Nonce);
 
 pub(crate) fn known(roster: &Roster, validator: ValidatorIndex) -> Result<(), Rejection> {
     let known = roster.committee().contains(validator);

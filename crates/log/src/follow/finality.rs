@@ -70,23 +70,33 @@ impl<E: Runtime> Follower<E> {
         let certificate = tip.seal.as_ref().filter(|_| self.nonce.is_some());
         if let Some(certificate) =
             certificate.and_then(|seal| seal.finalization.parsed(&self.shared.roster))
-            && self.nonce.take_if(|nonce| tip.state.nonce(self.shared.me) == Some(*nonce)).is_some()
+            && self.nonce.take_if(|it| tip.state.nonce(self.shared.me) == Some(it.nonce)).is_some()
         {
             self.engine.unfence(certificate.proposal.round.view().get());
+        }
+        // An earlier run of this validator has used the number.
+        if self.nonce.as_ref().is_some_and(|it| it.number <= tip.state.nonce_number(it.validator)) {
+            self.submit_nonce();
         }
     }
 
     pub(super) fn on_standing(&mut self, standing: Standing) {
         self.standing = standing;
         if standing == Standing::Fenced {
-            let mut nonce = Digest::ZERO;
-            self.context.fill_bytes(&mut nonce.0);
-            // A disk image cannot repeat the clock, even if it repeats the random numbers.
-            let nonce = Digest::of("nonce", &(nonce, self.now_ms()));
-            let body = Nonce { validator: self.shared.me, nonce };
-            self.nonce = Some(nonce);
-            self.submit(Entry::Nonce(Signed::new(&self.shared.roster, &self.identity, body)));
+            self.submit_nonce();
         }
+    }
+
+    fn submit_nonce(&mut self) {
+        let mut nonce = Digest::ZERO;
+        self.context.fill_bytes(&mut nonce.0);
+        // A disk image cannot repeat the clock, even if it repeats the random numbers.
+        let nonce = Digest::of("nonce", &(nonce, lattice_host::now_ms(&self.context)));
+        let validator = self.shared.me;
+        let number = self.tree.tip.state.nonce_number(validator).saturating_add(1);
+        let body = Nonce { validator, number, nonce };
+        self.nonce = Some(body.clone());
+        self.submit(Entry::Nonce(Signed::new(&self.shared.roster, &self.identity, body)));
     }
 
     fn is_behind(&mut self) -> bool {

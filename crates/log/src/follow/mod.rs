@@ -28,7 +28,8 @@ use commonware_utils::channel::oneshot;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lattice_host::{Inbox, Runtime, To, Urgency};
 use lattice_protocol::{
-    Digest, EngineDigest, Entry, Finalization, Seal, SigningKey, ValidatorIndex, ValidatorKeys,
+    Digest, EngineDigest, Entry, Finalization, Nonce, Seal, SigningKey, ValidatorIndex,
+    ValidatorKeys,
 };
 use lattice_relay::Pool;
 use outbox::Outbox;
@@ -113,7 +114,7 @@ struct Follower<E> {
     standing: Standing,
     mode: Mode,
     /// While fenced (R12).
-    nonce: Option<Digest>,
+    nonce: Option<Nonce>,
     failed: bool,
 
     // What one look has found: blocks to fetch, when to look next, and whether to look at once.

@@ -330,7 +330,7 @@ impl Net {
 
     /// An entry that is valid once, and that shows in the state.
     pub fn nonce(&self, validator: ValidatorIndex, number: u64) -> (Digest, Entry) {
-        let body = Nonce { validator, nonce: Digest::of("test", &number) };
+        let body = Nonce { validator, number: self.now_ms(), nonce: Digest::of("test", &number) };
         let identity = self.keys[usize::from(validator)].seed.identity();
         (body.nonce, Entry::Nonce(Signed::new(&self.roster, &identity, body)))
     }

@@ -233,3 +233,36 @@ fn a_disk_that_fails_stops_the_validator_before_another_vote_leaves() {
         assert_eq!(net.last_signed(2), signed);
     });
 }
+
+#[test]
+fn replayed_nonces_do_not_keep_a_validator_fenced() {
+    run(7, 102, async |net| {
+        net.advance(3, 5000).await;
+        for _ in 0..2 {
+            net.crash(6);
+            net.disks[6].wipe();
+            net.start(6);
+            net.advance(1, 10_000).await;
+        }
+        let mut old = Vec::new();
+        for height in 1..=net.height(0) {
+            old.extend(net.log(0).block(height).await.unwrap().0.entries);
+        }
+        assert_eq!(old.len(), 2);
+        let replay = lattice_log::wire::LogMessage::Entries(old).encode();
+        net.crash(6);
+        net.disks[6].wipe();
+        net.start(6);
+        for _ in 0..250 {
+            (1..6).for_each(|to| net.inject(0, to, Lane::Log, replay.clone()));
+            net.sleep(20).await;
+        }
+        assert_eq!(net.mode(6), Mode::Voting);
+        let nonce = net.state(6).unwrap().nonce(6);
+        for _ in 0..50 {
+            (1..6).for_each(|to| net.inject(0, to, Lane::Log, replay.clone()));
+            net.sleep(20).await;
+            assert_eq!(net.state(6).unwrap().nonce(6), nonce);
+        }
+    });
+}

@@ -196,7 +196,7 @@ fn the_root_covers_every_byte_of_a_snapshot() {
     let honest = net.everyone().find(|&v| net.state.may_accuse(v)).unwrap();
     net.draw(disputed);
     let order = Order::Upgrade { chain: chain(0), sequence: 0, rules: rules(1), from_number: 9 };
-    let nonce = Nonce { validator: 0, nonce: Digest::ZERO };
+    let nonce = Nonce { validator: 0, number: 1, nonce: Digest::ZERO };
     net.step(&net.checks(disputed, &[honest]));
     net.step(&[
         net.votes(honest, &[(disputed, Verdict::Invalid)]),

@@ -120,7 +120,7 @@ fn a_suspect_is_served_after_the_other_producers() {
 fn a_nonce_goes_on_the_log_once() {
     let mut net = Net::new(4, 0);
     let mut pool = Pool::new(net.roster.clone());
-    let nonce = Nonce { validator: 2, nonce: Digest([9; 32]) };
+    let nonce = Nonce { validator: 2, number: 1, nonce: Digest([9; 32]) };
     let signed = Entry::Nonce(Signed::new(&net.roster, &net.identity(2), nonce.clone()));
     pool.add(&net.state, 0, Entry::Nonce(Signed::new(&net.roster, &net.identity(0), nonce)));
     pool.add(&net.state, 2, signed.clone());
