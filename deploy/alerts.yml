@@ -88,6 +88,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Records failed their checksums since it started. Check the disk."
 
+      - alert: LatticeRootsDiffer
+        expr: increase(lattice_log_root_mismatches_total[10m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: A relay block's state or rulings root differs from its own. A leader lies, or releases differ."
+
       - alert: LatticeLogOverloaded
         expr: rate(lattice_log_dropped_total[5m]) > 1
         for: 5m

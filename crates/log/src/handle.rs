@@ -28,6 +28,7 @@ pub struct Counters {
     pub retries: Counter,
     pub pulls: Counter,
     pub jumps: Counter,
+    pub root_mismatches: Counter,
     pub stretch: Gauge,
 }
 
@@ -59,6 +60,10 @@ impl Shared {
             retries: context.counter("retries", "Votes sent again, to more collectors"),
             pulls: context.counter("pulls", "Requests for a block that nobody pushed in time"),
             jumps: context.counter("jumps", "Snapshots taken over from a peer"),
+            root_mismatches: context.counter(
+                "root_mismatches",
+                "Relay blocks whose state or rulings root differs from ours",
+            ),
             stretch: context
                 .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
         };

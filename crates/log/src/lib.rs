@@ -11,6 +11,8 @@ mod archive;
 mod budget;
 mod engine;
 mod follow;
+#[cfg(test)]
+mod golden;
 mod handle;
 mod keeper;
 mod schedule;

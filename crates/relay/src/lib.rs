@@ -25,6 +25,8 @@ mod draft;
 mod escalation;
 mod event;
 mod finality;
+#[cfg(feature = "testing")]
+pub mod golden;
 mod groups;
 mod inclusion;
 mod offence;

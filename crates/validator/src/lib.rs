@@ -14,6 +14,8 @@ mod duties;
 mod fetch;
 mod follower;
 mod gate;
+#[cfg(test)]
+mod golden;
 mod handle;
 mod judge;
 mod meters;

@@ -2,7 +2,7 @@
 
 mod desk;
 mod ports;
-mod record;
+pub(crate) mod record;
 mod restart;
 mod router;
 mod scheme;

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use commonware_runtime::telemetry::metrics::Counter;
 use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, Roster, decode, encode};
 use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
 use std::{io, sync::Arc};
@@ -78,7 +79,7 @@ impl Block {
     }
 
     /// `None` if the block is not valid on top of `parent`.
-    pub fn apply(&self, roster: &Roster, parent: &State) -> Option<Outcome> {
+    pub fn apply(&self, roster: &Roster, parent: &State, mismatches: &Counter) -> Option<Outcome> {
         let header = &self.header;
         if header.height != parent.height() + 1 || header.time_ms <= parent.time_ms() {
             return None;
@@ -88,8 +89,44 @@ impl Block {
             .apply(roster, header.time_ms, &entries)
             .inspect_err(|why| tracing::warn!(view = header.view, "invalid relay block: {why}"))
             .ok()?;
-        let agreed =
-            applied.state.root() == header.state && applied.rulings_root() == header.rulings;
-        agreed.then(|| applied.into())
+        let (state, rulings) = (applied.state.root(), applied.rulings_root());
+        if (state, rulings) != (header.state, header.rulings) {
+            mismatches.inc();
+            tracing::error!(
+                height = header.height,
+                view = header.view,
+                "a relay block claims state root {} and rulings root {}, but its entries give \
+                 {state} and {rulings}. Either its leader lies, or it runs other software than \
+                 this validator; if this happens with most leaders, this validator is the odd one",
+                header.state,
+                header.rulings,
+            );
+            return None;
+        }
+        Some(applied.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, deterministic, telemetry::metrics::MetricsExt};
+    use lattice_relay::testing::Net;
+
+    #[test]
+    fn a_root_that_differs_is_counted() {
+        deterministic::Runner::default().start(async |context| {
+            let (net, mismatches) = (Net::new(4, 1), context.counter("mismatches", "Roots"));
+            let pool = Pool::new(net.roster.clone());
+            let (block, _) = Block::build(&pool, (Digest::ZERO, &net.state), 1, 0);
+            let after = |change: fn(&mut RelayHeader)| {
+                let mut block = block.clone();
+                change(&mut block.header);
+                (block.apply(&net.roster, &net.state, &mismatches).is_some(), mismatches.get())
+            };
+            assert_eq!(after(|_| {}), (true, 0));
+            assert_eq!(after(|header| header.state.0[0] ^= 1), (false, 1));
+            assert_eq!(after(|header| header.rulings.0[0] ^= 1), (false, 2));
+        });
     }
 }

@@ -238,7 +238,10 @@ impl<E: Runtime> Follower<E> {
             }
             Step::Apply(block, parent) => {
                 let roster = self.shared.roster.clone();
-                self.work(move || Done::Applied(block.digest, block.apply(&roster, &parent)));
+                let mismatches = self.shared.counters.root_mismatches.clone();
+                self.work(move || {
+                    Done::Applied(block.digest, block.apply(&roster, &parent, &mismatches))
+                });
             }
             step => return step,
         }

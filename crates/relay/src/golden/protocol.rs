@@ -1,0 +1,94 @@
+//! One block's way to finality and another's to a lost dispute, with everything that is signed.
+
+use super::Golden;
+use crate::{
+    Applied,
+    testing::{Net, chain, rules},
+};
+use lattice_protocol::{
+    BeaconShare, Entry, Order, Receipt, Registration, RelayBlock, ValidatorIndex, Verdict,
+};
+
+/// Enough validators for the draw to matter, and a multiple of three.
+const VALIDATORS: ValidatorIndex = 30;
+
+/// Applies a relay block, and pins its first entry and all that its header commits to.
+fn step(golden: &mut Golden, net: &mut Net, name: &str, entries: &[Entry]) -> Applied {
+    let applied = net.step(entries);
+    golden.value(&format!("{name}: first entry"), &entries[0]);
+    golden.text(&format!("{name}: entries hash"), RelayBlock::entries_hash(entries));
+    golden.text(&format!("{name}: state root"), applied.state.root());
+    golden.text(&format!("{name}: rulings root"), applied.rulings_root());
+    applied
+}
+
+fn proof(golden: &mut Golden, net: &Net, name: &str, applied: &Applied) {
+    let proof = net.proof(applied, 0);
+    proof.verify_ruling(&net.roster).unwrap();
+    golden.text(&format!("{name}: relay header digest"), proof.seal.headers[0].digest());
+    golden.value(&format!("{name}: bytes"), &proof);
+    golden.text(&format!("{name}: JSON"), serde_json::to_string(&proof).unwrap());
+}
+
+fn orders(golden: &mut Golden, net: &mut Net) {
+    let (key, name) = (net.producer.clone(), chain(1));
+    let register = Order::Register(Registration::new(name.clone(), key.public(), rules(1)));
+    let register = net.order(&net.registrar, register);
+    step(golden, net, "register", &[register]);
+    let producers = vec![net.identity(0).public()];
+    let change = net.order(&key, Order::SetProducers { chain: name, sequence: 0, producers });
+    step(golden, net, "set producers", &[change]);
+}
+
+fn finality(golden: &mut Golden, net: &mut Net) {
+    let header = net.header(&chain(0), 0);
+    golden.text("rules hash", header.rules);
+    golden.text("block id", header.id());
+    golden.text("chunk of validator 0", net.roster.committee().chunk_of(&header.id(), 0));
+    golden.value("backers", &net.state.backers(&net.roster, &chain(0)));
+    golden.value("receipt", &Receipt::new(&net.roster, &net.keys[0], header.id(), 0));
+    let candidate = Entry::Candidate(Box::new(net.candidate(header)));
+    step(golden, net, "candidate", &[candidate]);
+    let (serial, height) = (net.state.next_serial() - 1, net.state.height());
+    golden.value("beacon share", &BeaconShare::new(&net.roster, &net.keys[0], height).unwrap());
+    let beacon = net.beacon(height);
+    golden.text("beacon seed", beacon.seed());
+    step(golden, net, "beacon", &[Entry::Beacon(beacon)]);
+    golden.value("tranches", &net.tranches(serial));
+    golden.value("claim", &net.claim(0, serial));
+    golden.value("approval", &net.approval(0, serial));
+    for _ in 0..1000 {
+        let applied = net.step(&net.checks(serial, &net.drawn(serial)));
+        if !applied.ruled.is_empty() {
+            return proof(golden, net, "finality proof", &applied);
+        }
+    }
+    panic!("the block never became final");
+}
+
+fn dispute(golden: &mut Golden, net: &mut Net) {
+    let serial = net.include(&chain(0));
+    net.draw(serial);
+    let against = |validator| net.votes(validator, &[(serial, Verdict::Invalid)]);
+    let votes: Vec<_> =
+        net.everyone().take(net.roster.committee().two_thirds()).map(against).collect();
+    step(golden, net, "accusation", &votes[..1]);
+    let applied = step(golden, net, "dispute", &votes[1..]);
+    proof(golden, net, "proof of invalidity", &applied);
+}
+
+#[test]
+fn ids_statements_roots_and_proofs_are_as_pinned() {
+    let mut golden = Golden::default();
+    let mut net = Net::at_genesis(VALIDATORS, 1, Default::default());
+    golden.text("genesis hash", net.roster.hash());
+    golden.bytes("genesis JSON", net.roster.genesis().to_json().as_bytes());
+    golden.value("member", &net.roster.genesis().validators[0]);
+    golden.text("genesis state root", net.state.root());
+    let books = net.books_due();
+    step(&mut golden, &mut net, "books", &books);
+    orders(&mut golden, &mut net);
+    finality(&mut golden, &mut net);
+    dispute(&mut golden, &mut net);
+    golden.check("protocol.txt");
+}
