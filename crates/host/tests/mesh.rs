@@ -6,7 +6,7 @@ use lattice_host::{Inbox, Lane, MAX_MESSAGE_BYTES, Network, To, mesh};
 use lattice_protocol::{Seed, SigningKey, ValidatorIndex};
 use std::{net::SocketAddr, time::Duration};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
@@ -163,7 +163,7 @@ async fn relay(port: TcpListener, to: SocketAddr, cut: tokio::sync::oneshot::Rec
             Some(cut) => tokio::select! { _ = copy => {}, _ = cut => {} },
         }
         drop(far);
-        _ = tokio::io::AsyncReadExt::read_u8(&mut near).await;
+        _ = near.read_u8().await;
     }
 }
 
@@ -221,13 +221,81 @@ fn strangers_that_hold_sockets_open_or_send_junk_keep_nobody_out() {
         let mut strangers = Vec::new();
         for n in 0..400 {
             let mut stranger = TcpStream::connect(addresses[1]).await.unwrap();
-            let junk = [&b"LRM1\0\0"[..], &message(200)].concat();
+            let junk = [&b"LRM2\0\0"[..], &message(200)].concat();
             stranger.write_all(&junk[..[0, 6, 50, 206][n % 4]]).await.unwrap();
             strangers.push(stranger);
         }
         until(|| metric(&context, "mesh_refused") > 100).await;
         let low = mesh::start(&context, ports.remove(0), config(0, &addresses)).unwrap();
         all_connected(&[low, high]).await;
+    });
+}
+
+/// Validator 0 calls validator 1 over a path on which `attack` runs in the middle of the first
+/// handshake, with the opening that it overheard. No second call gets through.
+async fn first_handshake_survives(
+    context: Context,
+    attack: impl AsyncFnOnce(SocketAddr, &[u8]) -> Vec<TcpStream>,
+) {
+    let (mut ports, addresses) = ports(3);
+    let path = ports.remove(2);
+    let advertised = [addresses[0], addresses[2]];
+    let high = mesh::start(&context, ports.remove(1), config(1, &advertised)).unwrap();
+    let _low = mesh::start(&context, ports.remove(0), config(0, &advertised)).unwrap();
+    let (mut near, mut opening) = (path.accept().await.unwrap().0, Vec::with_capacity(1024));
+    near.read_buf(&mut opening).await.unwrap();
+    let mut far = TcpStream::connect(addresses[1]).await.unwrap();
+    far.write_all(&opening).await.unwrap();
+    far.peek(&mut [0]).await.unwrap();
+    let _held = attack(addresses[1], &opening).await;
+    tokio::select! {
+        () = until(|| high.links.connected(0)) => {}
+        _ = far_end_hangs_up(&mut near, &mut far) => panic!("the member was pushed out"),
+    }
+}
+
+async fn far_end_hangs_up(near: &mut TcpStream, far: &mut TcpStream) {
+    let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
+    tokio::select! {
+        _ = tokio::io::copy(&mut from_near, &mut to_far) => {}
+        _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+    }
+}
+
+/// More callers than the door has room for. Returns once it has hung up on the first.
+async fn crowd(door: SocketAddr, says: &[u8]) -> Vec<TcpStream> {
+    let mut crowd = Vec::new();
+    for _ in 0..300 {
+        crowd.push(TcpStream::connect(door).await.unwrap());
+        crowd.last_mut().unwrap().write_all(says).await.unwrap();
+    }
+    _ = crowd[0].read_to_end(&mut Vec::new()).await;
+    crowd
+}
+
+#[test]
+fn strangers_at_a_members_own_address_cannot_end_its_handshake() {
+    test(|context| first_handshake_survives(context, async |door, _| crowd(door, b"").await));
+}
+
+#[test]
+fn replays_of_a_members_opening_cannot_end_its_handshake() {
+    test(|context| first_handshake_survives(context, crowd));
+}
+
+#[test]
+fn a_crowd_from_one_address_does_not_push_out_a_caller_from_another() {
+    test(|context| async move {
+        let (mut ports, addresses) = ports(2);
+        let _high = mesh::start(&context, ports.remove(1), config(1, &addresses)).unwrap();
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut slow = socket.connect(addresses[1]).await.unwrap();
+        tokio::select! {
+            biased;
+            _ = slow.read_u8() => panic!("the slow caller was pushed out"),
+            _ = crowd(addresses[1], b"") => {}
+        }
     });
 }
 

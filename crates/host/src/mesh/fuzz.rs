@@ -266,7 +266,7 @@ impl Scene {
         tap: &TcpListener,
         mut change: impl FnMut(usize, &mut Vec<u8>),
     ) -> bool {
-        let opening = handshake::greeting(LIAR).len() + Syn::<Signature>::SIZE;
+        let opening = super::greeting::BYTES + Syn::<Signature>::SIZE;
         let sizes = [opening, SynAck::<Signature>::SIZE, Ack::SIZE];
         let dialing = connect(tap.local_addr().unwrap()).await;
         let (near, mut far) = (tap.accept().await.unwrap().0, connect(self.address).await);

@@ -13,6 +13,7 @@ mod door;
 mod frame;
 #[cfg(test)]
 mod fuzz;
+mod greeting;
 mod handshake;
 mod intake;
 mod line;
@@ -99,7 +100,8 @@ pub fn start_over(
     let Config { namespace, identity, members } = config;
     let me = members.iter().position(|(key, _)| *key == identity.public());
     let me = me.ok_or(Error::NotAMember)? as ValidatorIndex;
-    allow_files((members.len() + SPARE_FILES) as u64)?;
+    // The HTTP server takes up to a quarter of whatever is allowed.
+    allow_files((members.len() + door::files(members.len()) + SPARE_FILES) as u64 * 4 / 3)?;
 
     let [a, b, c, d] = Lane::ALL.map(|_| Line::new());
     let shared = Arc::new(Shared {

@@ -6,6 +6,7 @@
 use super::{
     MeshMetrics, Shared,
     connection::Connection,
+    greeting,
     handshake::{self, Session},
     outbox::Outbox,
 };
@@ -14,7 +15,14 @@ use bytes::Bytes;
 use futures::task::AtomicWaker;
 use lattice_protocol::{PublicKey, ValidatorIndex};
 use parking_lot::Mutex;
-use std::{convert::Infallible, future::poll_fn, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -24,7 +32,7 @@ use tokio::{
 
 /// Covers the first SYN and one repeat. After that the kernel would back off, and we do not.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Knocks are not authenticated, so they cause at most one call or probe in this time.
+/// Knocks can be replayed, so they cause at most one call or probe in this time.
 pub const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 /// The most between calls that get no answer, as nobody will say when a partition has healed. The
 /// least between calls that are refused, as the peer will call us when it starts.
@@ -34,6 +42,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 pub struct Peer {
     pub key: PublicKey,
     address: String,
+    /// What only it and this validator know. It is worked out when first needed.
+    pub greeting_key: OnceLock<Option<[u8; 32]>>,
     /// Present while there is a connection.
     pub outbox: Mutex<Option<Outbox>>,
     /// Wakes the connection when its outbox has news.
@@ -46,7 +56,13 @@ pub struct Peer {
 impl Peer {
     pub fn new(key: PublicKey, address: String) -> Self {
         let (outbox, arrival) = (Mutex::new(None), Mutex::new(None));
-        Self { key, address, outbox, waker: AtomicWaker::new(), called: Notify::new(), arrival }
+        let (greeting_key, waker, called) = Default::default();
+        Self { key, address, greeting_key, outbox, waker, called, arrival }
+    }
+
+    /// Its address, unless that is a name.
+    pub fn ip(&self) -> Option<IpAddr> {
+        self.address.parse().ok().map(|address: SocketAddr| address.ip())
     }
 
     pub fn is_connected(&self) -> bool {
@@ -165,7 +181,7 @@ async fn keep_answering(shared: &Shared, index: ValidatorIndex) {
     loop {
         let mut session = tokio::select! {
             session = peer.next_arrival() => session,
-            never = Box::pin(keep_knocking(shared.me, peer)) => match never {},
+            never = Box::pin(keep_knocking(shared, index)) => match never {},
         };
         // A newer session means that the peer has lost the older one.
         loop {
@@ -179,13 +195,13 @@ async fn keep_answering(shared: &Shared, index: ValidatorIndex) {
     }
 }
 
-async fn keep_knocking(me: ValidatorIndex, peer: &Peer) -> Infallible {
-    let mut backoff = Backoff(Duration::ZERO);
+async fn keep_knocking(shared: &Shared, index: ValidatorIndex) -> Infallible {
+    let (peer, mut backoff) = (&shared.peers[usize::from(index)], Backoff(Duration::ZERO));
     loop {
         let began = Instant::now();
         let knock = async {
             let mut stream = peer.connect().await?;
-            stream.write_all(&handshake::greeting(me)).await?;
+            stream.write_all(&greeting::write(shared, index)?).await?;
             // The peer hangs up once it has heard. Until then another knock would be no use.
             _ = timeout(handshake::TIMEOUT, stream.read_u8()).await?;
             io::Result::Ok(())
