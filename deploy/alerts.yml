@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It has seen no relay block for 30 s. It is cut off, or the network has no quorum."
 
+      - alert: LatticeBlocksWait
+        expr: lattice_waiting_ms > 30000
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Blocks have waited 30 s for {{ $labels.step }}, although the relay chain moves."
+
       - alert: LatticeDisabled
         expr: lattice_disabled == 1
         labels: {severity: page}

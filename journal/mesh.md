@@ -81,6 +81,6 @@ after a cut of 25 s, and 3.4 s after cuts of 4 and 7 s, which TCP rode out by it
 
 ## Not done
 
-Handshakes are bounded in number and time but not in rate, so a stranger can spend a validator's CPU
-on them: the mesh's port belongs behind a firewall that admits the other validators. The window caps
+Handshakes are bounded in number and time but not in rate, so a member can spend a validator's CPU
+on them. A stranger no longer can: see [strangers](strangers.md). The window caps
 bulk at roughly 512 KiB a round trip to each peer. Nothing here was measured on a real network.

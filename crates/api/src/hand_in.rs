@@ -2,6 +2,7 @@
 
 use crate::{Api, problems};
 use axum::{
+    Extension,
     body::Body,
     extract::State,
     http::{HeaderMap, StatusCode, header},
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use futures::stream;
 use lattice_client::{
     Code, Problem,
-    http::{Binary, Query, declared_length, receive},
+    http::{Binary, Caller, Connection, Query, declared_length, receive, receive_on},
     is_saved,
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
@@ -23,15 +24,12 @@ use lattice_relay::{Refusal, Standing};
 use lattice_validator::{HandIn, Missing};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc};
-use tokio::{sync::Semaphore, task::JoinHandle, time::timeout};
+use tokio::{task::JoinHandle, time::timeout};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_CANDIDATE_BYTES: usize = 16 << 10;
 /// Room for the largest module, in hex.
 const MAX_ORDER_BYTES: usize = 4 << 20;
-
-/// Anyone may send an order or a candidate, so checking them gets one core at most.
-static CHECKING: Semaphore = Semaphore::const_new(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -66,6 +64,7 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
 pub async fn hand_in(
     State(api): State<Arc<Api>>,
     Query(Team { backers }): Query<Team>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
@@ -75,12 +74,17 @@ pub async fn hand_in(
     if declared_length(&body).is_some_and(|declared| declared != u64::from(length)) {
         return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
     }
-    let waiting = api.limits.waits.take(1)?;
+    let (waiting, upload) = api.hand_ins.take(&header.body.chain)?;
+    let reserved = connection.reserve();
     // A task of its own, so that the backer's work goes on if the producer hangs up.
     let work = tokio::spawn(async move {
-        let (bundle, _) = receive(&api.limits, body, length as usize).await?;
+        let _reserved = reserved;
+        let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
+        drop(upload);
         let backed = api.validator.hand_in(HandIn { header, backers, bundle });
-        waiting.hold(backed).await?.map_err(problems::declined)
+        let candidate = waiting.hold(backed).await?.map_err(problems::declined)?;
+        api.saved.lock().note(&api.validator.state(), candidate.clone());
+        Ok(candidate)
     });
     let lines = stream::unfold(Some(work), next_line);
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
@@ -131,7 +135,7 @@ async fn checked<T: DeserializeOwned + 'static>(
     api.state()?;
     let waiting = api.limits.waits.take(1)?;
     let (json, upload) = receive(&api.limits, body, limit).await?;
-    let turn = waiting.hold(upload.hold(CHECKING.acquire())).await??;
+    let turn = waiting.hold(upload.hold(api.checking.wait(Caller::current()))).await??;
     let work = tokio::task::spawn_blocking(move || {
         let _turn = turn;
         check(&api, serde_json::from_slice(&json).map_err(|why| Code::BadRequest.because(why))?)

@@ -5,9 +5,11 @@
 
 mod explorer;
 mod hand_in;
+mod places;
 mod problems;
 mod reads;
 mod records;
+mod waiting;
 
 pub use lattice_client::http::serve_over;
 
@@ -15,9 +17,10 @@ use axum::{
     Router,
     routing::{get, post},
 };
+use futures::{Stream, StreamExt};
 use lattice_client::http::{Limits, Site};
 use lattice_validator::Handle;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use utoipa::OpenApi;
 
 /// Gives the process's metrics in Prometheus's text format.
@@ -27,6 +30,10 @@ struct Api {
     validator: Handle,
     metrics: Metrics,
     limits: Arc<Limits>,
+    hand_ins: places::HandIns,
+    /// Anyone may send an order or a candidate, so checking them gets one core at most.
+    checking: places::Turns,
+    saved: parking_lot::Mutex<waiting::Saved>,
     genesis: OnceLock<bytes::Bytes>,
 }
 
@@ -53,8 +60,9 @@ struct Document;
 
 /// Every route. Call it on a tokio runtime, and give the result to [`serve`].
 pub fn router(validator: Handle, metrics: Metrics) -> Router {
-    let api =
-        Arc::new(Api { validator, metrics, limits: Arc::default(), genesis: OnceLock::new() });
+    let (limits, hand_ins, checking, saved, genesis) = Default::default();
+    let api = Arc::new(Api { validator, metrics, limits, hand_ins, checking, saved, genesis });
+    tokio::spawn(follow_saved(Arc::downgrade(&api), api.heights()));
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
         .route("/v1/admission", get(hand_in::admission))
@@ -72,6 +80,16 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .with_state(api.clone())
         .merge(explorer::router(api.validator.clone()));
     Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi())
+}
+
+async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
+    let mut heights = std::pin::pin!(heights);
+    while heights.next().await.is_some()
+        && let Some(api) = api.upgrade()
+    {
+        let again = api.saved.lock().follow(api.validator.roster(), &api.validator.state());
+        again.into_iter().for_each(|entry| api.validator.log().submit(entry));
+    }
 }
 
 /// Serves `router`, with bounds on connections, until the future is dropped.

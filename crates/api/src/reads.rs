@@ -1,6 +1,6 @@
 //! A validator's answers to the shared reads.
 
-use crate::{Api, problems};
+use crate::{Api, problems, waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
@@ -33,6 +33,11 @@ impl Api {
     /// A validator that is cut off cannot tell that it is behind, except by its clock.
     fn is_current(&self, status: &Status) -> bool {
         status.synced && status.lag_ms <= self.validator.roster().params().stall_ms()
+    }
+
+    /// How long blocks have waited for their inclusion, and for finality.
+    fn waits_ms(&self, state: &State) -> [u64; 2] {
+        [self.saved.lock().inclusion_ms(state), waiting::finality_ms(state)]
     }
 
     /// Each final relay block from now on. `None` stands for some that were missed.
@@ -255,14 +260,22 @@ impl Reads for Api {
             alarms: status.alarms,
             clock_ms: std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         };
+        let (relay_age_s, waiting_s) = (status.lag_ms as f64 / 1000.0, self.waiting_s());
         NodeStatus {
             height: status.height,
             synced: self.is_current(&status),
-            lag_s: status.lag_ms as f64 / 1000.0,
+            lag_s: relay_age_s.max(waiting_s),
+            relay_age_s,
+            waiting_s,
             disabled: roster.committee().indices().filter(|&v| state.is_disabled(v)).collect(),
             genesis: Some(roster.hash()),
             validator: Some(validator),
         }
+    }
+
+    fn waiting_s(&self) -> f64 {
+        let [inclusion_ms, finality_ms] = self.waits_ms(&self.validator.state());
+        inclusion_ms.max(finality_ms) as f64 / 1000.0
     }
 
     fn readiness(&self) -> Result<(), Problem> {
@@ -270,6 +283,13 @@ impl Reads for Api {
     }
 
     fn metrics(&self) -> String {
-        (self.metrics)()
+        let [inclusion, finality] = self.waits_ms(&self.validator.state());
+        format!(
+            "# HELP lattice_waiting_ms How long blocks have waited while the log moved.\n\
+             # TYPE lattice_waiting_ms gauge\n\
+             lattice_waiting_ms{{step=\"inclusion\"}} {inclusion}\n\
+             lattice_waiting_ms{{step=\"finality\"}} {finality}\n{}",
+            (self.metrics)()
+        )
     }
 }

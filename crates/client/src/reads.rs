@@ -36,7 +36,12 @@ impl Client {
         all.retain(|status| status.synced || !synced);
         all.sort_by_key(|status| status.height);
         let middle = all.get(all.len() / 2).ok_or_else(|| denials.undecided())?;
-        Ok(NodeStatus { synced, validator: None, ..middle.clone() })
+        // A liar can choose to have the middle height, so the wait has a median of its own.
+        let mut waits: Vec<_> = all.iter().map(|status| status.waiting_s).collect();
+        waits.sort_by(f64::total_cmp);
+        let waiting_s = waits[(waits.len() - 1) / 2];
+        let lag_s = middle.relay_age_s.max(waiting_s);
+        Ok(NodeStatus { synced, lag_s, waiting_s, validator: None, ..middle.clone() })
     }
 
     /// One validator's word on a chain.

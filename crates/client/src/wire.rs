@@ -187,8 +187,14 @@ pub struct NodeStatus {
     pub height: u64,
     /// Caught up and voting.
     pub synced: bool,
-    /// The age of that relay block.
+    /// The greater of `relay_age_s` and `waiting_s`.
     pub lag_s: f64,
+    /// The age of that relay block.
+    #[serde(default)]
+    pub relay_age_s: f64,
+    /// How long a saved block has been kept off the log, or most chains have waited for finality.
+    #[serde(default)]
+    pub waiting_s: f64,
     pub disabled: Vec<ValidatorIndex>,
     pub genesis: Option<Digest>,
     /// Only from a validator.

@@ -118,3 +118,18 @@ async fn a_route_is_told_its_callers_address() {
     assert_eq!(caller("2001:db8::1"), caller("2001:db8::2"));
     assert_ne!(caller("::ffff:192.0.2.1"), caller("::ffff:192.0.2.2"));
 }
+
+#[tokio::test]
+async fn an_address_that_holds_every_seat_makes_room_for_another_at_once() {
+    let (server, limits) = echo(Duration::MAX).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut greedy = socket.connect(server).await.unwrap();
+    let head = format!("POST / HTTP/1.1\r\nContent-Length: {BYTES}\r\n\r\n");
+    greedy.write_all(&[head.as_bytes(), &vec![0; BYTES - 1]].concat()).await.unwrap();
+    while limits.uploads.taken() < BYTES {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(ping(server).await.text().await.unwrap(), "ping");
+    assert_eq!(status(&mut greedy).await, "429");
+}

@@ -151,7 +151,10 @@ impl Handle {
         if hand_in.bundle.len() != hand_in.header.body.bundle_bytes as usize {
             return Err(Declined::WrongBundle);
         }
-        let answer = self.ask(|reply| Request::HandIn(Box::new(hand_in), reply)).await;
+        // Anonymous reads can fill the queue. They never wait for room, so a hand-in goes first.
+        let (reply, answer) = oneshot::channel();
+        let _ = self.0.requests.send(Request::HandIn(Box::new(hand_in), reply)).await;
+        let answer = answer.await.ok();
         answer.unwrap_or(Err(Declined::Busy { retry_after_ms: 500 }))
     }
 

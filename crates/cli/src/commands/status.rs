@@ -77,7 +77,7 @@ async fn overview(client: &Client, output: Output) -> anyhow::Result<()> {
         Some(&at) => client.get(at, "/v1/chains").await.unwrap_or_default(),
         None => Vec::new(),
     };
-    let mut text = format!("relay height {}, {:.1} s old\n", status.height, status.lag_s);
+    let mut text = format!("relay height {}, {:.1} s old\n", status.height, status.relay_age_s);
     let (size, quorum) = (committee.size(), committee.quorum());
     writeln!(text, "{} of {size} validators are synced; the log needs {quorum}", synced.len())?;
     for (label, list) in

@@ -72,16 +72,16 @@ fn forge(honest: Bytes) -> Response {
     Json(answer).into_response()
 }
 
-struct Producer {
+pub struct Producer {
     genesis: Genesis,
     key: SigningKey,
     chain: lattice_protocol::ChainName,
-    origin: Tip,
+    pub origin: Tip,
     rules: Digest,
 }
 
 impl Producer {
-    fn new(net: &Devnet, chain: &str) -> Self {
+    pub fn new(net: &Devnet, chain: &str) -> Self {
         let file = std::fs::read(text(&net.notice["genesis"])).unwrap();
         let genesis: Genesis = serde_json::from_slice(&file).unwrap();
         let own = genesis.chains.iter().find(|own| own.name.as_str() == chain).unwrap().clone();
@@ -90,7 +90,7 @@ impl Producer {
         Self { genesis, key, origin: own.origin(), rules: own.rules.hash(), chain: own.name }
     }
 
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         Client::new(Roster::new(self.genesis.clone()).unwrap())
     }
 
@@ -99,13 +99,13 @@ impl Producer {
         Draft::new(client.roster(), &self.key, self.chain.clone(), parent, self.rules, head, bundle)
     }
 
-    fn draft(&self, parent: Tip, bundle: &str) -> Draft {
+    pub fn draft(&self, parent: Tip, bundle: &str) -> Draft {
         let head = checksum(&parent.head.to_string(), bundle.as_bytes());
         self.claiming(parent, head.parse().unwrap(), bundle)
     }
 }
 
-fn block_on(test: impl Future<Output = ()>) {
+pub fn block_on(test: impl Future<Output = ()>) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(FOR_EVER, test).await }).expect("it ends");
 }

@@ -10,6 +10,7 @@ mod devnet;
 mod liars;
 mod offences;
 mod schema;
+mod strangers;
 mod web;
 
 use devnet::Devnet;
@@ -46,4 +47,13 @@ fn a_healthy_network() {
 #[test]
 fn a_network_that_fails() {
     crashes::nothing_accepted_is_lost(&Devnet::start(["sturdy"]), "sturdy");
+}
+
+#[test]
+fn a_network_among_strangers() {
+    let checks: &[(&str, Check)] = &[
+        ("slow", strangers::a_slow_hand_in_outlasts_long_polls_and_idle_connections),
+        ("files", strangers::idle_connections_leave_a_gateway_its_files),
+    ];
+    side_by_side(&Devnet::start(checks.iter().map(|check| check.0)), checks);
 }

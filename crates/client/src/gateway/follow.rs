@@ -32,7 +32,7 @@ impl Gateway {
         let params = self.client.roster().params();
         let longest_gap_ms = 2000 + 2 * (params.pace_ms + params.patience_ms);
         self.change(|ledger| {
-            if status.synced && status.lag_s * 1000.0 <= longest_gap_ms.into() {
+            if status.synced && status.relay_age_s * 1000.0 <= longest_gap_ms.into() {
                 ledger.heard = Some(Instant::now());
             }
             let height = status.height.max(ledger.network.0.height);

@@ -176,8 +176,13 @@ impl Reads for Gateway {
         let _ = timeout(DETAIL_TIME, self.pulse()).await;
         let ledger = self.ledger.borrow();
         let (last, at) = &ledger.network;
-        let lag_s = last.lag_s + at.elapsed().as_secs_f64();
-        NodeStatus { lag_s, synced: ledger.readiness().is_ok(), ..last.clone() }
+        let relay_age_s = last.relay_age_s + at.elapsed().as_secs_f64();
+        let lag_s = relay_age_s.max(last.waiting_s);
+        NodeStatus { lag_s, relay_age_s, synced: ledger.readiness().is_ok(), ..last.clone() }
+    }
+
+    fn waiting_s(&self) -> f64 {
+        self.ledger.borrow().network.0.waiting_s
     }
 
     fn readiness(&self) -> Result<(), Problem> {

@@ -3,11 +3,11 @@
 use super::{Gateway, accept::Post};
 use crate::{
     Code, Problem,
-    http::{Binary, Path, Query, Site, receive},
+    http::{Binary, Connection, Path, Query, Site, receive},
     wire::{BlockStatus, Stage},
 };
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{Request, State},
     http::{Method, StatusCode, header},
@@ -112,6 +112,7 @@ async fn post_block(
     State(gateway): State<Arc<Gateway>>,
     Path(name): Path<ChainName>,
     Query(options): Query<Options>,
+    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Result<(StatusCode, Json<BlockStatus>), Problem> {
     if name != gateway.chain {
@@ -119,6 +120,8 @@ async fn post_block(
         return Err(Code::UnknownChain.because(why));
     }
     let waiting = gateway.limits.waits.take(1)?;
+    // The post has passed the guard, so connections that have not must not cut it off.
+    let _reserved = connection.reserve();
     let look = tokio::time::timeout(LOOK_TIME, gateway.catch_up());
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);

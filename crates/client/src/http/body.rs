@@ -22,13 +22,19 @@ pub fn declared_length(body: &Body) -> Option<u64> {
 
 /// Reads a body of at most `limit` bytes. Keep the seat for as long as the bytes.
 pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes, Seat), Problem> {
+    let seat = limits.uploads.take(0)?;
+    Ok((receive_on(&seat, body, limit).await?, seat))
+}
+
+/// Like [`receive`], on an empty seat that the caller has taken.
+pub async fn receive_on(seat: &Seat, body: Body, limit: usize) -> Result<Bytes, Problem> {
     let too_large = || Code::TooLarge.because(format!("the body may have at most {limit} bytes"));
     let size = declared_length(&body).unwrap_or(limit as u64);
     if size > limit as u64 {
         return Err(too_large());
     }
     // The seat grows with what arrives, so that promising a large body costs the server nothing.
-    let (size, seat) = (size as usize, limits.uploads.take(0)?);
+    let size = size as usize;
     let read = async {
         let (mut pieces, mut all) = (body.into_data_stream(), Vec::new());
         while let Some(piece) = pieces.next().await {
@@ -39,7 +45,7 @@ pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes
             }
             if needed > all.capacity() {
                 let capacity = size.min(needed * 2);
-                limits.uploads.grow(&seat, capacity - all.capacity())?;
+                seat.grow(capacity - all.capacity())?;
                 all.reserve_exact(capacity - all.len());
             }
             all.extend_from_slice(&piece);
@@ -47,7 +53,8 @@ pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes
         Ok(Bytes::from(all))
     };
     let read = seat.hold(timeout(TRANSFER_TIME, read)).await?;
-    Ok((read.map_err(|_| Code::SlowRequest.because("the body took too long"))??, seat))
+    let too_slow = || format!("a body may take at most {} s", TRANSFER_TIME.as_secs());
+    read.map_err(|_| Code::SlowRequest.because(too_slow()))?
 }
 
 /// Answers with `bytes`. A client that reads slowly holds only copies of a few pieces for long.

@@ -1,73 +1,49 @@
 //! Bounds on what clients can make a server hold.
 //!
-//! A plain limit lets a few slow clients shut everyone else out. So when the seats are full, those
-//! who have sat longest must leave, once they have had a fair time. Whatever is cut off this way
-//! can be asked for again.
+//! A plain limit lets a few slow clients shut everyone else out. So when the seats are full, the
+//! address that holds most gives up its oldest: at once for an address that holds less, and
+//! otherwise after a fair time. Whatever is cut off this way can be asked for again.
 
+use super::Caller;
 use crate::{Code, Problem};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, fmt::Write, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 
-/// A server's seats, apart from its connections.
-pub struct Limits {
-    /// Bytes of request bodies.
-    pub uploads: Seats,
-    /// Bytes of bundles on their way out.
-    pub downloads: Seats,
-    /// Requests that wait for something.
-    pub waits: Seats,
-    pub streams: Seats,
-}
+#[derive(Clone)]
+pub struct Seats(Arc<Terms>);
 
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            uploads: Seats::new("upload_bytes", 128 << 20, Duration::from_secs(2)),
-            downloads: Seats::new("download_bytes", 128 << 20, Duration::from_secs(2)),
-            waits: Seats::new("waits", 1024, Duration::from_millis(100)),
-            streams: Seats::new("streams", 256, Duration::from_millis(100)),
-        }
-    }
-}
-
-impl Limits {
-    /// In Prometheus's text format.
-    pub(super) fn metrics(&self) -> String {
-        type Reading = fn(&Room) -> usize;
-        let families: [(&str, &str, Reading); 3] = [
-            ("taken", "gauge", |room| room.taken),
-            ("refused_total", "counter", |room| room.refused),
-            ("evicted_total", "counter", |room| room.evicted),
-        ];
-        let mut text = String::new();
-        for (name, kind, reading) in families {
-            let _ = writeln!(text, "# TYPE http_seats_{name} {kind}");
-            for seats in [&self.uploads, &self.downloads, &self.waits, &self.streams] {
-                let value = reading(&seats.room.lock());
-                let _ = writeln!(text, "http_seats_{name}{{of=\"{}\"}} {value}", seats.name);
-            }
-        }
-        text
-    }
-}
-
-pub struct Seats {
-    name: &'static str,
+struct Terms {
+    name: String,
     capacity: usize,
     fair_time: Duration,
-    room: Arc<Mutex<Room>>,
+    room: Mutex<Room>,
 }
 
 #[derive(Default)]
 struct Room {
-    /// Longest seated first.
-    seated: BTreeMap<u64, Sitter>,
+    accounts: BTreeMap<Account, Holding>,
     next: u64,
     taken: usize,
     refused: usize,
     evicted: usize,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Of(Caller),
+    /// Seats that some other limit bounds, and that are never evicted.
+    Reserved,
+}
+
+#[derive(Default)]
+struct Holding {
+    taken: usize,
+    /// Longest seated first.
+    seated: BTreeMap<u64, Sitter>,
+}
+
+type Place = (Account, u64);
 
 struct Sitter {
     since: Instant,
@@ -77,79 +53,127 @@ struct Sitter {
 }
 
 impl Room {
-    fn seat(&mut self, sitter: Sitter) -> u64 {
-        self.next += 1;
+    fn seat(&mut self, (account, number): Place, sitter: Sitter) {
+        let holding = self.accounts.entry(account).or_default();
         self.taken += sitter.size;
-        self.seated.insert(self.next, sitter);
-        self.next
+        holding.taken += sitter.size;
+        holding.seated.insert(number, sitter);
     }
 
-    fn unseat(&mut self, number: u64) -> Option<Sitter> {
-        self.seated.remove(&number).inspect(|sitter| self.taken -= sitter.size)
+    fn seat_last(&mut self, account: Account, sitter: Sitter) -> Place {
+        self.next += 1;
+        self.seat((account, self.next), sitter);
+        (account, self.next)
+    }
+
+    fn unseat(&mut self, (account, number): Place) -> Option<Sitter> {
+        let holding = self.accounts.get_mut(&account)?;
+        let sitter = holding.seated.remove(&number)?;
+        self.taken -= sitter.size;
+        holding.taken -= sitter.size;
+        if holding.seated.is_empty() {
+            self.accounts.remove(&account);
+        }
+        Some(sitter)
+    }
+
+    /// Who must leave so that `asker` can have `size` more, if anyone.
+    fn to_evict(&self, asker: Account, size: usize, fair_time: Duration) -> Option<Place> {
+        let wanted = self.accounts.get(&asker).map_or(0, |own| own.taken) + size;
+        let callers = self.accounts.iter().filter(|(account, _)| **account != Account::Reserved);
+        let oldest = callers.filter_map(|(&account, holding)| {
+            let (&number, sitter) = holding.seated.iter().find(|(_, sitter)| sitter.size > 0)?;
+            let held = if account == asker { wanted } else { holding.taken };
+            Some((held, Reverse(number), account, sitter.since))
+        });
+        let (held, Reverse(number), account, since) = oldest.max()?;
+        (held > wanted || since.elapsed() >= fair_time).then_some((account, number))
     }
 }
 
 impl Seats {
-    pub fn new(name: &'static str, capacity: usize, fair_time: Duration) -> Self {
-        Self { name, capacity, fair_time, room: Arc::default() }
+    /// `name` is that of the limit, for errors and metrics.
+    pub fn new(name: impl Into<String>, capacity: usize, fair_time: Duration) -> Self {
+        Self(Arc::new(Terms { name: name.into(), capacity, fair_time, room: Mutex::default() }))
     }
 
     pub fn taken(&self) -> usize {
-        self.room.lock().taken
+        self.0.room.lock().taken
     }
 
-    /// Makes `seat`, which must be one of these, larger.
-    pub fn grow(&self, seat: &Seat, by: usize) -> Result<(), Problem> {
-        let (number, room) = (seat.number.lock(), &mut *self.room.lock());
-        self.make_room(room, by)?;
-        room.seated.get_mut(&number).ok_or_else(evicted)?.size += by;
-        room.taken += by;
-        Ok(())
+    /// The name, and how much is taken, was refused and was evicted.
+    pub(super) fn readings(&self) -> (&str, [usize; 3]) {
+        let room = self.0.room.lock();
+        (&self.0.name, [room.taken, room.refused, room.evicted])
     }
 
-    fn make_room(&self, room: &mut Room, size: usize) -> Result<(), Problem> {
-        while room.taken + size > self.capacity {
-            match room.seated.first_key_value() {
-                Some((&number, sitter)) if sitter.since.elapsed() >= self.fair_time => {
-                    room.unseat(number);
-                    room.evicted += 1;
-                }
-                _ => {
-                    room.refused += 1;
-                    return Err(Code::Busy.because(format!("no room for more {}", self.name)));
-                }
-            }
+    fn full(&self, outcome: &str) -> Problem {
+        let Terms { name, capacity, .. } = &*self.0;
+        Code::Busy.because(format!("{outcome}: the limit on {name} is {capacity}"))
+    }
+
+    fn make_room(&self, room: &mut Room, asker: Account, size: usize) -> Result<(), Problem> {
+        while room.taken + size > self.0.capacity {
+            let Some(place) = room.to_evict(asker, size, self.0.fair_time) else {
+                room.refused += 1;
+                return Err(self.full("there is no room"));
+            };
+            room.unseat(place);
+            room.evicted += 1;
         }
         Ok(())
     }
 
+    /// On the account of the caller whose request this task is serving.
     pub fn take(&self, size: usize) -> Result<Seat, Problem> {
-        let mut room = self.room.lock();
-        self.make_room(&mut room, size)?;
-        let (stay, leave) = watch::channel(());
-        let number = room.seat(Sitter { since: Instant::now(), size, _stay: stay });
-        Ok(Seat { room: self.room.clone(), number: Mutex::new(number), leave })
+        self.take_for(Caller::current(), size)
     }
-}
 
-fn evicted() -> Problem {
-    Code::Busy.because("the request had to make room for others")
+    pub(super) fn take_for(&self, caller: Caller, size: usize) -> Result<Seat, Problem> {
+        let (mut room, account) = (self.0.room.lock(), Account::Of(caller));
+        self.make_room(&mut room, account, size)?;
+        let (stay, leave) = watch::channel(());
+        let place = room.seat_last(account, Sitter { since: Instant::now(), size, _stay: stay });
+        Ok(Seat { seats: self.clone(), caller, place: Mutex::new(place), leave })
+    }
 }
 
 /// Dropping it frees the seat.
 pub struct Seat {
-    room: Arc<Mutex<Room>>,
-    number: Mutex<u64>,
+    seats: Seats,
+    caller: Caller,
+    place: Mutex<Place>,
     leave: watch::Receiver<()>,
 }
 
 impl Seat {
-    /// Counts as newly seated.
-    pub fn renew(&self) {
-        let (mut number, mut room) = (self.number.lock(), self.room.lock());
-        if let Some(sitter) = room.unseat(*number) {
-            *number = room.seat(Sitter { since: Instant::now(), ..sitter });
+    pub(super) fn grow(&self, by: usize) -> Result<(), Problem> {
+        let (place, room) = (*self.place.lock(), &mut *self.seats.0.room.lock());
+        self.seats.make_room(room, place.0, by)?;
+        let sitter = room.unseat(place).ok_or_else(|| self.evicted())?;
+        room.seat(place, Sitter { size: sitter.size + by, ..sitter });
+        Ok(())
+    }
+
+    /// Counts as newly seated, and is no longer reserved.
+    pub(super) fn renew(&self) {
+        self.move_to(Account::Of(self.caller));
+    }
+
+    /// It is not evicted until it is renewed.
+    pub(super) fn reserve(&self) {
+        self.move_to(Account::Reserved);
+    }
+
+    fn move_to(&self, account: Account) {
+        let (mut place, mut room) = (self.place.lock(), self.seats.0.room.lock());
+        if let Some(sitter) = room.unseat(*place) {
+            *place = room.seat_last(account, Sitter { since: Instant::now(), ..sitter });
         }
+    }
+
+    fn evicted(&self) -> Problem {
+        self.seats.full("the request had to make room for others")
     }
 
     /// Runs `work`, unless the seat is needed first.
@@ -157,7 +181,7 @@ impl Seat {
         let mut leave = self.leave.clone();
         tokio::select! {
             biased;
-            _ = leave.changed() => Err(evicted()),
+            _ = leave.changed() => Err(self.evicted()),
             value = work => Ok(value),
         }
     }
@@ -165,6 +189,6 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.room.lock().unseat(*self.number.get_mut());
+        self.seats.0.room.lock().unseat(*self.place.get_mut());
     }
 }

@@ -1,6 +1,7 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
-use super::Seats;
+use super::{Seat, Seats};
+use crate::Problem;
 use axum::Router;
 use hyper::{
     server::conn::http1,
@@ -12,7 +13,8 @@ use hyper_util::{
 };
 use std::{
     convert::Infallible,
-    net::{IpAddr, Ipv6Addr},
+    io::Write,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::Arc,
     time::Duration,
 };
@@ -21,7 +23,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-/// Beyond this, the connection that has gone longest without a request is closed.
+/// Beyond this, the address that has most loses the one that has gone longest without a request.
 const CONNECTIONS: usize = 2048;
 const BUFFER_BYTES: usize = 128 << 10;
 /// For a request's head, and so also between requests.
@@ -29,8 +31,20 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 const LINGER_TIME: Duration = Duration::from_secs(10);
 
 /// Where a request came from. [`serve`] puts it among each request's extensions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Caller(pub IpAddr);
+
+tokio::task_local! {
+    /// Each connection has a task, in which its requests run.
+    static CALLER: Caller;
+}
+
+impl Caller {
+    /// Whose request this task is serving. All other tasks count as one caller.
+    pub fn current() -> Self {
+        CALLER.try_with(|caller| *caller).unwrap_or(Self(Ipv4Addr::UNSPECIFIED.into()))
+    }
+}
 
 impl From<IpAddr> for Caller {
     /// In IPv6 one machine has a whole /64 to choose from.
@@ -40,6 +54,34 @@ impl From<IpAddr> for Caller {
             short => Self(short),
         }
     }
+}
+
+/// The connection that a request came on. [`serve`] puts it among each request's extensions.
+#[derive(Clone)]
+pub struct Connection(Arc<Seat>);
+
+impl Connection {
+    /// No other connection can take this one's place while the result lives. It is for requests
+    /// that have shown a right to be here, and whose number something else bounds.
+    pub fn reserve(self) -> impl Send + 'static {
+        self.0.reserve();
+        Reservation(self.0)
+    }
+}
+
+struct Reservation(Arc<Seat>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.renew();
+    }
+}
+
+/// Raises the soft limit on open files, which is often 1,024. Connections get at most a quarter of
+/// them, so that they never take those that the process needs for its disk and its own calls.
+fn most_connections() -> usize {
+    let files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(1024);
+    (files / 4).min(CONNECTIONS as u64) as usize
 }
 
 /// Serves `router` until the future is dropped.
@@ -53,9 +95,14 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     listener: TcpListener,
     router: Router,
 ) -> Infallible {
-    let seats = Seats::new("connections", CONNECTIONS, Duration::ZERO);
+    let most = most_connections();
+    let seats = Seats::new("connections", most, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
     loop {
+        // An evicted connection keeps its file until its task has ended.
+        while connections.len() > most {
+            connections.join_next().await;
+        }
         let (stream, caller) = match listener.accept().await {
             Ok((stream, from)) => (stream, Caller::from(from.ip())),
             Err(error) => {
@@ -65,11 +112,18 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let Ok(seat) = seats.take(1).map(Arc::new) else { continue };
+        let seat = match seats.take_for(caller, 1) {
+            Ok(seat) => Arc::new(seat),
+            Err(problem) => {
+                let _ = turn_away(stream, &problem);
+                continue;
+            }
+        };
         let _ = stream.set_nodelay(true);
         let (routes, active) = (TowerToHyperService::new(router.clone()), seat.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(Connection(active.clone()));
             active.renew();
             routes.call(request)
         });
@@ -84,8 +138,19 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
                 linger(parts.io.into_inner()).await;
             }
         };
-        connections.spawn(async move { drop(seat.hold(life).await) });
+        connections.spawn(CALLER.scope(caller, async move { drop(seat.hold(life).await) }));
     }
+}
+
+/// Says why, as far as that is possible without keeping the connection.
+fn turn_away(stream: TcpStream, problem: &Problem) -> std::io::Result<()> {
+    let body = serde_json::to_string(problem)?;
+    let answer = format!(
+        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/problem+json\r\n\
+         retry-after: 1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.into_std()?.write_all(answer.as_bytes())
 }
 
 /// Closing on a client that is still sending would reset the connection, and it would never read

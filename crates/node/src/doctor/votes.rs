@@ -65,7 +65,7 @@ pub async fn examine(url: &str, roster: &Roster, http: &Http) -> Vec<Finding> {
 }
 
 fn voting(roster: &Roster, status: &NodeStatus, own: &ValidatorStatus) -> Finding {
-    let (height, lag_s, peers) = (status.height, status.lag_s, own.peers);
+    let (height, lag_s, peers) = (status.height, status.relay_age_s, own.peers);
     let (params, needed) = (roster.params(), roster.committee().quorum() - 1);
     let stalled = lag_s * 1000.0 > f64::from(STALLED_WAITS * (params.pace_ms + params.patience_ms));
     let (grade, found, advice) = match own.mode.as_str() {

@@ -1,0 +1,80 @@
+//! Places that anonymous requests cannot take: each chain's for its hand-ins, and each address's
+//! turn at the core that checks orders and candidates.
+
+use lattice_client::{
+    Problem,
+    http::{Caller, Seat, Seats},
+};
+use lattice_protocol::{ChainName, MAX_BUNDLE_BYTES};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
+
+/// As many blocks as a chain may have pending, and a second try for each.
+const HAND_INS: usize = 2 * lattice_protocol::WINDOW as usize;
+const UPLOAD_BYTES: usize = 4 * MAX_BUNDLE_BYTES as usize;
+/// A chain's later hand-ins from the same address do not displace one before this.
+const FAIR_TIME: Duration = Duration::from_secs(10);
+
+/// Only chains that are registered get an entry, since the header is checked first.
+#[derive(Default)]
+pub struct HandIns(Mutex<BTreeMap<ChainName, [Seats; 2]>>);
+
+impl HandIns {
+    /// A seat for the request, and an empty one for its bundle. Whoever has seen a header can send
+    /// it again, so a chain's seats too are shared out by address.
+    pub fn take(&self, chain: &ChainName) -> Result<(Seat, Seat), Problem> {
+        let mut chains = self.0.lock();
+        let [requests, bytes] = chains.entry(chain.clone()).or_insert_with(|| {
+            [("hand-ins", HAND_INS), ("upload_bytes", UPLOAD_BYTES)]
+                .map(|(name, most)| Seats::new(format!("{name} of chain {chain}"), most, FAIR_TIME))
+        });
+        Ok((requests.take(1)?, bytes.take(0)?))
+    }
+}
+
+/// One at a time, and each address has only one request in the common queue.
+#[derive(Default)]
+pub struct Turns {
+    common: Arc<Queue<()>>,
+    by_caller: Mutex<BTreeMap<Caller, Arc<Queue<()>>>>,
+}
+
+impl Turns {
+    /// The turn lasts until the result is dropped.
+    pub async fn wait(&self, caller: Caller) -> [OwnedMutexGuard<()>; 2] {
+        let own = {
+            let mut queues = self.by_caller.lock();
+            queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+            queues.entry(caller).or_default().clone()
+        };
+        [own.lock_owned().await, self.common.clone().lock_owned().await]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[tokio::test]
+    async fn a_chain_fills_only_its_own_places() {
+        let (places, [greedy, honest]) =
+            (HandIns::default(), ["greedy", "honest"].map(|name| name.parse().unwrap()));
+        let _held: Vec<_> = (0..HAND_INS).map(|_| places.take(&greedy).unwrap()).collect();
+        let refusal = places.take(&greedy).err().unwrap().detail;
+        assert!(refusal.ends_with(&format!("hand-ins of chain greedy is {HAND_INS}")), "{refusal}");
+        assert!(places.take(&honest).is_ok());
+    }
+
+    #[test]
+    fn an_address_waits_for_one_check_of_another_however_many_that_has_sent() {
+        let [flooder, other] = [1, 2].map(|host| Caller([192, 0, 2, host].into()));
+        let turns = Turns::default();
+        let running = turns.wait(flooder).now_or_never().unwrap();
+        let mut waiting = [flooder, flooder, other].map(|caller| Box::pin(turns.wait(caller)));
+        assert!(waiting.iter_mut().all(|turn| turn.now_or_never().is_none()));
+        drop(running);
+        assert!(waiting[2].as_mut().now_or_never().is_some());
+    }
+}

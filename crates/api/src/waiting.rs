@@ -1,0 +1,126 @@
+//! How long blocks wait although the relay chain moves.
+//!
+//! The figure decides `/readyz`, so it counts only waits that a single chain or a single liar
+//! cannot bring about. All times are log time.
+
+use lattice_protocol::{BlockId, Candidate, ChainName, Entry, Roster, WINDOW};
+use lattice_relay::{Standing, State};
+use std::collections::BTreeMap;
+
+/// A saved block whose producer has not handed it in again for this long is forgotten.
+const FORGET_MS: u64 = 120_000;
+
+/// The blocks that were saved here and are not on the log yet.
+#[derive(Default)]
+pub struct Saved(BTreeMap<ChainName, BTreeMap<(u64, BlockId), Block>>);
+
+struct Block {
+    candidate: Candidate,
+    handed_in_ms: u64,
+    /// Since when nothing of its own chain's has kept it off the log.
+    due_ms: Option<u64>,
+    offered_again: bool,
+}
+
+fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
+    state.chain(&header.body.chain).is_some_and(|chain| {
+        header.body.extends(&chain.included)
+            && chain.next_token_ms() <= state.time_ms()
+            && state.admit(header).is_ok()
+    })
+}
+
+impl Saved {
+    pub fn note(&mut self, state: &State, candidate: Candidate) {
+        let header = &candidate.header.body;
+        let (blocks, now_ms) = (self.0.entry(header.chain.clone()).or_default(), state.time_ms());
+        let key = (header.number, header.id());
+        let due_ms = blocks.get(&key).and_then(|earlier| earlier.due_ms);
+        blocks.insert(key, Block { candidate, handed_in_ms: now_ms, due_ms, offered_again: false });
+        if blocks.len() > WINDOW as usize {
+            blocks.pop_last();
+        }
+    }
+
+    /// Call it at each height. It returns what should be offered to the log again: a chain can
+    /// arrange that a block falls due only after its backers have given it up.
+    pub fn follow(&mut self, roster: &Roster, state: &State) -> Vec<Entry> {
+        let (now_ms, mut again) = (state.time_ms(), Vec::new());
+        for blocks in self.0.values_mut() {
+            blocks.retain(|_, block| {
+                let entry = Entry::Candidate(Box::new(block.candidate.clone()));
+                if matches!(state.standing(roster, &entry), Standing::Spent(_)) {
+                    return false;
+                }
+                block.due_ms =
+                    is_due(state, &block.candidate).then(|| block.due_ms.unwrap_or(now_ms));
+                let late = block.due_ms.is_some_and(|ms| ms + roster.params().stall_ms() < now_ms);
+                if late && !block.offered_again {
+                    again.push(entry);
+                }
+                block.offered_again = late;
+                now_ms < block.handed_in_ms + FORGET_MS
+            });
+        }
+        self.0.retain(|_, blocks| !blocks.is_empty());
+        again
+    }
+
+    /// The longest that a block has been due and not included.
+    pub fn inclusion_ms(&self, state: &State) -> u64 {
+        let due = self.0.values().flat_map(BTreeMap::values).filter_map(|block| block.due_ms);
+        due.min().map_or(0, |ms| state.time_ms().saturating_sub(ms))
+    }
+}
+
+/// The wait for finality that more than half of the chains with pending blocks share, and two at
+/// least. Chains with a disputed block are left out, since any one validator can open a dispute.
+pub fn finality_ms(state: &State) -> u64 {
+    let mut chains = BTreeMap::<_, Option<u64>>::new();
+    for block in state.pending() {
+        let wait_ms = state.time_ms().saturating_sub(block.timeline().included_ms);
+        let longest = chains.entry(&block.header.body.chain).or_insert(Some(0));
+        *longest = longest.filter(|_| block.dispute.is_none()).map(|ms| ms.max(wait_ms));
+    }
+    let mut waits: Vec<_> = chains.into_values().flatten().collect();
+    waits.sort_unstable_by(|a, b| b.cmp(a));
+    waits.get((waits.len() / 2).max(1)).copied().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_relay::testing::{Net, chain};
+
+    #[test]
+    fn a_saved_block_counts_while_only_the_log_keeps_it_waiting() {
+        let (mut net, mut saved) = (Net::new(4, 1), Saved::default());
+        let parent = net.candidate(net.header(&chain(0), 0));
+        let child = net.candidate(net.child(&chain(0), parent.header.body.tip(), 0));
+        let mut wait = |net: &mut Net, noted: &Candidate| {
+            saved.note(&net.state, noted.clone());
+            saved.follow(&net.roster, &net.state);
+            net.idle(40_000);
+            let again = saved.follow(&net.roster, &net.state);
+            (saved.inclusion_ms(&net.state) >= 40_000, again.len())
+        };
+        assert_eq!(wait(&mut net, &child), (false, 0), "its chain withholds its parent");
+        assert_eq!(wait(&mut net, &parent), (true, 1));
+        net.step(&[Entry::Candidate(Box::new(parent))]);
+        saved.follow(&net.roster, &net.state);
+        assert_eq!(saved.inclusion_ms(&net.state), 0);
+    }
+
+    #[test]
+    fn slow_finality_counts_once_most_chains_share_it() {
+        let mut net = Net::new(4, 4);
+        let mut wait_after = |index, idle_ms| {
+            net.include(&chain(index));
+            net.idle(idle_ms);
+            finality_ms(&net.state)
+        };
+        assert_eq!(wait_after(0, 40_000), 0, "one chain alone");
+        assert!(wait_after(1, 0) < 30_000);
+        assert!(wait_after(2, 40_000) >= 40_000);
+    }
+}
