@@ -2,7 +2,7 @@
 
 use crate::{Behaviour, liar::Mind, producer::spoiled};
 use bytes::Bytes;
-use lattice_protocol::{BlockId, Header};
+use lattice_protocol::{BlockId, ChainName, Header};
 use lattice_relay::{Registered, State};
 use lattice_validator::{Case, Check, Finding, Judge, Source, Step};
 use parking_lot::Mutex;
@@ -28,8 +28,8 @@ impl Judge for Crooked {
         Box::new(Rigged { mind, stories, header, handed_in, spread: false, honest })
     }
 
-    fn prepare(&self, rules: &Registered) {
-        self.honest.prepare(rules);
+    fn prepare(&self, chain: &ChainName, rules: &Registered) {
+        self.honest.prepare(chain, rules);
     }
 }
 

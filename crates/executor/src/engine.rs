@@ -50,6 +50,14 @@ impl Executor {
     }
 }
 
+impl Program {
+    /// The memory that its machine code and its data take.
+    pub fn bytes(&self) -> usize {
+        let image = self.module.image_range();
+        image.end.addr() - image.start.addr()
+    }
+}
+
 impl Default for Executor {
     fn default() -> Self {
         Self::new()

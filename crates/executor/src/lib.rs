@@ -39,7 +39,7 @@ pub mod toy;
 pub use admit::{MAX_MODULE_BYTES, Refused, admit, to_binary};
 pub use engine::{Executor, Program};
 pub use outcome::{Fault, Invalid, Outcome};
-pub use run::{Run, SLICE_FUEL};
+pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,6 +15,9 @@ use crate::{Fault, Invalid, Outcome, Program};
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
 pub const SLICE_FUEL: u64 = 50_000_000;
 
+/// The most that a run holds beside its linear memory: a full stack, and the largest program.
+pub const RUN_OVERHEAD_BYTES: u64 = STACK_SLOTS as u64 * 16 + (16 << 20);
+
 type Ending = Result<Outcome, Fault>;
 
 /// A run under way. It may move between threads, and dropping it cancels it.

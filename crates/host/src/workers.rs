@@ -12,8 +12,10 @@ use std::{
 pub enum Urgency {
     /// Milliseconds of cryptography that the log or a certificate waits for.
     Prompt,
-    /// A slice of a check: coding, compiling or running a chain's rules.
+    /// A slice of a check: coding, or running a chain's rules.
     Check,
+    /// Compiling a chain's rules, which takes up to seconds and cannot be paused.
+    Compile,
 }
 
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -41,6 +43,7 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
 pub struct Threads {
     prompt: mpsc::Sender<Job>,
     check: mpsc::Sender<Job>,
+    compile: mpsc::Sender<Job>,
     checkers: usize,
 }
 
@@ -51,13 +54,19 @@ impl Threads {
     pub fn start(checkers: usize) -> io::Result<Self> {
         let checkers = checkers.max(1);
         let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
-        Ok(Self { prompt, check: pool("check", checkers, Self::CHECK_NICENESS)?, checkers })
+        let check = pool("check", checkers, Self::CHECK_NICENESS)?;
+        let compile = pool("compile", 1, Self::CHECK_NICENESS)?;
+        Ok(Self { prompt, check, compile, checkers })
     }
 }
 
 impl Workers for Threads {
     fn submit(&self, urgency: Urgency, job: Job) {
-        let pool = if urgency == Urgency::Prompt { &self.prompt } else { &self.check };
+        let pool = match urgency {
+            Urgency::Prompt => &self.prompt,
+            Urgency::Check => &self.check,
+            Urgency::Compile => &self.compile,
+        };
         // The threads end only when this sender is dropped.
         let _ = pool.send(job);
     }

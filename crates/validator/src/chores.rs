@@ -14,13 +14,16 @@ use crate::{
 use bytes::Bytes;
 use lattice_erasure::{Chunk, RebuildError};
 use lattice_host::{Urgency, Workers};
-use lattice_protocol::{Beacon, BlockId, RulingKind, SavedCertificate, Sifted, ValidatorIndex};
+use lattice_protocol::{
+    Beacon, BlockId, ChainName, RulingKind, SavedCertificate, Sifted, ValidatorIndex,
+};
+use lattice_relay::Registered;
 use std::sync::Arc;
 
 /// The result of a [`Chore`].
 pub enum Done {
     Slice { owner: Owner, check: Box<dyn Check>, step: Step, took_ms: u64 },
-    Prepared,
+    Compiled { chain: ChainName, rules: Arc<Registered>, took_ms: u64 },
     Recorded(Recorded),
     Held { block: BlockId, period: u64, held: Option<Held> },
     Certified(BlockId, Result<SavedCertificate, Sifted>),
@@ -61,11 +64,7 @@ impl Chores {
                     took_ms: shared.local_ms().saturating_sub(began_ms),
                 }
             }
-            Chore::Prepare(rules) => {
-                let judge = self.judge.clone();
-                self.work(Urgency::Check, move || judge.prepare(&rules)).await?;
-                Done::Prepared
-            }
+            Chore::Compile(chain, rules) => self.compile(chain, rules).await?,
             Chore::Record(block, verdict) => {
                 let until_ms = shared.latest_ms() + life_ms(roster.params());
                 let recorded = shared.gate.record(block, verdict, until_ms).await?;
@@ -113,6 +112,17 @@ impl Chores {
             }
             Chore::Restore(block, hint) => Done::Restored(block, self.restore(block, hint).await?),
         })
+    }
+
+    async fn compile(&self, chain: ChainName, rules: Arc<Registered>) -> Result<Done, Error> {
+        let (judge, began_ms) = (self.judge.clone(), self.handle.0.local_ms());
+        let compile = move || {
+            judge.prepare(&chain, &rules);
+            (chain, rules)
+        };
+        let (chain, rules) = self.work(Urgency::Compile, compile).await?;
+        let took_ms = self.handle.0.local_ms().saturating_sub(began_ms);
+        Ok(Done::Compiled { chain, rules, took_ms })
     }
 
     /// Rebuilds a block to get this validator's chunk of it. Gives the bundle's size.

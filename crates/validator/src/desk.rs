@@ -1,13 +1,13 @@
 //! What every stage has to hand, and the effects that it can ask for.
 
 use crate::{
-    Check, Judge,
+    Case, Check, Judge,
     chunks::Chunks,
     gate::Gate,
     meters::Meters,
     peers::Peers,
     recent::Recent,
-    scheduler::{Owner, Scheduler},
+    scheduler::{Footprint, Owner, Scheduler, Share, Task},
     throttle::Throttle,
     whole::Whole,
     wire::{Message, Query},
@@ -17,7 +17,7 @@ use lattice_erasure::{Code, ProvenChunk};
 use lattice_host::To;
 use lattice_log::Mode;
 use lattice_protocol::{
-    BeaconShares, BlockId, Committee, Entry, Header, Receipts, Roster, SavedCertificate,
+    BeaconShares, BlockId, ChainName, Committee, Entry, Header, Receipts, Roster, SavedCertificate,
     SignedHeader, ValidatorIndex, Verdict, encode,
 };
 use lattice_relay::{Registered, State};
@@ -36,7 +36,7 @@ pub enum Effect {
 /// Disk or CPU work. Its result comes back as a [`Done`](crate::chores::Done).
 pub enum Chore {
     Slice(Owner, Box<dyn Check>),
-    Prepare(Arc<Registered>),
+    Compile(ChainName, Arc<Registered>),
     Record(BlockId, Verdict),
     /// Syncs a chunk, or makes sure of one that is held, and signs the receipt.
     Hold {
@@ -105,6 +105,14 @@ impl Desk {
     /// Whether a bundle is so small that messages would cost more than its bytes.
     pub fn fetched_whole(&self, bundle_bytes: usize) -> bool {
         self.whole.is_fetched(bundle_bytes, self.now)
+    }
+
+    /// Queues a check for the workers, on its chain's account.
+    pub fn queue_check(&mut self, owner: Owner, share: Share, rank: u64, case: Case) {
+        let footprint = Footprint::new(&case.rules.rules.limits, case.header.bundle_bytes);
+        let (chain, rules) = (case.header.chain.clone(), case.rules.clone());
+        let task = Task { chain, rules, share, rank, footprint };
+        self.scheduler.add(owner, task, self.judge.begin(case));
     }
 
     pub fn keep_bundle(&mut self, block: BlockId, bundle: Bytes) {

@@ -3,7 +3,7 @@
 use crate::{
     Error,
     chores::{Chores, Done},
-    desk::{Chore, Effect},
+    desk::Effect,
     duties::{Duties, Request},
     follower::Newest,
 };
@@ -82,11 +82,8 @@ impl Driver {
     }
 
     fn carry_out(&mut self, running: &mut Running) {
-        let desk = &mut self.duties.desk;
-        while let Some((owner, check)) = desk.scheduler.next_slice() {
-            desk.chore(Chore::Slice(owner, check));
-        }
-        for effect in desk.effects.drain(..) {
+        self.duties.dispatch();
+        for effect in self.duties.desk.effects.drain(..) {
             match effect {
                 Effect::Send(to, lane, bytes) => self.links.send(to, lane, bytes),
                 Effect::Submit(entry) => self.chores.handle.log().submit(entry),

@@ -1,10 +1,10 @@
 //! Routes every event to the stage that it concerns.
 
 use crate::{
-    HandIn, Progress, Stage, Step,
+    HandIn, Progress, Stage,
     chores::Done,
+    compiler::Compiler,
     desk::{Chore, Desk},
-    recent::Recent,
     scheduler::Owner,
     stages::{
         backing::{self, Backer},
@@ -21,13 +21,10 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_log::Mode;
-use lattice_protocol::{BlockId, Digest, Header, Serial, SignedHeader, ValidatorIndex, decode};
+use lattice_protocol::{BlockId, Header, Serial, SignedHeader, ValidatorIndex, decode};
 use lattice_relay::State;
 use std::sync::Arc;
 use tokio::sync::oneshot;
-
-/// Rules remembered as compiled. It is more than there can be chains.
-const PREPARED_KEPT: usize = 4096;
 
 /// What the [`Handle`](crate::Handle) asks of the stages.
 pub enum Request {
@@ -49,8 +46,7 @@ pub struct Duties {
     lookups: Lookups,
     rebuilds: Rebuilds,
     repair: Repair,
-    prepared: Recent<Digest, ()>,
-    preparing: bool,
+    compiler: Compiler,
 }
 
 impl Duties {
@@ -66,8 +62,7 @@ impl Duties {
             lookups: Lookups::default(),
             rebuilds: Rebuilds::default(),
             repair: Repair::default(),
-            prepared: Recent::new(PREPARED_KEPT),
-            preparing: false,
+            compiler: Compiler::default(),
         }
     }
 
@@ -87,7 +82,7 @@ impl Duties {
         }
         self.draw.reconcile(desk);
         self.reconcile();
-        self.prepare();
+        self.compiler.look_ahead(&mut self.desk);
     }
 
     fn reconcile(&mut self) {
@@ -95,22 +90,25 @@ impl Duties {
         self.checker.reconcile(&mut self.desk, owed);
     }
 
-    /// Compiles chains' rules ahead of their blocks, one at a time.
-    fn prepare(&mut self) {
-        let state = self.desk.state.clone();
-        let mut rules = state.chains().map(|chain| chain.rules_at(chain.included.number + 2));
-        if !self.preparing
-            && let Some(rules) = rules.find(|rules| !self.prepared.contains(&rules.hash))
-        {
-            self.preparing = true;
-            self.prepared.insert(rules.hash, (), 1);
-            self.desk.chore(Chore::Prepare(rules.clone()));
+    /// Gives the idle workers their next slices, and tells the stages which checks were evicted.
+    pub fn dispatch(&mut self) {
+        let desk = &mut self.desk;
+        while let Some((owner, check)) = desk.scheduler.next_slice() {
+            desk.chore(Chore::Slice(owner, check));
+        }
+        for owner in desk.scheduler.take_evicted() {
+            desk.meters.dropped("check_evicted");
+            match owner {
+                Owner::HandIn(check) => self.backer.on_evicted(desk, check),
+                Owner::Block(..) => self.checker.on_evicted(desk, owner),
+            }
         }
     }
 
     pub fn on_tick(&mut self, local_ms: u64) {
         let desk = &mut self.desk;
         desk.throttle.lock().on_tick(&desk.state, local_ms, desk.starved_ms);
+        desk.scheduler.on_tick(desk.now);
         self.backer.on_tick(desk);
         self.draw.reconcile(desk);
         self.checker.on_tick(desk);
@@ -197,18 +195,18 @@ impl Duties {
         let desk = &mut self.desk;
         match done {
             Done::Slice { owner, check, step, took_ms } => {
-                let Some(ran_ms) = desk.scheduler.sliced(owner, check, took_ms) else { return };
-                if matches!(step, Step::Done(_)) {
-                    desk.scheduler.remove(owner);
-                }
+                let ran_ms = desk.scheduler.sliced(owner, check, &step, took_ms);
+                self.compiler.start_next(desk);
+                let Some(ran_ms) = ran_ms else { return };
                 match owner {
                     Owner::HandIn(check) => self.backer.on_step(desk, check, step, ran_ms),
                     Owner::Block(..) => self.checker.on_step(desk, owner, step),
                 }
             }
-            Done::Prepared => {
-                self.preparing = false;
-                self.prepare();
+            Done::Compiled { chain, rules, took_ms } => {
+                desk.scheduler.on_compiled(&rules);
+                self.compiler.on_compiled(chain, took_ms);
+                self.compiler.look_ahead(desk);
             }
             Done::Recorded(recorded) => {
                 self.backer.on_recorded(desk, &recorded);
@@ -245,6 +243,7 @@ impl Duties {
         meters.queued("holding", self.holder.count());
         meters.queued("checking", self.checker.count());
         meters.queued("workers", self.desk.scheduler.count());
+        meters.queued("check_memory_bytes", self.desk.scheduler.reserved_bytes() as usize);
         meters.queued("serving", self.server.count());
         meters.queued("lookups", self.lookups.count());
         meters.queued("rebuilds", self.rebuilds.count());

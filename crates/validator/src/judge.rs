@@ -1,10 +1,10 @@
 //! R1: a verdict is a pure function of rules, header and bundle.
 
-use crate::recent::Recent;
+use crate::programs::Programs;
 use bytes::Bytes;
 use lattice_erasure::{Code, Encoding, ProvenChunk, RebuildError};
 use lattice_executor::{Executor, Fault, Limits, Outcome, Program, Run};
-use lattice_protocol::{Digest, Header, Roster};
+use lattice_protocol::{ChainName, Header, Roster};
 use lattice_relay::Registered;
 use parking_lot::Mutex;
 use std::{
@@ -12,10 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Compiled modules are kept up to this many bytes of source, counting small ones as larger.
-const PROGRAM_BYTES: usize = 32 << 20;
-const LEAST_PROGRAM_BYTES: usize = 32 << 10;
-/// Fuel is not time: this much takes a tenth of a millisecond, or 25 for a pointer chase.
+/// Compiled code is kept up to this size.
+const PROGRAM_BYTES: usize = 128 << 20;
+/// Fuel is not time: this much takes a tenth of a millisecond, or 5 for a pointer chase.
 const FUEL_BETWEEN_CLOCKS: u64 = 1_000_000;
 const SLICE: Duration = Duration::from_millis(25);
 
@@ -50,6 +49,8 @@ pub enum Finding {
 pub enum Step {
     /// Only for [`Source::HandedIn`], and always before a verdict.
     Encoded(Arc<Encoding>),
+    /// Nothing was done. Step again after [`Judge::prepare`].
+    Uncompiled,
     Working,
     Done(Finding),
 }
@@ -64,8 +65,8 @@ pub trait Judge: Send + Sync + 'static {
     /// Does no work yet.
     fn begin(&self, case: Case) -> Box<dyn Check>;
 
-    /// Gets ready for a chain's first block. This may take long.
-    fn prepare(&self, _rules: &Registered) {}
+    /// Compiles a chain's rules. This may take seconds.
+    fn prepare(&self, _chain: &ChainName, _rules: &Registered) {}
 }
 
 pub(crate) fn code(roster: &Roster) -> Code {
@@ -77,14 +78,14 @@ pub(crate) fn code(roster: &Roster) -> Code {
 pub struct Referee {
     code: Code,
     executor: Executor,
-    programs: Arc<Mutex<Recent<Digest, Program>>>,
+    programs: Arc<Mutex<Programs<Result<Program, Fault>>>>,
     timed: bool,
 }
 
 impl Referee {
     /// Its slices are fixed amounts of fuel, so a simulation replays exactly.
     pub fn new(roster: Arc<Roster>, executor: Executor) -> Self {
-        let programs = Arc::new(Mutex::new(Recent::new(PROGRAM_BYTES)));
+        let programs = Arc::new(Mutex::new(Programs::new(PROGRAM_BYTES)));
         Self { code: code(&roster), executor, programs, timed: false }
     }
 
@@ -93,16 +94,14 @@ impl Referee {
         Self { timed: true, ..self }
     }
 
-    fn program(&self, registered: &Registered) -> Result<Program, Fault> {
-        if let Some(program) = self.programs.lock().get(&registered.hash) {
-            return Ok(program.clone());
+    /// `None` until the rules are compiled. A fault is given once, so the next check tries again.
+    fn program(&self, header: &Header, rules: &Registered) -> Option<Result<Program, Fault>> {
+        let mut programs = self.programs.lock();
+        let program = programs.get(&header.chain, &rules.hash)?;
+        if program.is_err() {
+            programs.remove(&header.chain, &rules.hash);
         }
-        let rules = &registered.rules;
-        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
-        let program = self.executor.compile(&rules.module, limits)?;
-        let weight = rules.module.len().max(LEAST_PROGRAM_BYTES);
-        self.programs.lock().insert(registered.hash, program.clone(), weight);
-        Ok(program)
+        Some(program)
     }
 }
 
@@ -112,9 +111,15 @@ impl Judge for Referee {
         Box::new(Trial { referee: self.clone(), header, rules, phase: Phase::Opening(source) })
     }
 
-    fn prepare(&self, rules: &Registered) {
-        // A fault now is met again, and reported, at the first check.
-        let _ = self.program(rules);
+    fn prepare(&self, chain: &ChainName, registered: &Registered) {
+        if self.programs.lock().get(chain, &registered.hash).is_some() {
+            return;
+        }
+        let rules = &registered.rules;
+        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
+        let program = self.executor.compile(&rules.module, limits);
+        let bytes = program.as_ref().map_or(0, Program::bytes);
+        self.programs.lock().insert(chain, registered.hash, program, bytes);
     }
 }
 
@@ -128,7 +133,7 @@ struct Trial {
 enum Phase {
     Opening(Source),
     /// The bundle re-encodes to the header's root.
-    Opened(Bytes),
+    Opened(Program, Bytes),
     Running(Bytes, Box<Run>),
     Over,
 }
@@ -136,8 +141,15 @@ enum Phase {
 impl Check for Trial {
     fn step(&mut self) -> Step {
         match std::mem::replace(&mut self.phase, Phase::Over) {
-            Phase::Opening(source) => self.open(source),
-            Phase::Opened(bundle) => self.start(bundle),
+            Phase::Opening(source) => match self.referee.program(&self.header, &self.rules) {
+                Some(Ok(program)) => self.open(program, source),
+                Some(Err(fault)) => Step::Done(Finding::Fault(fault.to_string())),
+                None => {
+                    self.phase = Phase::Opening(source);
+                    Step::Uncompiled
+                }
+            },
+            Phase::Opened(program, bundle) => self.start(&program, bundle),
             Phase::Running(bundle, run) => self.run(bundle, run),
             Phase::Over => Step::Done(Finding::Fault("the check was already over".into())),
         }
@@ -145,7 +157,7 @@ impl Check for Trial {
 }
 
 impl Trial {
-    fn open(&mut self, source: Source) -> Step {
+    fn open(&mut self, program: Program, source: Source) -> Step {
         let (code, root) = (self.referee.code, self.header.chunk_root.0);
         let length = self.header.bundle_bytes as usize;
         match source {
@@ -154,18 +166,18 @@ impl Trial {
                 if encoding.root() != root {
                     return Step::Done(Finding::WrongBundle);
                 }
-                self.phase = Phase::Opened(bundle);
+                self.phase = Phase::Opened(program, bundle);
                 Step::Encoded(Arc::new(encoding))
             }
             Source::Whole(bundle) if bundle.len() == length && code.root(&bundle) == root => {
-                self.start(bundle)
+                self.start(&program, bundle)
             }
             // A wrong root is a verdict only when the bundle came from proven chunks.
             Source::HandedIn(_) | Source::Whole(_) => Step::Done(Finding::WrongBundle),
             Source::Chunks(chunks) => match code.rebuild(&root, length, &chunks) {
                 Ok(bundle) => {
                     drop(chunks);
-                    self.start(bundle)
+                    self.start(&program, bundle)
                 }
                 Err(RebuildError::TooFew) => Step::Done(Finding::Fault("too few chunks".into())),
                 Err(RebuildError::BadEncoding) => {
@@ -175,21 +187,17 @@ impl Trial {
         }
     }
 
-    fn start(&mut self, bundle: Bytes) -> Step {
+    fn start(&mut self, program: &Program, bundle: Bytes) -> Step {
         if self.rules.hash != self.header.rules {
             return Step::Done(Finding::Fault("these are not the block's rules".into()));
         }
-        match self.referee.program(&self.rules) {
-            Ok(program) => {
-                let (parent, input) = (self.header.parent_head.0, bundle.clone());
-                let run = match self.referee.timed {
-                    true => program.start_sliced(parent, input, FUEL_BETWEEN_CLOCKS),
-                    false => program.start(parent, input),
-                };
-                self.run(bundle, Box::new(run))
-            }
-            Err(fault) => Step::Done(Finding::Fault(fault.to_string())),
-        }
+        let (parent, input) = (self.header.parent_head.0, bundle.clone());
+        let run = if self.referee.timed {
+            program.start_sliced(parent, input, FUEL_BETWEEN_CLOCKS)
+        } else {
+            program.start(parent, input)
+        };
+        self.run(bundle, Box::new(run))
     }
 
     fn run(&mut self, bundle: Bytes, mut run: Box<Run>) -> Step {

@@ -15,7 +15,7 @@ use crate::{
     meters::Meters,
     peers::Peers,
     recent::Recent,
-    scheduler::Scheduler,
+    scheduler::{Budget, Scheduler},
     throttle::Throttle,
     whole::Whole,
 };
@@ -159,7 +159,7 @@ fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
         judge,
         chunks: shared.chunks.clone(),
         peers: Peers::new(shared.roster.committee(), shared.me, shared.links.clone()),
-        scheduler: Scheduler::new(checkers),
+        scheduler: Scheduler::new(checkers, Budget::new(&shared.roster.params().caps, checkers)),
         whole: Whole::new(shared.roster.committee()),
         bundles: Recent::new(Desk::BUNDLES_BYTES),
         throttle: shared.throttle.clone(),

@@ -48,8 +48,13 @@ pub enum Declined {
     WrongBundle,
     #[error("the block is invalid: {0}")]
     Invalid(String),
-    #[error("the chain's rules ran far too long on this block")]
-    TooSlow,
+    #[error("the chain's rules ran for more than the limit of {limit_ms} ms on this block")]
+    TooSlow { limit_ms: u64 },
+    #[error(
+        "this validator's limit of {limit_bytes} bytes of memory for checks is reached, and this \
+         chain's checks hold the most or have run the longest"
+    )]
+    NoMemory { limit_bytes: u64 },
     #[error("too many blocks are being handed in")]
     Busy { retry_after_ms: u64 },
     #[error("this validator is catching up, or the network is not finalizing")]
@@ -66,7 +71,9 @@ impl Declined {
         match self {
             Self::Refused(refusal) => refusal.retry_after_ms(),
             Self::Busy { retry_after_ms } => Some(*retry_after_ms),
-            Self::NotSynced | Self::TimedOut | Self::TooSlow => Some(1000),
+            Self::NotSynced | Self::TimedOut | Self::TooSlow { .. } | Self::NoMemory { .. } => {
+                Some(1000)
+            }
             _ => None,
         }
     }

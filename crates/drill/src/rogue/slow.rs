@@ -2,6 +2,7 @@
 
 use super::Schedule;
 use crate::{machine::thread_cpu_time, scenario::Action};
+use lattice_protocol::ChainName;
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, Judge, Step};
 use std::{
@@ -26,8 +27,8 @@ impl Judge for Slow<Arc<dyn Judge>> {
         Box::new(Slow { inner: self.inner.begin(case), schedule: self.schedule.clone() })
     }
 
-    fn prepare(&self, rules: &Registered) {
-        self.inner.prepare(rules);
+    fn prepare(&self, chain: &ChainName, rules: &Registered) {
+        self.inner.prepare(chain, rules);
     }
 }
 

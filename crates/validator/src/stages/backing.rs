@@ -154,8 +154,7 @@ impl Backer {
         backers.dedup();
         let case = Case { header: header.body.clone(), rules, source: Source::HandedIn(bundle) };
         self.next_check += 1;
-        let check = desk.judge.begin(case);
-        desk.scheduler.add(Owner::HandIn(self.next_check), Share::Backing, desk.now, check);
+        desk.queue_check(Owner::HandIn(self.next_check), Share::Backing, desk.now, case);
         self.openings
             .insert(self.next_check, Opening { header, backers, reply, came_at: desk.now });
     }
@@ -167,21 +166,26 @@ impl Backer {
         header: &SignedHeader,
     ) -> Result<Arc<lattice_relay::Registered>, Declined> {
         let chain = desk.state.chain(&header.body.chain).ok_or(Declined::NotBacker)?;
+        // A slow chain's checks take room from itself only. The scheduler bounds their memory.
+        let is_slow = |header: &SignedHeader| {
+            header.body.chain != chain.name
+                && desk.scheduler.is_slow(Share::Backing, &header.body.chain)
+        };
         let active = self.works.values().filter(|work| work.spreading.is_active());
-        let headers =
-            active.map(|work| &work.header).chain(self.openings.values().map(|o| &o.header));
+        let active = active.filter(|work| work.check.is_none() || !is_slow(&work.header));
+        let openings = || self.openings.values().filter(|opening| !is_slow(&opening.header));
         let (mut all, mut own) = (0, 0);
-        for other in headers {
+        for other in active.map(|work| &work.header).chain(openings().map(|o| &o.header)) {
             let bytes = (other.body.bundle_bytes as usize).max(LEAST_BYTES);
             all += bytes;
             own += if other.body.chain == chain.name { bytes } else { 0 };
         }
-        let crowded = self.openings.values().any(|o| desk.now > o.came_at + WORKERS_BEHIND_MS)
-            && self.openings.values().any(|o| o.header.body.chain == chain.name);
+        let crowded = openings().any(|o| desk.now > o.came_at + WORKERS_BEHIND_MS)
+            && openings().any(|o| o.header.body.chain == chain.name);
+        // A chain may hold half as much as is still free, so a few chains cannot fill the room.
+        let fits = all + 2 * own < MOST_BYTES;
         match self.buckets.wait(desk.now, chain, &header.key) {
-            0 if all < MOST_BYTES && own < MOST_BYTES / 3 && !crowded => {
-                Ok(chain.rules_at(header.body.number).clone())
-            }
+            0 if fits && !crowded => Ok(chain.rules_at(header.body.number).clone()),
             0 => Err(Declined::Busy { retry_after_ms: 500 }),
             retry_after_ms => Err(Declined::Busy { retry_after_ms }),
         }
@@ -211,6 +215,7 @@ impl Backer {
             return;
         };
         let interval_ms = desk.state.chain(&work.header.body.chain).map_or(0, |c| c.interval_ms);
+        let limit_ms = 2 * u64::from(interval_ms.max(6000));
         match step {
             Step::Done(Finding::Valid(bundle)) => {
                 (work.check, work.cost_ms) = (None, ran_ms.try_into().unwrap_or(u32::MAX));
@@ -223,16 +228,23 @@ impl Backer {
             }
             Step::Done(finding) => self.give_up(desk, block, declined(finding)),
             // Fuel bounds steps, not time. Declining is no verdict, so a clock may decide it.
-            _ if ran_ms > 2 * u64::from(interval_ms.max(6000)) => {
-                self.give_up(desk, block, Declined::TooSlow);
-            }
+            _ if ran_ms > limit_ms => self.give_up(desk, block, Declined::TooSlow { limit_ms }),
             _ => {}
+        }
+    }
+
+    pub fn on_evicted(&mut self, desk: &mut Desk, check: u64) {
+        let declined = Declined::NoMemory { limit_bytes: desk.scheduler.budget().0 };
+        if let Some(opening) = self.openings.remove(&check) {
+            let _ = opening.reply.send(Err(declined));
+        } else if let Some((&block, _)) = self.works.iter().find(|(_, w)| w.check == Some(check)) {
+            self.give_up(desk, block, declined);
         }
     }
 
     fn on_opening_step(&mut self, desk: &mut Desk, check: u64, opening: Opening, step: Step) {
         match step {
-            Step::Working => drop(self.openings.insert(check, opening)),
+            Step::Uncompiled | Step::Working => drop(self.openings.insert(check, opening)),
             Step::Done(finding) => drop(opening.reply.send(Err(declined(finding)))),
             Step::Encoded(encoding) => self.open(desk, check, opening, encoding),
         }
@@ -367,6 +379,11 @@ impl Backer {
     }
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
+        let now = desk.now;
+        for (check, opening) in self.openings.extract_if(.., |_, o| now > o.came_at + LIFE_MS) {
+            desk.scheduler.remove(Owner::HandIn(check));
+            let _ = opening.reply.send(Err(Declined::TimedOut));
+        }
         let (mut over, mut lapsed) = (Vec::new(), Vec::new());
         for (&block, work) in &mut self.works {
             let header = &work.header.body;

@@ -50,7 +50,7 @@ enum Phase {
     Fetching(Box<Fetch>),
     /// With the sender of a whole bundle.
     Judging(Option<ValidatorIndex>),
-    /// After a fault of this machine, until this time.
+    /// After a fault of this machine or an eviction, until this time.
     Resting(u64),
     Recording,
 }
@@ -74,7 +74,7 @@ impl Checker {
     }
 
     /// Drops the work that is no longer owed, and starts what the budgets allow.
-    pub fn reconcile(&mut self, desk: &mut Desk, mut owed: Vec<Owed>) {
+    pub fn reconcile(&mut self, desk: &mut Desk, owed: Vec<Owed>) {
         self.jobs.retain(|block, job| {
             // A suspicion is followed up whatever becomes of the block (R8).
             let keep = job.confirming
@@ -85,7 +85,6 @@ impl Checker {
             }
             keep
         });
-        owed.sort_by_key(|owed| owed.rank);
         self.waiting.clear();
         for owed in owed {
             if let Some(job) = self.jobs.get_mut(&owed.pending.id) {
@@ -99,7 +98,12 @@ impl Checker {
     }
 
     fn begin_waiting(&mut self, desk: &mut Desk) {
-        for owed in std::mem::take(&mut self.waiting) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        // Room goes the way that the workers' time does: by urgency, among chains not ahead.
+        waiting.sort_by_cached_key(|owed| {
+            (desk.scheduler.is_ahead(owed.share, &owed.pending.header.body.chain), owed.rank)
+        });
+        for owed in waiting {
             if desk.synced() && self.has_room(desk, &owed) {
                 self.begin(desk, owed);
             } else {
@@ -120,8 +124,8 @@ impl Checker {
                     < job.phase_began_at + u64::from(header.bundle_bytes) / RAMP_BYTES_PER_MS
                     && !desk.fetched_whole(header.bundle_bytes as usize);
             }
-            // A long run takes room from its own chain only.
-            if !desk.scheduler.runs_long(job.owner()) {
+            // A slow chain takes room from itself only. The scheduler bounds its memory.
+            if !desk.scheduler.is_slow(owed.share, &header.chain) {
                 bytes += (header.bundle_bytes as usize).max(LEAST_BYTES);
             }
         }
@@ -131,7 +135,13 @@ impl Checker {
         let most_fetching = FETCHING_BYTES >> usize::from(yields);
         let small = desk.fetched_whole(owed.pending.header.body.bundle_bytes as usize);
         let wire_is_free = small || fetching < most_fetching && !ramping;
-        bytes < MOST_BYTES && wire_is_free && same_chain < MOST_OF_ONE_CHAIN
+        let header = &owed.pending.header.body;
+        let fits = if desk.scheduler.is_slow(owed.share, &header.chain) {
+            desk.scheduler.has_room_for(header.bundle_bytes)
+        } else {
+            bytes < MOST_BYTES
+        };
+        fits && wire_is_free && same_chain < MOST_OF_ONE_CHAIN
     }
 
     fn begin(&mut self, desk: &mut Desk, owed: Owed) {
@@ -204,8 +214,8 @@ impl Checker {
         self.attempts += 1;
         (job.attempt, job.phase) = (self.attempts, Phase::Judging(sender));
         let header = job.owed.pending.header.body.clone();
-        let check = desk.judge.begin(Case { header, rules: job.rules.clone(), source });
-        desk.scheduler.add(job.owner(), job.owed.share, job.owed.rank, check);
+        let case = Case { header, rules: job.rules.clone(), source };
+        desk.queue_check(job.owner(), job.owed.share, job.owed.rank, case);
         self.begin_waiting(desk);
     }
 
@@ -248,6 +258,13 @@ impl Checker {
         }
     }
 
+    /// The verdict is still owed, so the check begins again.
+    pub fn on_evicted(&mut self, desk: &Desk, owner: Owner) {
+        if let Some(job) = self.jobs.values_mut().find(|job| job.owner() == owner) {
+            job.phase = Phase::Resting(desk.now + FAULT_PAUSE_MS);
+        }
+    }
+
     pub fn on_recorded(&mut self, block: &BlockId) {
         if self.jobs.get(block).is_some_and(|job| matches!(job.phase, Phase::Recording)) {
             self.jobs.remove(block);
@@ -258,7 +275,11 @@ impl Checker {
         for job in self.jobs.values_mut() {
             match &mut job.phase {
                 Phase::Fetching(fetch) if !desk.is_starved() => fetch.on_tick(desk),
-                Phase::Resting(until) if desk.now >= *until => job.fetch(desk, Vec::new()),
+                Phase::Resting(until) if desk.now >= *until => {
+                    if desk.scheduler.has_room_for(job.owed.pending.header.body.bundle_bytes) {
+                        job.fetch(desk, Vec::new());
+                    }
+                }
                 _ => {}
             }
         }

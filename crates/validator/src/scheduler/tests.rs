@@ -1,0 +1,191 @@
+//! The scheduler, with checks whose every slice takes 25 ms of a made-up clock.
+
+use super::*;
+use crate::Finding;
+use lattice_protocol::Limits;
+use lattice_relay::testing::{chain, rules};
+
+const SLICE_MS: u64 = 25;
+const FOR_EVER: u64 = u64::MAX;
+const CAPS: Limits = Limits { fuel: 0, memory_bytes: 256 << 20, bundle_bytes: 5 << 20 };
+
+struct Lasts(u64);
+
+impl Check for Lasts {
+    fn step(&mut self) -> Step {
+        self.0 = self.0.saturating_sub(SLICE_MS);
+        if self.0 == 0 { Step::Done(Finding::WrongBundle) } else { Step::Working }
+    }
+}
+
+/// One worker. Checks are ranked in the order in which they are added.
+struct Bench {
+    scheduler: Scheduler,
+    now: u64,
+    /// Each check's share, chain and length.
+    added: Vec<(Share, usize, u64)>,
+    limits: Limits,
+    ended_at: BTreeMap<usize, u64>,
+    served_ms: BTreeMap<usize, u64>,
+}
+
+impl Bench {
+    fn new(memory_bytes: u64) -> Self {
+        Self {
+            scheduler: Scheduler::new(1, Budget::new(&CAPS, 1)),
+            now: 0,
+            added: Vec::new(),
+            limits: Limits { memory_bytes, bundle_bytes: 1000, ..CAPS },
+            ended_at: BTreeMap::new(),
+            served_ms: BTreeMap::new(),
+        }
+    }
+
+    fn add(&mut self, share: Share, of: usize, lasts_ms: u64) -> usize {
+        self.added.push((share, of, lasts_ms));
+        self.queue(self.added.len() - 1);
+        self.added.len() - 1
+    }
+
+    fn queue(&mut self, index: usize) {
+        let (share, of, lasts_ms) = self.added[index];
+        let task = Task {
+            chain: chain(of),
+            rules: Arc::new(Registered::new(rules(0))),
+            share,
+            rank: index as u64,
+            footprint: Footprint::new(&self.limits, self.limits.bundle_bytes),
+        };
+        self.scheduler.add(Owner::HandIn(index as u64), task, Box::new(Lasts(lasts_ms)));
+    }
+
+    /// Evicted checks begin again, as the checking stage has them do.
+    fn run(&mut self, for_ms: u64) {
+        for _ in 0..for_ms / SLICE_MS {
+            self.now += SLICE_MS;
+            if let Some((owner, mut check)) = self.scheduler.next_slice() {
+                assert!(self.scheduler.reserved_bytes() <= self.scheduler.budget().0);
+                let (step, index) = (check.step(), index(owner));
+                self.scheduler.sliced(owner, check, &step, SLICE_MS);
+                *self.served_ms.entry(self.added[index].1).or_default() += SLICE_MS;
+                if matches!(step, Step::Done(_)) {
+                    self.ended_at.insert(index, self.now);
+                }
+            }
+            self.scheduler.on_tick(self.now);
+            self.scheduler.take_evicted().into_iter().for_each(|owner| self.queue(index(owner)));
+        }
+    }
+
+    /// How long a new check of an honest chain takes, up to 10 s.
+    fn honest_wait(&mut self, share: Share) -> u64 {
+        let (began_at, honest) = (self.now, self.add(share, 99, 100));
+        self.run(10_000);
+        self.ended_at.get(&honest).map_or(FOR_EVER, |at| at - began_at)
+    }
+}
+
+fn index(owner: Owner) -> usize {
+    let Owner::HandIn(index) = owner else { unreachable!() };
+    index as usize
+}
+
+#[test]
+fn a_dispute_gets_half_however_long_approvals_had_the_worker() {
+    let mut bench = Bench::new(0);
+    bench.add(Share::Approval, 0, FOR_EVER);
+    bench.run(5000);
+    bench.add(Share::Dispute, 1, FOR_EVER);
+    bench.run(2000);
+    assert!((900..=1100).contains(&bench.served_ms[&1]));
+}
+
+#[test]
+fn equal_checks_end_one_by_one_in_order_of_urgency() {
+    let mut bench = Bench::new(0);
+    for _ in 0..5 {
+        let began_at = bench.now;
+        let checks: Vec<_> = (0..60).map(|n| bench.add(Share::Approval, n % 30, 100)).collect();
+        bench.run(12_000);
+        let waits = checks.iter().map(|check| bench.ended_at[check] - began_at);
+        assert!(waits.eq((1..=60).map(|place| place * 100)));
+    }
+}
+
+#[test]
+fn a_backlog_of_other_chains_does_not_delay_an_honest_check_in_any_share() {
+    for share in [Share::Backing, Share::Approval, Share::Dispute] {
+        for lasts_ms in [400, 4000, FOR_EVER] {
+            let mut bench = Bench::new(0);
+            (0..108).for_each(|n| _ = bench.add(share, n % 3, lasts_ms));
+            bench.run(5000);
+            assert_eq!(bench.honest_wait(share), 100, "{share:?} behind {lasts_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_chain_with_many_checks_gets_no_more_time_than_a_chain_with_one() {
+    let mut bench = Bench::new(0);
+    (0..200).for_each(|_| _ = bench.add(Share::Backing, 0, 400));
+    bench.run(20_000);
+    bench.served_ms.clear();
+    bench.add(Share::Backing, 1, FOR_EVER);
+    bench.run(20_000);
+    assert!((9_000..=11_000).contains(&bench.served_ms[&1]), "{:?}", bench.served_ms);
+}
+
+#[test]
+fn a_check_that_is_removed_while_it_runs_is_still_paid_for() {
+    let mut bench = Bench::new(64 << 20);
+    bench.add(Share::Backing, 0, FOR_EVER);
+    let (owner, check) = bench.scheduler.next_slice().unwrap();
+    bench.scheduler.remove(owner);
+    assert!(bench.scheduler.reserved_bytes() > 64 << 20);
+    assert_eq!(bench.scheduler.sliced(owner, check, &Step::Working, 2 * LEAD_MS), None);
+    assert!(bench.scheduler.is_ahead(Share::Backing, &chain(0)));
+    assert_eq!(bench.scheduler.reserved_bytes(), 0);
+}
+
+#[test]
+fn endless_runs_of_the_largest_size_cannot_hold_the_memory_against_an_honest_chain() {
+    let mut bench = Bench::new(CAPS.memory_bytes);
+    (0..24).for_each(|n| _ = bench.add(Share::Approval, n % 6, FOR_EVER));
+    bench.run(10_000);
+    for _ in 0..20 {
+        assert!(bench.honest_wait(Share::Approval) <= 2 * LEAD_MS + 200);
+    }
+}
+
+#[test]
+fn slow_checks_that_evict_each_other_all_end() {
+    let mut bench = Bench::new(CAPS.memory_bytes);
+    (0..8).for_each(|n| _ = bench.add(Share::Approval, n, 5000));
+    bench.run(3 * 8 * 5000);
+    assert_eq!(bench.ended_at.len(), 8);
+}
+
+#[test]
+fn too_many_bundles_cost_the_chain_that_holds_most() {
+    let mut bench = Bench::new(0);
+    bench.limits.bundle_bytes = CAPS.bundle_bytes;
+    (0..100).for_each(|_| _ = bench.add(Share::Backing, 0, 100));
+    let honest = bench.add(Share::Backing, 1, 100);
+    let evicted = bench.scheduler.take_evicted();
+    assert!(evicted.len() > 50 && !evicted.contains(&Owner::HandIn(honest as u64)));
+    assert!(bench.scheduler.has_room_for(0));
+}
+
+#[test]
+fn a_check_that_waits_for_the_compiler_holds_no_worker_and_no_memory_for_its_run() {
+    let mut bench = Bench::new(64 << 20);
+    let waiting = bench.add(Share::Backing, 0, 100);
+    let (owner, check) = bench.scheduler.next_slice().unwrap();
+    bench.scheduler.sliced(owner, check, &Step::Uncompiled, 0);
+    assert_eq!(bench.scheduler.reserved_bytes(), 1000);
+    assert_eq!(bench.honest_wait(Share::Backing), 100);
+    assert!(!bench.ended_at.contains_key(&waiting));
+    bench.scheduler.on_compiled(&Registered::new(rules(0)));
+    bench.run(100);
+    assert!(bench.ended_at.contains_key(&waiting));
+}
