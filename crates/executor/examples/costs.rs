@@ -1,10 +1,10 @@
-//! How well fuel and the compile estimate track time, for ordinary and for hostile modules:
+//! How well the compile estimate tracks time, for ordinary and for hostile modules:
 //! `cargo run --release -p lattice-executor --example costs`.
 
 use std::time::Instant;
 
 use bytes::Bytes;
-use lattice_executor::{Executor, Invalid, Limits, Outcome, admit, toy};
+use lattice_executor::{Executor, Limits, admit, toy};
 
 const LIMITS: Limits = Limits { fuel: 200_000_000, memory_bytes: 64 << 20 };
 
@@ -35,33 +35,6 @@ fn time_the_toy(executor: &Executor) {
         let mut times = [(); 41].map(|()| ms(|| program.run([0; 32], bundle.clone())));
         times.sort_by(f64::total_cmp);
         println!("toy: {len} bytes in {:.3} ms", times[20]);
-    }
-}
-
-fn burn_fuel(executor: &Executor) {
-    let scatter = "(local.set 0 (i32.const 0)) (loop
-        (i32.store (local.get 0) (i32.and (i32.const 0x3ffffc0)
-          (i32.add (i32.mul (local.get 0) (i32.const 1664525)) (i32.const 0x1234540))))
-        (br_if 0 (i32.lt_u (local.tee 0 (i32.add (local.get 0) (i32.const 64)))
-                           (i32.const 0x4000000))))
-        (local.set 0 (i32.const 0))";
-    let chase = format!("local.get 0 {} local.set 0", "i32.load ".repeat(16));
-    let mix = "(local.set 0 (i32.xor (i32.mul (local.get 0) (i32.const 77)) (local.get 2)))";
-    let copy = "(memory.copy (i32.const 0) (i32.const 0x2000000) (i32.const 0x2000000))";
-    for (name, first, repeated) in [
-        ("arithmetic", "", mix),
-        ("division", "", "(local.set 0 (i32.div_u (local.get 0) (local.get 2)))"),
-        ("calls", "", "(call $f)"),
-        ("short memory.fill", "", "(memory.fill (i32.const 0) (local.get 0) (local.get 2))"),
-        ("long memory.copy", "", copy),
-        ("memory.grow", "", "(drop (memory.grow (i32.const 0)))"),
-        ("pointer chase", scatter, &chase),
-    ] {
-        let wasm = rules("(func $f)", &format!("{first} (loop {repeated} (br 0))"));
-        let program = executor.compile(&wasm, LIMITS).unwrap();
-        let out_of_fuel = Ok(Outcome::Invalid(Invalid::OutOfFuel));
-        let time = ms(|| assert_eq!(program.run([0; 32], "x".into()), out_of_fuel));
-        println!("{name:>20}: {:6.2} million fuel a ms", LIMITS.fuel as f64 / time / 1e6);
     }
 }
 
@@ -130,22 +103,89 @@ fn compile_the_worst(executor: &Executor) {
         let function = |n| format!("(func (param i32) {})", body(n));
         let small = name == "small functions";
         let n = if small { 1 } else { largest(|n| rules(&function(n), "")) };
-        let module = |copies| rules(&function(n).repeat(copies), "");
-        let copies = largest(module);
-        let wasm = module(copies);
-        let admitting = ms(|| admit(&wasm, LIMITS));
-        let compiling = ms(|| executor.compile(&wasm, LIMITS).unwrap());
-        println!(
-            "{name:>20}: {copies:5} functions of {n:6}, {:7} bytes: admitted in {admitting:5.1} \
-             ms, compiled in {compiling:6.0} ms",
-            wasm.len()
-        );
+        report(executor, name, |copies| rules(&function(n).repeat(copies), ""));
     }
+}
+
+/// Shapes that move many values with few instructions.
+fn compile_the_widest(executor: &Executor) {
+    let (half, all) = ("v128 ".repeat(32), "v128 ".repeat(64));
+    let items = format!(
+        "(type $p (func (param {half}) (result {half}))) (func $pass (type $p) unreachable)
+         (func $give (result {all}) unreachable) (func $take (param {all}))"
+    );
+    let get = each(32, &|i| format!("local.get {i} "));
+    let test = "i32.const 0 i32.load";
+    let shapes: [(&str, &dyn Fn(usize) -> String); 6] = [
+        ("wide calls", &|n| "call $give call $take ".repeat(n)),
+        ("wide indirect calls", &|n| format!("{test} call_indirect (type $p) ").repeat(n)),
+        ("wide branches", &|n| format!("{test} br_if 0 ").repeat(n)),
+        ("wide ifs", &|n| format!("{test} if (type $p) call $pass end ").repeat(n)),
+        ("wide loops", &|n| format!("loop (type $p) call $pass {test} br_if 0 end ").repeat(n)),
+        ("wide branch table", &|n| {
+            let targets = each(n, &|i| format!("{i} "));
+            let (open, close) = ("block (type $p) ".repeat(n), "end ".repeat(n));
+            format!("{open} {test} br_table {targets} {close}")
+        }),
+    ];
+    for (name, body) in shapes {
+        let function = |n| format!("(func (type $p) {get} {})", body(n));
+        let module = |n, copies| rules(&(items.clone() + &function(n).repeat(copies)), "");
+        let n = largest(|n| module(n, 1));
+        report(executor, name, |copies| module(n, copies));
+        report(executor, "the same, short", |copies| module(n / 16 + 1, copies));
+    }
+}
+
+/// Shapes whose cost is not in their instructions.
+fn compile_the_rest(executor: &Executor) {
+    let mixed = |i: usize| each(64, &|bit| ["v128 ", "i64 "][i >> (bit % 16) & 1].into());
+    let sum = "i32.const 1 i32.add ".repeat(8);
+    let shapes: [(&str, &dyn Fn(usize) -> String); 8] = [
+        ("unused locals", &|_| format!("(func (local {}))", "i32 ".repeat(49_000))),
+        ("signatures", &|i| format!("(type (func (param {})))", mixed(i))),
+        ("functions in tables", &|i| {
+            let four = each(4, &|j| format!("(func $f{i}_{j} (param {}))", mixed(0)));
+            format!("{four} (elem func {})", each(4, &|j| format!("$f{i}_{j} ")))
+        }),
+        ("results in tables", &|i| {
+            let one = |j| format!("(func $f{i}_{j} (result {}) unreachable)", mixed(0));
+            format!("{} (elem func {})", each(4, &one), each(4, &|j| format!("$f{i}_{j} ")))
+        }),
+        ("globals", &|_| format!("(global (mut i32) i32.const 0 {sum})")),
+        ("data segments", &|_| format!(r#"(data (offset i32.const 0 {sum}) "x")"#)),
+        ("element segments", &|_| format!("(elem (offset i32.const 0 {sum}) func 0 1 0 1)")),
+        ("all segments", &|_| {
+            let elements = format!("(elem (offset i32.const 0 {sum}) func 0 1 0 1)");
+            format!(r#"{elements} (data (offset i32.const 0 {sum}) "x")"#)
+        }),
+    ];
+    for (name, item) in shapes {
+        report(executor, name, |n| rules(&each(n, item), ""));
+    }
+}
+
+/// Compiles the largest module of one shape that is admitted.
+fn report(executor: &Executor, name: &str, module: impl Fn(usize) -> Vec<u8>) {
+    let copies = largest(&module);
+    let wasm = module(copies);
+    let admitting = ms(|| admit(&wasm, LIMITS));
+    let mut code_bytes = 0;
+    let compiling = ms(|| code_bytes = executor.compile(&wasm, LIMITS).unwrap().bytes());
+    println!(
+        "{name:>20}: {copies:5} copies, {:7} bytes: admitted in {admitting:5.1} ms, compiled in \
+         {compiling:6.0} ms to {code_bytes:8} bytes",
+        wasm.len()
+    );
 }
 
 fn main() {
     let executor = Executor::new();
     time_the_toy(&executor);
-    burn_fuel(&executor);
-    compile_the_worst(&executor);
+    std::thread::scope(|scope| {
+        for shapes in [compile_the_worst, compile_the_widest, compile_the_rest] {
+            let executor = &executor;
+            scope.spawn(move || shapes(executor));
+        }
+    });
 }

@@ -2,12 +2,13 @@
 
 use wasmparser::types::{EntityType, TypesRef};
 use wasmparser::{
-    BinaryReaderError, ElementItems, FuncValidatorAllocations, Parser, Payload, ValType,
-    ValidPayload, Validator, WasmFeatures,
+    BinaryReaderError, DataKind, ElementItems, ElementKind, FuncValidatorAllocations, Parser,
+    Payload, ValType, ValidPayload, Validator, WasmFeatures,
 };
 
 use crate::Limits;
-use crate::frame::Frame;
+use crate::chase::Flows;
+use crate::frame::{Frame, WORK_PER_VALUE};
 use crate::growth::MAX_TABLE_ELEMENTS;
 use crate::instrument::RESERVED_PREFIX;
 
@@ -20,6 +21,7 @@ const MAX_MODULE_COST: u64 = 2_000_000;
 const MAX_ITEMS: u64 = 1_000;
 const MAX_TABLES: u64 = 4;
 const MAX_SIGNATURE_VALUES: u64 = 64;
+const MAX_EXPRESSION_BYTES: u64 = 32;
 const PAGE_BYTES: u64 = 65_536;
 
 /// WebAssembly 2.0 without `externref`, plus extended constants. All of it is deterministic once
@@ -79,11 +81,15 @@ pub fn to_binary(wasm_or_wat: &[u8]) -> Result<Vec<u8>, Refused> {
 /// # Errors
 /// Gives the reason for refusing it.
 pub fn admit(wasm: &[u8], limits: Limits) -> Result<(), Refused> {
-    survey(wasm, limits).map(drop)
+    survey(wasm, limits, None).map(drop)
 }
 
 /// Admits a module, and returns the measurements of each of its functions.
-pub(crate) fn survey(wasm: &[u8], limits: Limits) -> Result<Vec<Frame>, Refused> {
+pub(crate) fn survey(
+    wasm: &[u8],
+    limits: Limits,
+    mut flows: Option<&mut Flows>,
+) -> Result<Vec<Frame>, Refused> {
     at_most("bytes", wasm.len() as u64, MAX_MODULE_BYTES as u64)?;
     let mut validator = Validator::new_with_features(FEATURES);
     let mut parser = Parser::new(0);
@@ -94,10 +100,12 @@ pub(crate) fn survey(wasm: &[u8], limits: Limits) -> Result<Vec<Frame>, Refused>
     for payload in parser.parse_all(wasm) {
         let payload = payload?;
         check_section(&payload, limits)?;
+        cost += cost_beside_code(&payload)?;
+        affordable(|| "the module".into(), cost, MAX_MODULE_COST)?;
         match validator.payload(&payload)? {
             ValidPayload::Func(function, body) => {
                 let mut function = function.into_validator(allocations);
-                let frame = Frame::measure(&mut function, &body)?;
+                let frame = Frame::measure(&mut function, &body, flows.as_deref_mut())?;
                 allocations = function.into_allocations();
                 cost += frame.compile_cost();
                 let name = || format!("function {}", frames.len());
@@ -154,6 +162,43 @@ fn check_section(payload: &Payload<'_>, limits: Limits) -> Result<(), Refused> {
         _ => {}
     }
     Ok(())
+}
+
+/// The compiler makes a trampoline for each signature, and turns the initial values of globals,
+/// tables and memory into one more function.
+fn cost_beside_code(payload: &Payload<'_>) -> Result<u64, Refused> {
+    let mut expressions = Vec::new();
+    match payload {
+        Payload::TypeSection(types) => {
+            let bytes = types.range().len() as u64;
+            return Ok(64 * u64::from(types.count()) + 2 * WORK_PER_VALUE * bytes);
+        }
+        Payload::GlobalSection(globals) => {
+            for global in globals.clone() {
+                expressions.push(global?.init_expr);
+            }
+        }
+        Payload::DataSection(segments) => {
+            for segment in segments.clone() {
+                if let DataKind::Active { offset_expr, .. } = segment?.kind {
+                    expressions.push(offset_expr);
+                }
+            }
+        }
+        Payload::ElementSection(segments) => {
+            for segment in segments.clone() {
+                if let ElementKind::Active { offset_expr, .. } = segment?.kind {
+                    expressions.push(offset_expr);
+                }
+            }
+        }
+        _ => {}
+    }
+    for expression in &expressions {
+        let bytes = expression.get_binary_reader().bytes_remaining() as u64;
+        at_most("bytes in a constant expression", bytes, MAX_EXPRESSION_BYTES)?;
+    }
+    Ok(128 * expressions.len() as u64)
 }
 
 fn check_exports(types: TypesRef<'_>) -> Result<(), Refused> {

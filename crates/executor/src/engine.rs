@@ -3,6 +3,7 @@
 use wasmparser::WasmFeatures;
 use wasmtime::{Config, Engine, Module};
 
+use crate::chase::Flows;
 use crate::{Fault, Limits, admit, frame, instrument, prices};
 
 /// Compiles rules. Clones share one engine.
@@ -43,8 +44,10 @@ impl Executor {
     /// # Errors
     /// If the module would not be admitted, or this machine cannot compile it.
     pub fn compile(&self, wasm: &[u8], limits: Limits) -> Result<Program, Fault> {
-        let frames = admit::survey(wasm, limits).map_err(Fault::new)?;
-        let guarded = instrument::limit_stack(wasm, &frames).map_err(Fault::new)?;
+        let mut flows = Flows::new();
+        let frames = admit::survey(wasm, limits, Some(&mut flows)).map_err(Fault::new)?;
+        let guarded = instrument::rewrite(wasm, &frames, &flows.chased_loads());
+        let guarded = guarded.map_err(Fault::new)?;
         let module = Module::from_binary(&self.engine, &guarded).map_err(Fault::new)?;
         Ok(Program { module, limits })
     }

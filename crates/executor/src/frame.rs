@@ -4,6 +4,9 @@
 
 use wasmparser::{BinaryReaderError, FuncValidator, FunctionBody, Operator, ValidatorResources};
 
+use crate::chase::{Flows, Instruction, is_load};
+use crate::prices::VALUES_PER_SURCHARGE;
+
 /// The slots that the frames of all unfinished calls may take together.
 pub(crate) const STACK_SLOTS: u32 = 1 << 20;
 
@@ -16,6 +19,11 @@ const SLOTS_PER_CALL: u64 = 16;
 /// Keeps the sums far from overflow. Such nesting is unaffordable long before this.
 const MAX_COUNTED_DEPTH: usize = 1_000;
 
+/// The compiler's work for each value that a signature, a call or a branch carries.
+pub(crate) const WORK_PER_VALUE: u64 = 4;
+/// The work of a call or a branch already allows for this many.
+const FREE_VALUES: u32 = 3;
+
 /// One function's measurements.
 #[derive(Debug, Default)]
 pub(crate) struct Frame {
@@ -23,6 +31,8 @@ pub(crate) struct Frame {
     pub locals: u32,
     /// Whether it calls anything.
     pub calls: bool,
+    /// The offsets of calls and branches that move many values, each with its surcharges.
+    pub wide: Vec<(usize, u32)>,
     work: u64,
     open_loops: Vec<u32>,
     computed_values: u64,
@@ -32,18 +42,32 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
-    /// Validates a function, and measures it on the way.
+    /// Validates a function, and measures it on the way. Only compiling needs `flows`.
     pub fn measure(
         validator: &mut FuncValidator<ValidatorResources>,
         body: &FunctionBody<'_>,
+        mut flows: Option<&mut Flows>,
     ) -> Result<Self, BinaryReaderError> {
+        let parameters = validator.len_locals();
+        if let Some(flows) = &mut flows {
+            flows.enter(validator.index(), parameters);
+        }
         validator.read_locals(&mut body.get_binary_reader())?;
         let mut frame = Self { locals: validator.len_locals(), ..Self::default() };
+        frame.work += u64::from(parameters) * WORK_PER_VALUE;
         let mut reader = body.get_operators_reader()?;
         while !reader.eof() {
             let (operator, offset) = reader.read_with_offset()?;
+            let (taken, given) = operator.operator_arity(&*validator).unwrap_or_default();
             validator.op(offset, &operator)?;
-            frame.count(&operator, body.as_bytes()[offset - body.range().start]);
+            let code = &body.as_bytes()[offset - body.range().start..];
+            frame.count(&operator, code[0], taken + given);
+            frame.surcharge(&operator, offset, taken + given);
+            if let Some(flows) = &mut flows {
+                let (operator, ends_function) = (&operator, reader.eof());
+                let at = Instruction { operator, offset, is_load: is_load(code), ends_function };
+                flows.follow(&at, taken as usize, validator.operand_stack_height() as usize);
+            }
             frame.nest(&operator, validator.control_stack_height());
             let height = u64::from(validator.operand_stack_height());
             frame.tallest_operand_stack = frame.tallest_operand_stack.max(height);
@@ -52,7 +76,8 @@ impl Frame {
         Ok(frame)
     }
 
-    fn count(&mut self, operator: &Operator<'_>, opcode: u8) {
+    /// `moved` is how many operands it takes and gives.
+    fn count(&mut self, operator: &Operator<'_>, opcode: u8, moved: u32) {
         use Operator::*;
         // The work of compiling it, the branches that it becomes, and the values that it computes.
         let (work, branches, values) = match operator {
@@ -83,12 +108,25 @@ impl Frame {
                 _ => (24, 0, 1),
             },
         };
+        // Each value that a call or a branch carries is an instruction to the compiler, on each way.
+        let ways = match operator {
+            BrTable { .. } => branches,
+            _ => u64::from(carries_values(operator)),
+        };
+        let carried = ways * u64::from(moved.saturating_sub(FREE_VALUES));
+        let work = work + carried * WORK_PER_VALUE;
         // The optimiser goes over a loop's body again for each loop around it.
         let depth = self.open_loops.len().min(MAX_COUNTED_DEPTH) as u64;
         self.work += work + work * depth * depth / 64;
         self.branches += branches;
-        self.computed_values += values;
+        self.computed_values += values + carried;
         self.calls |= matches!(operator, Call { .. } | CallIndirect { .. });
+    }
+
+    fn surcharge(&mut self, operator: &Operator<'_>, offset: usize, moved: u32) {
+        if carries_values(operator) && moved >= VALUES_PER_SURCHARGE {
+            self.wide.push((offset, moved / VALUES_PER_SURCHARGE));
+        }
     }
 
     /// Follows how deeply loops are nested, given the height of the control stack.
@@ -111,10 +149,17 @@ impl Frame {
         // Some passes are quadratic. This also keeps `br_table` within the compiler's own limit.
         let tangle = (self.branches.saturating_mul(self.branches) / 128)
             + self.variables() * (1 + self.branches) / 16;
-        64 + self.work + tangle
+        64 + self.variables() + self.work + tangle
     }
 
     fn variables(&self) -> u64 {
         u64::from(self.locals) + self.tallest_operand_stack
     }
+}
+
+fn carries_values(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    matches!(operator, Call { .. } | CallIndirect { .. } | Return)
+        || matches!(operator, Br { .. } | BrIf { .. } | BrTable { .. })
+        || matches!(operator, Block { .. } | Loop { .. } | If { .. } | Else | End)
 }

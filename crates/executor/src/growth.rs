@@ -5,7 +5,7 @@ use wasmtime::{Error, ResourceLimiter, Result};
 pub(crate) const MAX_TABLE_ELEMENTS: u64 = 4_096;
 
 pub(crate) struct Growth {
-    memory_bytes: u64,
+    pub memory_bytes: u64,
     /// Whether the module has asked for more memory than its limit.
     pub refused_memory: bool,
 }

@@ -5,6 +5,11 @@
 //! Before each call it puts the sum back in the global. So nothing has to be undone on the way
 //! out, and a function that calls nothing is left as it is: the native stack has room for one more
 //! frame. The module was validated before the global and the local existed, so it cannot name them.
+//!
+//! It also puts `nop`s before the instructions that cost more than their kind usually does. A `nop`
+//! has a price and compiles to nothing, so a surcharge slows no run down.
+
+use std::collections::BTreeSet;
 
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, Encode, ExportKind, GlobalType, InstructionSink, Module,
@@ -13,6 +18,7 @@ use wasm_encoder::{
 use wasmparser::{BinaryReader, BinaryReaderError, FunctionBody, Operator, Parser, Payload};
 
 use crate::frame::{Frame, STACK_SLOTS};
+use crate::prices::CHASE_SURCHARGES;
 
 pub(crate) const RESERVED_PREFIX: &str = "lattice:";
 /// The global, exported so that an overflow can be told from other traps.
@@ -22,8 +28,8 @@ pub(crate) const START_EXPORT: &str = "lattice:start";
 
 type Result<T> = std::result::Result<T, BinaryReaderError>;
 
-/// Takes an admitted module and its frames. Custom sections are dropped.
-pub(crate) fn limit_stack(wasm: &[u8], frames: &[Frame]) -> Result<Vec<u8>> {
+/// Takes an admitted module with its frames and the offsets of its chased loads. Custom sections are dropped.
+pub(crate) fn rewrite(wasm: &[u8], frames: &[Frame], chased: &BTreeSet<usize>) -> Result<Vec<u8>> {
     let payloads = Parser::new(0).parse_all(wasm).collect::<Result<Vec<_>>>()?;
     let (mut stack, mut globals, mut start) = (0, &[0][..], None);
     let mut bodies = Vec::new();
@@ -54,7 +60,7 @@ pub(crate) fn limit_stack(wasm: &[u8], frames: &[Frame]) -> Result<Vec<u8>> {
             Payload::CodeSectionStart { .. } => {
                 let mut code = CodeSection::new();
                 for (body, frame) in bodies.iter().zip(frames) {
-                    code.raw(&guarded(wasm, body, frame, stack)?);
+                    code.raw(&rewritten(wasm, body, frame, stack, chased)?);
                 }
                 module.section(&code);
             }
@@ -68,18 +74,49 @@ pub(crate) fn limit_stack(wasm: &[u8], frames: &[Frame]) -> Result<Vec<u8>> {
     Ok(module.finish())
 }
 
-fn guarded(wasm: &[u8], body: &FunctionBody<'_>, frame: &Frame, stack: u32) -> Result<Vec<u8>> {
-    if !frame.calls {
-        return Ok(body.as_bytes().to_vec());
-    }
+fn rewritten(
+    wasm: &[u8],
+    body: &FunctionBody<'_>,
+    frame: &Frame,
+    stack: u32,
+    chased: &BTreeSet<usize>,
+) -> Result<Vec<u8>> {
     let mut reader = body.get_operators_reader()?;
     let mut copied = reader.original_position();
-    let mut one_local = vec![1];
-    ValType::I32.encode(&mut one_local);
-    let mut out = appended(&wasm[body.range().start..copied], &[one_local])?;
+    let mut out = wasm[body.range().start..copied].to_vec();
+    if frame.calls {
+        let mut one_local = vec![1];
+        ValType::I32.encode(&mut one_local);
+        out = appended(&out, &[one_local])?;
+        count_frame(&mut out, frame, stack);
+    }
+    let mut wide = frame.wide.iter().peekable();
+    while !reader.eof() {
+        let (operator, offset) = reader.read_with_offset()?;
+        out.extend_from_slice(&wasm[copied..offset]);
+        copied = offset;
+        let mut code = InstructionSink::new(&mut out);
+        let surcharges = match wide.next_if(|(at, _)| *at == offset) {
+            Some(&(_, surcharges)) => surcharges,
+            None if chased.contains(&offset) => CHASE_SURCHARGES,
+            None => 0,
+        };
+        for _ in 0..surcharges {
+            code.nop();
+        }
+        if matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. }) {
+            code.local_get(frame.locals).global_set(stack);
+        }
+    }
+    out.extend_from_slice(&wasm[copied..body.range().end]);
+    Ok(out)
+}
+
+/// Adds a function's frame to its callers', and traps if that is over the limit.
+fn count_frame(out: &mut Vec<u8>, frame: &Frame, stack: u32) {
     let sum = frame.locals;
     // Admission bounds a frame far below 2³¹ slots, so the sum cannot wrap.
-    InstructionSink::new(&mut out)
+    InstructionSink::new(out)
         .global_get(stack)
         .i32_const(frame.slots() as i32)
         .i32_add()
@@ -91,16 +128,6 @@ fn guarded(wasm: &[u8], body: &FunctionBody<'_>, frame: &Frame, stack: u32) -> R
         .global_set(stack)
         .unreachable()
         .end();
-    while !reader.eof() {
-        let (operator, offset) = reader.read_with_offset()?;
-        if matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. }) {
-            out.extend_from_slice(&wasm[copied..offset]);
-            copied = offset;
-            InstructionSink::new(&mut out).local_get(sum).global_set(stack);
-        }
-    }
-    out.extend_from_slice(&wasm[copied..body.range().end]);
-    Ok(out)
 }
 
 /// An encoded vector with more encoded items at its end.

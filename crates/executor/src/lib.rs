@@ -27,6 +27,7 @@
 #![warn(missing_docs)]
 
 mod admit;
+mod chase;
 mod engine;
 mod frame;
 mod growth;

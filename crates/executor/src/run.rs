@@ -11,7 +11,7 @@ use crate::growth::Growth;
 use crate::instrument::{STACK_EXPORT, START_EXPORT};
 use crate::{Fault, Invalid, Outcome, Program};
 
-/// The fuel in one [`Run::step`]: about 10 ms of ordinary work, but over 2 s of nothing but cache
+/// The fuel in one [`Run::step`]: about 10 ms of ordinary work, but 200 ms of nothing but cache
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
 pub const SLICE_FUEL: u64 = 50_000_000;
 
@@ -124,6 +124,17 @@ fn prefault(room: &mut [u8]) {
     }
 }
 
+/// Asks for huge pages, under which a cache miss needs no walk of the page tables as well. The
+/// start of the memory is left out, so that small runs stay cheap. Only a hint.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn prefer_huge_pages(memory: *mut u8, most_bytes: u64) {
+    const SMALL_BYTES: usize = 8 << 20;
+    let length = (most_bytes.min(1 << 32) as usize).saturating_sub(SMALL_BYTES);
+    // SAFETY: the engine reserves 4 GiB for each memory, and this advice changes no contents.
+    unsafe { libc::madvise(memory.wrapping_add(SMALL_BYTES).cast(), length, libc::MADV_HUGEPAGE) };
+}
+
 /// An instance, seen through the interface of rules.
 struct Guest<'a> {
     store: &'a mut Store<Growth>,
@@ -136,6 +147,8 @@ impl<'a> Guest<'a> {
     fn new(store: &'a mut Store<Growth>, instance: Instance) -> Self {
         let memory = instance.get_memory(&mut *store, "memory").expect("admission checked it");
         let stack = instance.get_global(&mut *store, STACK_EXPORT).expect("compiling added it");
+        #[cfg(target_os = "linux")]
+        prefer_huge_pages(memory.data_ptr(&*store), store.data().memory_bytes);
         Self { store, instance, memory, stack }
     }
 

@@ -13,9 +13,13 @@ const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The toy's rules as a binary module. Each variant is another module, and gives other heads.
 pub fn module(variant: u64) -> Vec<u8> {
+    wat::parse_str(source(variant)).expect("the toy's source is well formed")
+}
+
+/// The text of [`module`].
+pub fn source(variant: u64) -> String {
     let declaration = |variant| format!("(global $variant i64 (i64.const {variant}))");
-    let text = SOURCE.replace(&declaration(0), &declaration(variant));
-    wat::parse_str(text).expect("the toy's source is well formed")
+    SOURCE.replace(&declaration(0), &declaration(variant))
 }
 
 /// Writes a block's cost into its bundle. A bundle of under four bytes gets the most that fits.

@@ -105,3 +105,23 @@ fn whatever_is_admitted_compiles_and_runs_to_a_verdict() {
     }
     assert!(admitted > 100, "only {admitted} mutants were admitted");
 }
+
+/// Each of these took many seconds to compile when a call or a branch had one price.
+#[test]
+fn values_that_calls_and_branches_carry_count_as_work_for_the_compiler() {
+    let all = "v128 ".repeat(64);
+    let ends = format!("(func $give (result {all}) unreachable) (func $take (param {all}))");
+    let calls = format!("(func {})", "call $give call $take ".repeat(60));
+    let branches = "i32.const 0 i32.load br_if 0 ".repeat(1_000);
+    let branches = format!("(func (result {all}) call $give {branches})");
+    for functions in [calls.repeat(770), branches.repeat(50)] {
+        let refused = with(&format!("{ends} {functions}")).unwrap_err().to_string();
+        assert!(refused.contains("too costly to compile") && refused.contains("the limit is"));
+    }
+}
+
+#[test]
+fn long_constant_expressions_are_refused() {
+    let global = format!("(global i32 i32.const 0 {})", "i32.const 1 i32.add ".repeat(100_000));
+    assert!(matches!(with(&global), Err(Refused::TooLarge { .. })));
+}

@@ -84,7 +84,7 @@ fn the_fuel_limit_is_exact() {
     );
     let with = |fuel| run_with(&compile(&text, Limits { fuel, ..LIMITS }), 0);
     let needed = fuel(with(u64::MAX));
-    assert_eq!(needed, 7 * 1_000 + 12, "a change to the prices changes verdicts");
+    assert_eq!(needed, 7 * 1_000 + 13, "a change to the prices changes verdicts");
     assert_eq!(fuel(with(needed)), needed);
     for short in [needed - 1, needed - 2, 0] {
         assert_eq!(with(short), Outcome::Invalid(Invalid::OutOfFuel));
