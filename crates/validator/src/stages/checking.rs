@@ -273,13 +273,10 @@ impl Checker {
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
         for job in self.jobs.values_mut() {
+            let fits = desk.scheduler.has_room_for(job.owed.pending.header.body.bundle_bytes);
             match &mut job.phase {
                 Phase::Fetching(fetch) if !desk.is_starved() => fetch.on_tick(desk),
-                Phase::Resting(until) if desk.now >= *until => {
-                    if desk.scheduler.has_room_for(job.owed.pending.header.body.bundle_bytes) {
-                        job.fetch(desk, Vec::new());
-                    }
-                }
+                Phase::Resting(until) if desk.now >= *until && fits => job.fetch(desk, Vec::new()),
                 _ => {}
             }
         }
