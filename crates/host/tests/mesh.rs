@@ -221,7 +221,7 @@ fn strangers_that_hold_sockets_open_or_send_junk_keep_nobody_out() {
         let mut strangers = Vec::new();
         for n in 0..400 {
             let mut stranger = TcpStream::connect(addresses[1]).await.unwrap();
-            let junk = [&b"LRM2\0\0"[..], &message(200)].concat();
+            let junk = [&b"LRM1\0\0"[..], &message(200)].concat();
             stranger.write_all(&junk[..[0, 6, 50, 206][n % 4]]).await.unwrap();
             strangers.push(stranger);
         }
