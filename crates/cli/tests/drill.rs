@@ -116,6 +116,17 @@ fn a_drill_imposes_its_links_and_its_retention() {
 }
 
 #[test]
+fn strangers_flood_a_drill_and_every_block_becomes_final() {
+    let dir = tempfile::tempdir().unwrap();
+    let strangers = "[strangers]\nvictims = 1\ncalls_per_s = 500\npolls_per_s = 500";
+    fs::write(dir.path().join("s.toml"), format!("{NETWORK}{strangers}")).unwrap();
+    let mut drill = lattice(dir.path(), "drill s.toml --dir disks --report report.json");
+    let said = expect(drill.output().unwrap(), true);
+    assert!(said.contains("strangers opened") && !said.contains("opened 0 "), "{said}");
+    assert_eq!(json(dir.path().join("report.json"))["blocks"]["final"], 6);
+}
+
+#[test]
 fn two_hosts_play_one_drill() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();

@@ -30,6 +30,7 @@ pub struct Scenario {
     /// How long saved blocks are kept, in place of 24 hours.
     pub retention_s: Option<f64>,
     pub network: Option<Links>,
+    pub strangers: Option<Strangers>,
     #[serde(default)]
     pub chains: Vec<Chains>,
     #[serde(default)]
@@ -48,6 +49,19 @@ pub struct Links {
     pub round_trip_ms: f64,
     /// Each way, for all its traffic, with the packets' headers.
     pub mbit_s: Option<f64>,
+}
+
+/// Callers with no key. The rates are for each victim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Strangers {
+    /// How many of each host's honest validators they flood.
+    pub victims: usize,
+    pub from_s: f64,
+    /// Empty connections to the mesh's port.
+    pub calls_per_s: u32,
+    /// Long polls, each on a connection of its own.
+    pub polls_per_s: u32,
 }
 
 /// Some chains that are alike.
@@ -159,6 +173,8 @@ impl Scenario {
         let retention = self.retention_s.is_none_or(|kept| is_time(kept) && kept >= 1.0);
         require(retention, "retention_s must be from 1 to a day")?;
         self.network.iter().try_for_each(Links::check)?;
+        let floods = self.strangers.is_none_or(|them| them.victims > 0 && is_time(them.from_s));
+        require(floods, "strangers need victims, and from_s must be a time in seconds")?;
         for group in &self.adversaries {
             require(is_time(group.from_s), "from_s must be a time in seconds")?;
             require(!group.behaviours.is_empty(), "adversaries need a behaviour")?;

@@ -8,6 +8,7 @@ mod inspect;
 mod network;
 mod probe;
 mod rebuild;
+mod strangers;
 
 pub(crate) use clock::{Clock, unix_ms};
 pub use hosts::Hosts;
@@ -114,6 +115,9 @@ impl Run {
         });
         for validator in stage.net.honest() {
             self.chores.spawn(faults::afflict(stage.clone(), validator));
+        }
+        if let Some(strangers) = self.scenario.strangers {
+            self.chores.spawn(strangers::harass(stage.clone(), strangers));
         }
         let mut inspector = Inspector::new(&stage.net);
         let ((costs, load), ended_ms) = tokio::select! {
