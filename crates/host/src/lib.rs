@@ -9,7 +9,7 @@ pub mod sockets;
 mod workers;
 
 pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
-pub use workers::{Job, Threads, Urgency, Workers, run};
+pub use workers::{Job, Staged, Threads, Urgency, Workers, run};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use rand_core::CryptoRng;

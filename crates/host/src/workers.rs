@@ -20,9 +20,17 @@ pub enum Urgency {
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
+/// A job that does its work, and returns the small job that hands over the result.
+pub type Staged = Box<dyn FnOnce() -> Job + Send>;
+
 /// Runs jobs in the order given. Callers bound how many they have under way.
 pub trait Workers: Send + Sync + 'static {
     fn submit(&self, urgency: Urgency, job: Job);
+
+    /// Does both stages in a row. Only simulated workers let time pass between them.
+    fn submit_staged(&self, urgency: Urgency, job: Staged) {
+        self.submit(urgency, Box::new(move || job()()));
+    }
 
     /// How many [`Urgency::Check`] jobs run at once.
     fn checkers(&self) -> usize;
@@ -35,7 +43,11 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     work: W,
 ) -> impl Future<Output = Option<T>> + Send + use<T, W> {
     let (done, result) = oneshot::channel();
-    workers.submit(urgency, Box::new(move || drop(done.send(work()))));
+    let staged = move || -> Job {
+        let output = work();
+        Box::new(move || drop(done.send(output)))
+    };
+    workers.submit_staged(urgency, Box::new(staged));
     async move { result.await.ok() }
 }
 

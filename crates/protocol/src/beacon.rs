@@ -1,5 +1,6 @@
 //! R5: the beacon, a threshold signature on a relay height. Nobody can know it early or change it.
 
+use crate::probe::{self, Work};
 use crate::{
     BadSignature, BlsSignature, Digest, Partials, Roster, Sifted, Signers, ValidatorIndex,
     ValidatorKeys, bls,
@@ -83,6 +84,7 @@ impl BeaconShares {
         self.signatures.combine(&message, key, (quorum, &Signers::default()), |shares| {
             let place = |&(signer, point): &(ValidatorIndex, _)| (u64::from(signer) + 1, point);
             let (places, points): (Vec<_>, Vec<_>) = shares[..quorum].iter().map(place).unzip();
+            probe::spend(Work::BlsWeigh { points: quorum });
             let joined = points.mult(&lagrange_weights(&places), SCALAR_BITS).to_signature();
             let beacon = Beacon { height: self.height, signature: BlsSignature(joined.compress()) };
             beacon.check(roster).is_ok().then_some(beacon)

@@ -1,6 +1,10 @@
 //! BLS signatures on one message by many validators: receipts, beacon shares and votes.
 
-use crate::{Digest, ValidatorIndex, digest::hex_bytes};
+use crate::{
+    Digest, ValidatorIndex,
+    digest::hex_bytes,
+    probe::{self, Work},
+};
 pub(crate) use blst::min_sig::{PublicKey, SecretKey, Signature};
 use blst::{
     MultiPoint, blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar, p1_affines,
@@ -32,6 +36,7 @@ impl BlsKey {
 
 impl BlsSignature {
     pub(crate) fn point(&self) -> Option<Signature> {
+        probe::spend(Work::BlsParse);
         Signature::uncompress(&self.0).ok()
     }
 }
@@ -45,8 +50,13 @@ impl Hashed {
         Self::under(DST, &message.0)
     }
 
-    #[allow(unsafe_code)]
     pub fn under(dst: &[u8], message: &[u8]) -> Self {
+        let inputs = || Digest::of("hash to curve", &(dst, message));
+        probe::once(Work::HashToCurve, inputs, || Self::compute(dst, message))
+    }
+
+    #[allow(unsafe_code)]
+    fn compute(dst: &[u8], message: &[u8]) -> Self {
         let mut point = blst_p1::default();
         let (bytes, tag, none) = (message.as_ptr(), dst.as_ptr(), std::ptr::null());
         // SAFETY: each pointer is to a live value, and comes with that value's length.
@@ -58,6 +68,7 @@ impl Hashed {
 /// What [`SecretKey::sign`] does after hashing.
 #[allow(unsafe_code)]
 pub(crate) fn sign(key: &SecretKey, message: &Hashed) -> BlsSignature {
+    probe::spend(Work::BlsSign);
     let (mut point, key) = (blst_p1_affine::default(), <&blst_scalar>::from(key));
     // SAFETY: the pointers are to live values, and a null one asks for no bytes to be written.
     unsafe { blst::blst_sign_pk2_in_g2(std::ptr::null_mut(), &mut point, &message.0, key) };
@@ -79,10 +90,17 @@ fn pairs_up(keys: &[PublicKey], mut hashes: Vec<blst_p1>, signature: blst_p1) ->
     let points = p1_affines::from(&hashes);
     let keys = keys.iter().chain([&*MINUS_GENERATOR]);
     let keys: Vec<_> = keys.map(|&key| blst_p2_affine::from(key)).collect();
+    let inputs = || {
+        let keys: Vec<_> = keys.iter().map(|&key| PublicKey::from(key).serialize()).collect();
+        let points = points.as_slice().iter().map(|&point| Signature::from(point).serialize());
+        Digest::of("pairing", &(keys, points.collect::<Vec<_>>()))
+    };
+    let pair =
+        || blst_fp12::miller_loop_n(&keys, points.as_slice()).final_exp() == blst_fp12::default();
     // The point at infinity, which blst writes as zeros, is nobody's key or signature.
     !keys.contains(&blst_p2_affine::default())
         && !points.as_slice().contains(&blst_p1_affine::default())
-        && blst_fp12::miller_loop_n(&keys, points.as_slice()).final_exp() == blst_fp12::default()
+        && probe::once(Work::BlsVerify { keys: keys.len() - 1 }, inputs, pair)
 }
 
 pub(crate) fn verify(key: &PublicKey, message: &Hashed, signature: &Signature) -> bool {
@@ -120,6 +138,7 @@ pub(crate) fn verify_each(groups: &[ByOneKey]) -> bool {
     if !signatures.iter().all(|signature| signature.validate(true).is_ok()) {
         return false;
     }
+    probe::spend(Work::BlsWeigh { points: 2 * signatures.len() });
     // The weights are a hash of everything checked, so nobody can choose signatures to suit them.
     let mut hasher = blake3::Hasher::new_derive_key("lattice-relay batch weights");
     let messages: Vec<_> = groups.iter().map(points).collect();
@@ -176,6 +195,7 @@ fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {
     for signature in &signatures {
         hasher.update(&signature.compress());
     }
+    probe::spend(Work::BlsWeigh { points: 2 * parts.len() });
     // A miss here costs one validator one aggregate, never a wrong answer, so short weights do.
     let mut weights = vec![0; parts.len() * 8];
     hasher.finalize_xof().fill(&mut weights);

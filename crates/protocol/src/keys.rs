@@ -1,6 +1,10 @@
 //! Secret keys, and the Ed25519 signatures that most statements carry.
 
-use crate::{BlsKey, BlsSignature, Digest, Member, bls, digest::hex_bytes};
+use crate::{
+    BlsKey, BlsSignature, Digest, Member, bls,
+    digest::hex_bytes,
+    probe::{self, Work},
+};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{
     BatchEntry, BatchVerifier, Signer, Verifier, bls12381::primitives::group::Private, ed25519,
@@ -41,7 +45,9 @@ impl Signature {
 }
 
 pub(crate) fn verify((key, message, signature): &Sample) -> bool {
-    key.verify(NAMESPACE, &message.0, signature)
+    let verify = || key.verify(NAMESPACE, &message.0, signature);
+    let inputs = || Digest::of("ed25519", &(&key[..], message, &signature[..]));
+    probe::once(Work::Ed25519Verify { signatures: 1 }, inputs, verify)
 }
 
 /// True exactly if [`verify`] holds for each (ZIP 215). `seed` is a hash of them all, so nobody can
@@ -51,6 +57,7 @@ pub(crate) fn verify_all(samples: &[Sample], seed: Digest) -> bool {
         let (public_key, message, signature) = sample;
         BatchEntry { namespace: NAMESPACE, message: &message.0, public_key, signature }
     }
+    probe::spend(Work::Ed25519Verify { signatures: samples.len() });
     let weights = &mut ChaCha20Rng::from_seed(seed.0);
     ed25519::PublicKey::verify_batch(weights, samples, entry, &Sequential)
 }
@@ -114,6 +121,7 @@ impl SigningKey {
     }
 
     pub(crate) fn sign(&self, message: &Digest) -> Signature {
+        probe::spend(Work::Ed25519Sign);
         let signature = self.0.sign(NAMESPACE, &message.0);
         Signature(signature.as_ref().try_into().expect("signatures have 64 bytes"))
     }

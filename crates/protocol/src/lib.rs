@@ -17,6 +17,7 @@ mod lately;
 pub mod merkle;
 mod needs;
 mod partials;
+pub mod probe;
 mod proof;
 mod roster;
 mod saved;

@@ -65,6 +65,21 @@ impl Roster {
         }))
     }
 
+    /// A copy for one validator of a simulated network. It remembers no signature yet, and takes
+    /// `soundness_bits` for R6. No genesis and no setting can give a real validator such a roster.
+    pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
+        Arc::new(Self {
+            genesis: self.genesis.clone(),
+            needs: Needs::new(self.committee().faulty(), soundness_bits),
+            identities: self.identities.clone(),
+            voting: self.voting.clone(),
+            engine_keys: OnceLock::from(self.engine_keys().cloned()),
+            good: Lately::new(),
+            hashed: Lately::new(),
+            ..*self
+        })
+    }
+
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
         crate::format::GENESIS.check_json(json)?;
         Self::new(serde_json::from_slice(json)?)

@@ -4,24 +4,35 @@
 //! a failure replays exactly. The [`Checker`] watches from outside and trusts no validator.
 //!
 //! [`play`] runs the random [`Plan`] of a seed. [`simulate`] runs a script of one's own.
+//! [`measure::measure`] plays a scenario for its figures.
 
 mod checker;
+mod counts;
+mod cpu;
 pub mod fuzz;
+mod judge;
+mod links;
 mod machine;
+pub mod measure;
 mod net;
 mod plan;
 mod process;
 mod producer;
+mod setup;
 mod stamp;
 mod storm;
+mod traffic;
 mod workers;
 mod world;
 
-pub use checker::{Checker, Tally, Truth, Violation};
+pub use checker::{Checker, Journey, Tally, Truth, Violation};
+pub use counts::{Counts, Scale};
 pub use machine::Machine;
 pub use net::{Fate, Net, Packet, Weather};
 pub use plan::{Episode, Fault, Mishap, Plan};
 pub use producer::{Conduct, Flaw, Producer};
+pub use setup::{Hardware, Load, Setup};
 pub use stamp::Stamp;
 pub use storm::play;
-pub use world::{Failure, Setup, Summary, World, simulate};
+pub use traffic::{Flow, Traffic};
+pub use world::{Failure, Summary, World, simulate};

@@ -1,13 +1,15 @@
 //! One validator's machine: a disk and a clock that outlive the process.
 
 use crate::{
-    Checker, Net, Violation,
+    Checker, Net, Setup, Violation,
+    counts::Scrapes,
     process::{Death, Process},
     workers::SimWorkers,
 };
-use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
+use commonware_runtime::{Clock, Metrics, Spawner, Supervisor, deterministic::Context};
 use futures::future::select;
 use lattice_adversary::{Liar, Plot};
+use lattice_host::now_ms;
 use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
 use lattice_store::disk::{SimDisk, WithDisk};
 use lattice_validator::{Config, Handle, Judge};
@@ -22,22 +24,37 @@ use std::{
 };
 use tokio::sync::broadcast::error::RecvError;
 
-/// How long a slice of a check takes, at most, on a healthy machine.
-pub const CHECK_MS: u64 = 30;
+/// How long a slice of a check takes, at most, on a healthy machine without `Hardware`.
+const CHECK_MS: u64 = 30;
 
 /// What all the machines and producers of a run share.
 pub struct Site {
     pub context: Context,
+    pub setup: Setup,
     pub roster: Arc<Roster>,
     pub net: Arc<Net>,
     pub checker: Arc<Checker>,
     pub processes: Mutex<Vec<Option<Arc<Process>>>>,
+    pub scrapes: Mutex<Scrapes>,
 }
 
 impl Site {
     /// A way in to `validator`, if it is up.
     pub fn handle(&self, validator: ValidatorIndex) -> Option<Handle> {
         self.processes.lock()[usize::from(validator)].as_ref()?.handle()
+    }
+
+    /// Reads every running validator's counters.
+    pub fn scrape(&self) {
+        let (mut scrapes, now_ms) = (self.scrapes.lock(), now_ms(&self.context));
+        if std::mem::replace(&mut scrapes.read_ms, now_ms) != now_ms {
+            scrapes.read(&self.context.encode());
+        }
+    }
+
+    /// The most that a healthy machine adds at random to a slice of a check.
+    pub fn usual_check_ms(&self) -> u64 {
+        if self.setup.hardware.is_some() { 0 } else { CHECK_MS }
     }
 
     pub fn honest_handles(&self) -> impl Iterator<Item = Handle> {
@@ -90,10 +107,10 @@ impl Machine {
             judge,
             disk_fails: false,
             supervised: true,
+            check_ms: Arc::new(AtomicU64::new(site.usual_check_ms())),
             site,
             plot,
             skew_ms: 0,
-            check_ms: Arc::new(AtomicU64::new(CHECK_MS)),
             starts: 0,
             run: None,
         }
@@ -112,6 +129,9 @@ impl Machine {
         self.starts += 1;
         let Self { index, site, keys, .. } = &*self;
         let process = Arc::new(Process::new(*index));
+        if site.setup.hardware.is_some() {
+            process.charge_for_work(site.context.child("cpu"));
+        }
         let context = site.context.child("validator").with_attribute("index", index);
         let context = WithDisk::new(context.with_attribute("run", self.starts), self.disk.clone())
             .with_skew_ms(self.skew_ms)
@@ -137,6 +157,7 @@ impl Machine {
     pub fn kill(&mut self) {
         if let Some(Run { task, process, .. }) = self.run.take() {
             tracing::info!(validator = self.index, "SIM stop");
+            self.site.scrape();
             process.die(Death::Error("killed".into()));
             process.set_handle(None);
             task.abort();
@@ -168,6 +189,11 @@ impl Machine {
     /// Makes each slice of a check take up to `ms`.
     pub fn set_check_ms(&self, ms: u64) {
         self.check_ms.store(ms, Ordering::Relaxed);
+    }
+
+    /// Undoes [`Self::set_check_ms`].
+    pub fn reset_check_ms(&self) {
+        self.set_check_ms(self.site.usual_check_ms());
     }
 
     /// Makes every sync take `ms`.
@@ -228,8 +254,10 @@ impl Life {
             network = liar.network(context.child("liar"), network);
             judge = liar.judge(judge);
         }
-        let workers = Arc::new(SimWorkers::start(&context, check_ms));
-        let config = Config { roster: site.roster.clone(), keys, network, workers, judge };
+        let workers = Arc::new(SimWorkers::start(&context, site.setup.hardware, check_ms));
+        // With a roster of its own it pays for every signature that it has not itself met before.
+        let roster = site.roster.simulated(site.setup.soundness_bits);
+        let config = Config { roster, keys, network, workers, judge };
         let (handle, stopped) = match lattice_validator::start(context.child("node"), config).await
         {
             Ok(started) => started,
@@ -241,7 +269,7 @@ impl Life {
         let watch = async {
             loop {
                 match finalized.recv().await {
-                    Ok(block) => site.checker.finalized(index, &block.header),
+                    Ok(block) => site.checker.learned(index, &block.header),
                     Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => std::future::pending::<()>().await,
                 }

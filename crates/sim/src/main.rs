@@ -1,20 +1,33 @@
-//! Runs as many seeds as one likes.
+//! Runs as many seeds as one likes, or one scenario.
 
 use clap::Parser;
-use lattice_sim::{Failure, Plan, Summary, Tally, fuzz, play};
+use lattice_sim::{Counts, Failure, Plan, Scale, Summary, Tally, fuzz, measure, play};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, num::NonZeroUsize, process::ExitCode, thread, time::Instant};
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    fs,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    thread,
+    time::Instant,
+};
 use tracing_subscriber::EnvFilter;
 
 /// Plays the random plan of each seed on a simulated network, and checks every promise.
 #[derive(Parser)]
 struct Args {
-    /// How many seeds to run.
-    #[arg(long, default_value_t = 100)]
-    seeds: u64,
+    /// How many seeds to run [default: 200, or 24 large ones]. A batch of at least the default
+    /// fails if a mechanism never acted.
+    #[arg(long)]
+    seeds: Option<u64>,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
+    /// Networks of 40 to 150 validators, instead of 4 to 13.
+    #[arg(long, conflicts_with = "fuzz")]
+    large: bool,
     /// How many to run at once [default: one for each core].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -27,26 +40,106 @@ struct Args {
     /// With --fuzz: send mutated HTTP requests over loopback instead.
     #[arg(long, requires = "fuzz")]
     http: bool,
+    /// Print how often each counter was bumped.
+    #[arg(long)]
+    counts: bool,
+    #[command(flatten)]
+    scripted: Scripted,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One scripted run")]
+struct Scripted {
+    /// Play a drill's scenario file on simulated hardware, and print its figures.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "large", "replay", "fuzz"])]
+    scenario: Option<PathBuf>,
+    /// The least time between two relay blocks.
+    #[arg(long, default_value_t = 250)]
+    pace_ms: u32,
+    /// Each validator's workers for checks.
+    #[arg(long, default_value_t = lattice_sim::Hardware::REFERENCE.checkers)]
+    checkers: usize,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    seed: Option<u64>,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    validators: Option<u16>,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    duration_s: Option<f64>,
+    /// Instead of the file's [default: 100].
+    #[arg(long, requires = "scenario")]
+    round_trip_ms: Option<u64>,
+    /// Instead of the file's [default: 500].
+    #[arg(long, requires = "scenario")]
+    mbit_s: Option<u64>,
+}
+
+impl Args {
+    fn scale(&self) -> Scale {
+        if self.large { Scale::Large } else { Scale::Small }
+    }
+
+    /// A batch this long sees every mechanism.
+    fn full_batch(&self) -> u64 {
+        if self.large { 24 } else { 200 }
+    }
 }
 
 fn main() -> ExitCode {
     let mut args = Args::parse();
-    if let Some(seed) = args.replay {
+    if args.replay.is_some() || std::env::var_os("RUST_LOG").is_some() {
         let filter = EnvFilter::try_from_default_env().unwrap_or("warn,lattice=info".into());
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(lattice_sim::Stamp).init();
+    }
+    if let Some(seed) = args.replay {
         if args.fuzz.is_none() {
-            let Plan { setup, episodes, storm_ms, lies_from_ms, .. } = Plan::new(seed);
+            let Plan { setup, episodes, storm_ms, lies_from_ms, .. } = Plan::at(args.scale(), seed);
             println!("{setup:?}\nlies from {lies_from_ms} ms, storm until {storm_ms} ms");
             episodes.iter().for_each(|episode| println!("{episode:?}"));
         }
-        (args.from, args.seeds) = (seed, 1);
+        (args.from, args.seeds) = (seed, Some(1));
     }
+    let passed = match &args.scripted.scenario {
+        Some(file) => scenario(file, &args).inspect_err(|error| eprintln!("{error}")).is_ok(),
+        None => batch(&args),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn scenario(file: &Path, Args { scripted, counts, .. }: &Args) -> Result<(), Box<dyn Error>> {
+    let mut script = measure::Script::parse(&fs::read_to_string(file)?)?;
+    script.seed = scripted.seed.unwrap_or(script.seed);
+    script.validators = scripted.validators.unwrap_or(script.validators);
+    script.duration_s = scripted.duration_s.unwrap_or(script.duration_s);
+    let network = &mut script.network;
+    network.round_trip_ms = scripted.round_trip_ms.unwrap_or(network.round_trip_ms);
+    network.mbit_s = scripted.mbit_s.unwrap_or(network.mbit_s);
+    let plan = script.plan(scripted.pace_ms, scripted.checkers)?;
+    let (name, size, pace_ms) = (&script.name, script.validators, scripted.pace_ms);
+    println!("{name}: {size} validators, a pace of {pace_ms} ms, {:?}", script.network);
+    let figures = measure::measure(&plan).map_err(|failure| format!("{failure:?}"))?;
+    print!("{figures}");
+    if *counts {
+        print_counts(&figures.counts);
+    }
+    Ok(())
+}
+
+fn print_counts(counts: &Counts) {
+    counts.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+}
+
+/// Whether it passed.
+fn batch(args: &Args) -> bool {
     let started = Instant::now();
-    let results = run_all(&args);
-    let (mut tally, mut simulated_ms) = (Tally::default(), 0);
+    let results = run_all(args);
+    let (mut tally, mut counts, mut simulated_ms) = (Tally::default(), Counts::default(), 0);
     let mut inputs = BTreeMap::<_, u64>::new();
     for summary in results.iter().flatten() {
         tally += summary.tally;
+        counts += &summary.counts;
         simulated_ms += summary.simulated_ms;
         summary.inputs.iter().for_each(|(&kind, count)| *inputs.entry(kind).or_default() += count);
     }
@@ -54,6 +147,9 @@ fn main() -> ExitCode {
     let mut failed: Vec<_> = failures.map(|failure| failure.seed).collect();
     failed.sort_unstable();
     inputs.iter().for_each(|(kind, count)| println!("{count:>12} {kind}"));
+    if args.counts {
+        print_counts(&counts);
+    }
     println!("{tally:?}");
     println!(
         "{} seeds from {}, {} simulated s in {:.1} s, {} failed {failed:?}",
@@ -63,11 +159,17 @@ fn main() -> ExitCode {
         started.elapsed().as_secs_f64(),
         failed.len(),
     );
-    if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let is_full = args.fuzz.is_none() && results.len() as u64 >= args.full_batch();
+    let missing = if is_full { counts.missing(args.scale()) } else { Vec::new() };
+    if !missing.is_empty() {
+        println!("the batch failed, because these mechanisms never acted: {missing:?}");
+    }
+    failed.is_empty() && missing.is_empty()
 }
 
 fn run_all(args: &Args) -> Vec<Result<Summary, Failure>> {
-    let seeds = Mutex::new(args.from..args.from.saturating_add(args.seeds));
+    let count = args.seeds.unwrap_or(args.full_batch());
+    let seeds = Mutex::new(args.from..args.from.saturating_add(count));
     let next = || seeds.lock().next();
     let results = Mutex::new(Vec::new());
     let work = || {
@@ -77,7 +179,10 @@ fn run_all(args: &Args) -> Vec<Result<Summary, Failure>> {
                     (fuzz::over_http(seed, inputs), format!(" --fuzz {inputs} --http"))
                 }
                 Some(inputs) => (fuzz::run(seed, inputs), format!(" --fuzz {inputs}")),
-                None => (play(&Plan::new(seed)), String::new()),
+                None => {
+                    let option = if args.large { " --large" } else { "" };
+                    (play(&Plan::at(args.scale(), seed)), option.into())
+                }
             };
             if let Err(failure) = &result {
                 println!("{failure:?}\n  again: lattice-sim --replay {seed}{option}");

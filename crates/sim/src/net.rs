@@ -1,9 +1,13 @@
 //! The simulated network. It delays, loses, repeats and reorders, and an attacker may steer it.
 
+use crate::{
+    Setup, Traffic, cpu,
+    links::{self, Route},
+};
 use bytes::Bytes;
 use commonware_runtime::{Clock, deterministic::Context};
 use futures::future::select;
-use lattice_host::{Envelope, Lane, Links, MAX_MESSAGE_BYTES, Network, To, now_ms};
+use lattice_host::{Envelope, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
 use lattice_protocol::{Committee, ValidatorIndex};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -12,17 +16,21 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 /// Messages that wait in one lane of one validator. Further ones are lost.
 const INBOX: usize = 512;
 
+/// Links are looked at no more often than this, which adds half as much to each hop.
+const GRAIN: Duration = Duration::from_micros(250);
+
 /// How every link behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
-    /// Each message takes from 1 ms to this long, so messages overtake each other.
+    /// Each message takes from 1 ms to this long, so messages overtake each other. On
+    /// [`Hardware`](crate::Hardware), only what exceeds fair weather is added to the links' own delay.
     pub delay_ms: u64,
     pub loss: f64,
     pub repeats: f64,
@@ -55,6 +63,13 @@ pub enum Fate {
 type Master = Box<dyn FnMut(&Packet) -> Fate + Send>;
 type Tap = Box<dyn FnMut(ValidatorIndex, Lane, &Bytes) + Send>;
 
+/// What arrives at the end of a link.
+enum Cargo {
+    Packet(Packet),
+    /// Between a producer and a validator.
+    Transfer(oneshot::Sender<()>),
+}
+
 struct Wires {
     rng: ChaCha8Rng,
     weather: Weather,
@@ -62,8 +77,11 @@ struct Wires {
     cut: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
     /// The inboxes of each validator that is up, and which of its runs they belong to.
     sockets: BTreeMap<ValidatorIndex, (u64, [mpsc::Sender<Envelope>; 4])>,
-    /// By the time of arrival, and then the order of sending.
-    flying: BTreeMap<(u64, u64), Packet>,
+    /// Only on [`Hardware`](crate::Hardware). Validators come first, and then producers.
+    links: Option<links::Links<Cargo>>,
+    /// Without links: by the time of arrival, and then the order of sending.
+    flying: BTreeMap<(Duration, u64), Packet>,
+    traffic: Traffic,
     held: Vec<Packet>,
     master: Option<Master>,
     taps: Vec<Tap>,
@@ -79,13 +97,17 @@ pub struct Net {
 }
 
 impl Net {
-    pub fn new(clock: Context, committee: Committee, seed: u64) -> Arc<Self> {
+    pub fn new(clock: Context, setup: &Setup, seed: u64) -> Arc<Self> {
+        let committee = Committee::new(setup.validators.into());
+        let machines = committee.size() + setup.chains.len();
         let wires = Wires {
             rng: ChaCha8Rng::seed_from_u64(seed),
             weather: Weather::FAIR,
             cut: BTreeSet::new(),
             sockets: BTreeMap::new(),
+            links: setup.hardware.map(|hardware| links::Links::new(hardware, machines)),
             flying: BTreeMap::new(),
+            traffic: Traffic::default(),
             held: Vec::new(),
             master: None,
             taps: Vec::new(),
@@ -151,21 +173,36 @@ impl Net {
         self.wires.lock().deliver(packet)
     }
 
+    pub fn traffic(&self) -> Traffic {
+        let wires = self.wires.lock();
+        let dropped = wires.links.as_ref().map_or(0, |links| links.dropped);
+        Traffic { dropped, ..wires.traffic.clone() }
+    }
+
+    /// Carries a bundle from a chain's producer to a validator. False if the link had no room.
+    pub(crate) async fn upload(&self, chain: usize, to: ValidatorIndex, bytes: usize) -> bool {
+        let (done, arrived) = oneshot::channel();
+        let route = Route { from: self.committee.size() + chain, to: to.into(), lane: Lane::Bulk };
+        match &mut self.wires.lock().links {
+            Some(links) => links.send(self.now(), route, bytes, Cargo::Transfer(done)),
+            None => return true,
+        }
+        self.sooner.notify_one();
+        arrived.await.is_ok()
+    }
+
     /// Delivers packets as they fall due. It never returns.
     pub async fn pump(self: Arc<Self>) {
         loop {
-            let now = now_ms(&self.clock);
-            let wait_ms = {
-                let mut wires = self.wires.lock();
-                while let Some(due) = wires.flying.first_entry().filter(|due| due.key().0 <= now) {
-                    let packet = due.remove();
-                    wires.deliver(packet);
-                }
-                wires.flying.first_key_value().map_or(1000, |(key, _)| key.0 - now)
-            };
-            let due = self.clock.sleep(Duration::from_millis(wait_ms));
-            select(pin!(due), pin!(self.sooner.notified())).await;
+            let now = self.now();
+            let due = self.wires.lock().advance(now);
+            let wait = due.map_or(Duration::from_secs(1), |due| (due - now).max(GRAIN));
+            select(pin!(self.clock.sleep(wait)), pin!(self.sooner.notified())).await;
         }
+    }
+
+    fn now(&self) -> Duration {
+        self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     fn route(&self, wires: &mut Wires, packet: Packet) {
@@ -173,6 +210,7 @@ impl Net {
             wires.deliver(packet);
             return;
         }
+        wires.traffic.count(&packet);
         let fate = wires.master.as_mut().map_or(Fate::Deliver, |master| master(&packet));
         let lost = wires.cut.contains(&(packet.from, packet.to))
             || wires.rng.random_bool(wires.weather.loss);
@@ -189,19 +227,56 @@ impl Net {
     }
 
     fn launch(&self, wires: &mut Wires, packet: Packet) {
-        let mut due_ms = now_ms(&self.clock) + wires.rng.random_range(1..=wires.weather.delay_ms);
+        let mut delay_ms = match wires.links {
+            Some(_) => {
+                let most_ms = wires.weather.delay_ms.saturating_sub(Weather::FAIR.delay_ms);
+                wires.rng.random_range(0..=most_ms)
+            }
+            None => wires.rng.random_range(1..=wires.weather.delay_ms),
+        };
         if wires.rng.random_bool(wires.weather.stragglers) {
-            due_ms += wires.rng.random_range(500..5000);
+            delay_ms += wires.rng.random_range(500..5000);
         }
-        if wires.flying.first_key_value().is_none_or(|(first, _)| due_ms < first.0) {
+        let due = self.now() + Duration::from_millis(delay_ms);
+        if wires.due().is_none_or(|first| due < first) {
             self.sooner.notify_one();
         }
+        if let Some(links) = &mut wires.links {
+            let route = Route { from: packet.from.into(), to: packet.to.into(), lane: packet.lane };
+            // A message leaves only after the work that its sender did before sending it.
+            return links.send(
+                due + cpu::spent(),
+                route,
+                packet.bytes.len(),
+                Cargo::Packet(packet),
+            );
+        }
         wires.counter += 1;
-        wires.flying.insert((due_ms, wires.counter), packet);
+        wires.flying.insert((due, wires.counter), packet);
     }
 }
 
 impl Wires {
+    fn due(&self) -> Option<Duration> {
+        let flying = self.flying.first_key_value().map(|(key, _)| key.0);
+        self.links.as_ref().map_or(flying, links::Links::due)
+    }
+
+    /// Delivers what has arrived by `now`, and says when to look again.
+    fn advance(&mut self, now: Duration) -> Option<Duration> {
+        while let Some(due) = self.flying.first_entry().filter(|due| due.key().0 <= now) {
+            let packet = due.remove();
+            self.deliver(packet);
+        }
+        for cargo in self.links.as_mut().map(|links| links.advance(now)).unwrap_or_default() {
+            match cargo {
+                Cargo::Packet(packet) => _ = self.deliver(packet),
+                Cargo::Transfer(done) => _ = done.send(()),
+            }
+        }
+        self.due()
+    }
+
     fn deliver(&self, Packet { from, to, lane, bytes }: Packet) -> bool {
         let socket = self.sockets.get(&to).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES);
         socket.is_some_and(|(_, lanes)| lanes[lane as usize].try_send((from, bytes)).is_ok())

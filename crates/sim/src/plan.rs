@@ -1,8 +1,8 @@
 //! What a seed stands for: a network, its liars, its producers, and a storm of faults.
 
-use crate::{Conduct, Setup, Weather};
+use crate::{Conduct, Hardware, Load, Scale, Setup, Weather};
 use lattice_adversary::Behaviour;
-use lattice_protocol::{Committee, ValidatorIndex};
+use lattice_protocol::{Committee, MAX_BUNDLE_BYTES, SOUNDNESS_BITS, ValidatorIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -80,9 +80,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
+        Self::at(Scale::Small, seed)
+    }
+
+    pub fn at(scale: Scale, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         // Above ten validators the log routes its votes through collectors.
         let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10, 11, 12, 13].choose(rng).expect("sizes");
+        let size = match scale {
+            Scale::Small => size,
+            // A run's cost grows with the square of the size, so the smaller ones come more often.
+            Scale::Large => (40.0 * 3.77f64.powf(rng.random::<f64>().powi(2))) as usize,
+        };
         let committee = Committee::new(size);
         let mut everyone: Vec<_> = committee.indices().collect();
         everyone.shuffle(rng);
@@ -109,15 +118,17 @@ impl Plan {
         // A few storms are so long that a validator comes back by snapshot.
         let long = size < 8 && rng.random_bool(0.03);
         let storm_ms = if long { 300_000 } else { rng.random_range(6_000..30_000) };
+        let (storm_ms, most) =
+            if scale == Scale::Small { (storm_ms, 20) } else { (storm_ms / 2, 7) };
         let mut storm = Storm { rng, everyone, frail, storm_ms };
-        let count = storm.rng.random_range(0..20);
+        let count = storm.rng.random_range(0..most);
         let mut episodes: Vec<_> = (0..count).map(|_| storm.episode()).collect();
         if long {
             let (at_ms, fault) = (storm.rng.random_range(0..20_000), storm.absence());
             episodes.push(Episode { at_ms, for_ms: storm_ms - at_ms, fault });
         }
         let (lies_from_ms, liars_repent) = (rng.random_range(0..3000), liars.len() > spare);
-        let setup = Setup {
+        let mut setup = Setup {
             liars,
             chains,
             pace_ms: *[400, 700, 1000].choose(rng).expect("paces"),
@@ -125,8 +136,34 @@ impl Plan {
             sync_ms: *[0, 3, 30].choose(rng).expect("latencies"),
             ..Setup::new(seed, size as ValidatorIndex)
         };
+        equip(rng, scale, &mut setup);
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
     }
+}
+
+/// Gives every large network, and some small ones, links, costs and a chain of heavy blocks.
+fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
+    let large = scale == Scale::Large;
+    // A small network's draw decides only at the very lowest settings.
+    let low: &[u32] = if large { &[0, 3, 10] } else { &[0, 0, 1] };
+    let lowered = low.choose(rng).filter(|_| rng.random_bool(if large { 0.6 } else { 0.35 }));
+    setup.soundness_bits = lowered.copied().unwrap_or(SOUNDNESS_BITS);
+    if large {
+        // Garbage costs as much to simulate as all the rest, and two can send any of it.
+        let others = setup.liars.iter_mut().skip(2);
+        others.for_each(|liar| liar.1.retain(|&behaviour| behaviour != Behaviour::Garbage));
+    } else if !rng.random_bool(0.3) {
+        return;
+    }
+    let mbit_s = *[50, 200, 1000].choose(rng).expect("speeds");
+    let round_trip_ms = *[2, 50, 100, 250].choose(rng).expect("round trips");
+    setup.hardware = Some(Hardware { round_trip_ms, mbit_s, checkers: rng.random_range(1..=3) });
+    // Three copies of the largest bundle take at most an eighth of the interval on the link.
+    let largest = *[100_000, 1 << 20, MAX_BUNDLE_BYTES].choose(rng).expect("sizes");
+    let largest = largest.min(mbit_s as u32 * 30_000);
+    let dearest = *[5.0, 50.0, 400.0].choose(rng).expect("costs");
+    let (bundle_bytes, cost_ms) = ([largest / 8, largest], [dearest / 4.0, dearest]);
+    setup.loads = vec![Load { interval_ms: 6000, phase_ms: None, bundle_bytes, cost_ms }];
 }
 
 /// Each behaviour with this chance. Those that bring invalid blocks onto the log come more often,

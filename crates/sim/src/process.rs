@@ -1,5 +1,7 @@
 //! One run of a validator, as an operating system sees it: it can be frozen, and it can die.
 
+use crate::cpu;
+use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
 use lattice_protocol::ValidatorIndex;
 use lattice_store::disk::Overseer;
 use lattice_validator::Handle;
@@ -12,7 +14,9 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::Waker,
+    time::Duration,
 };
+use tokio::sync::mpsc;
 
 /// Why a validator stopped by itself.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -29,6 +33,10 @@ struct Life {
     /// The tasks that wait to be thawed, while it is frozen.
     frozen: Option<Vec<Waker>>,
     death: Option<Death>,
+    /// The tasks that wait for the event loop, while it is busy with signature work.
+    busy: Option<Vec<Waker>>,
+    /// Told how long the event loop is busy each time, if work is charged for.
+    timer: Option<mpsc::UnboundedSender<Duration>>,
 }
 
 pub struct Process {
@@ -65,6 +73,21 @@ impl Process {
         Self { span: tracing::error_span!(parent: None, "v", index), life: Mutex::default() }
     }
 
+    /// From now on all of its tasks share one thread, which each holds for as long as its work
+    /// costs. Work that is handed to the workers does not count.
+    pub fn charge_for_work(self: &Arc<Self>, context: Context) {
+        let (timer, mut costs) = mpsc::unbounded_channel();
+        self.life.lock().timer = Some(timer);
+        let process = Arc::downgrade(self);
+        context.child("timer").spawn(|clock| async move {
+            while let Some(cost) = costs.recv().await {
+                clock.sleep(cost).await;
+                let waiting = process.upgrade().and_then(|process| process.life.lock().busy.take());
+                waiting.into_iter().flatten().for_each(Waker::wake);
+            }
+        });
+    }
+
     /// `None` while it starts, is frozen or is dead.
     pub fn handle(&self) -> Option<Handle> {
         let life = self.life.lock();
@@ -96,12 +119,22 @@ impl Overseer for Process {
     fn oversee(&self, waker: &Waker, step: &mut dyn FnMut()) {
         match &mut *self.life.lock() {
             Life { death: Some(_), .. } => return,
-            Life { frozen: Some(waiting), .. } => return waiting.push(waker.clone()),
+            Life { frozen: Some(waiting), .. } | Life { busy: Some(waiting), .. } => {
+                return waiting.push(waker.clone());
+            }
             _ => {}
         }
         let _entered = self.span.enter();
         LAST_WORDS.set(Some(String::new()));
+        cpu::take();
         let ended = panic::catch_unwind(AssertUnwindSafe(step));
+        let cost = cpu::take();
+        if !cost.is_zero() {
+            let mut life = self.life.lock();
+            if life.timer.as_ref().is_some_and(|timer| timer.send(cost).is_ok()) {
+                life.busy = Some(Vec::new());
+            }
+        }
         let words = LAST_WORDS.take().unwrap_or_default();
         if ended.is_err() {
             self.die(Death::Panic(words));

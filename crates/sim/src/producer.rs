@@ -1,12 +1,13 @@
-//! Producers of tiny toy blocks, honest and not. They call validators directly, without HTTP.
+//! Producers of toy blocks, honest and not. They call validators directly, without HTTP.
 
-use crate::{Setup, Truth, machine::Site};
+use crate::{Load, Setup, Truth, cpu, machine::Site};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future::{join_all, select};
 use lattice_adversary::{Behaviour, producer};
 use lattice_erasure::Code;
 use lattice_executor::toy;
+use lattice_host::now_ms;
 use lattice_protocol::{
     Digest, Head, Header, KeySigned, Limits, Registration, Rules, SigningKey, Statement, Tip,
     ValidatorIndex,
@@ -26,23 +27,28 @@ use std::{
     time::Duration,
 };
 
-const INTERVAL_MS: u32 = 2000;
-const LIMITS: Limits = Limits { fuel: 100_000, memory_bytes: 1 << 20, bundle_bytes: 2000 };
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
+const LEAST_FUEL: u64 = 96_000;
 
-static RULES: LazyLock<Rules> =
-    LazyLock::new(|| Rules { module: toy::module(0).into(), limits: LIMITS });
+/// What drills allow for each millisecond of a block's cost.
+const FUEL_PER_MS: f64 = 16e6;
 
-pub(crate) fn registration(index: usize, key: &SigningKey) -> Registration {
+static MODULE: LazyLock<Bytes> = LazyLock::new(|| toy::module(0).into());
+
+pub(crate) fn registration(index: usize, key: &SigningKey, load: Load) -> Registration {
     let name = format!("chain-{index}").parse().expect("a good name");
-    Registration {
-        interval_ms: INTERVAL_MS,
-        ..Registration::new(name, key.public(), RULES.clone())
-    }
+    let bundle_bytes = load.bundle_bytes[1];
+    let fuel = LEAST_FUEL + 2 * u64::from(bundle_bytes) + (load.cost_ms[1] * FUEL_PER_MS) as u64;
+    let memory_bytes = (2 * bundle_bytes).next_multiple_of(1 << 20).into();
+    let rules =
+        Rules { module: MODULE.clone(), limits: Limits { fuel, memory_bytes, bundle_bytes } };
+    Registration { interval_ms: load.interval_ms, ..Registration::new(name, key.public(), rules) }
 }
 
 /// How a producer behaves when it works by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Conduct {
     Honest,
     /// Takes wrong heads and bad encodings to colluding backers, and builds on them.
@@ -70,6 +76,8 @@ pub enum Flaw {
 pub struct Producer {
     pub conduct: Conduct,
     pub chain: Registration,
+    index: usize,
+    load: Load,
     site: Arc<Site>,
     key: SigningKey,
     liars: Vec<(ValidatorIndex, Vec<Behaviour>)>,
@@ -87,7 +95,9 @@ impl Producer {
     ) -> Self {
         Self {
             conduct: setup.chains[index],
-            chain: registration(index, &key),
+            chain: registration(index, &key, setup.load(index)),
+            index,
+            load: setup.load(index),
             site,
             key,
             liars: setup.liars.clone(),
@@ -115,11 +125,18 @@ impl Producer {
     /// Makes a block, and tells the checker the truth about it.
     pub fn make(&self, parent: Tip, flaw: Option<Flaw>) -> Arc<Truth> {
         let (roster, rng) = (&self.site.roster, &mut *self.rng.lock());
-        let most = LIMITS.bundle_bytes as usize;
-        let len = if flaw == Some(Flaw::TooLarge) { most + 1 } else { rng.random_range(4..=most) };
+        let [least, most] = self.load.bundle_bytes.map(|bytes| bytes.max(4) as usize);
+        let len = match flaw {
+            Some(Flaw::TooLarge) => most + 1,
+            _ if self.load == Load::TINY => rng.random_range(least..=most),
+            _ => (least as f64 * (most as f64 / least as f64).powf(rng.random())) as usize,
+        };
+        let [cheapest, dearest] = self.load.cost_ms;
+        let cost_ms = cheapest + (dearest - cheapest) * rng.random::<f64>();
         let mut bundle = vec![0; len];
         rng.fill_bytes(&mut bundle);
-        toy::set_cost(&mut bundle, if flaw == Some(Flaw::OutOfFuel) { 50_000 } else { 10 });
+        let too_many = (self.chain.rules.limits.fuel / 16) as u32;
+        toy::set_cost(&mut bundle, if flaw == Some(Flaw::OutOfFuel) { too_many } else { 10 });
         let forged = flaw == Some(Flaw::ForgedParent);
         let parent_head = if forged { Head(rng.random()) } else { parent.head };
         let code = Code::new(roster.committee().size(), roster.committee().data_chunks());
@@ -142,7 +159,8 @@ impl Producer {
             }
             _ => self.sign(header),
         };
-        let truth = Arc::new(Truth { header, bundle: Bytes::from(bundle), chunks, flaw });
+        let cost = Duration::from_secs_f64(cost_ms / 1000.0);
+        let truth = Arc::new(Truth { header, bundle: Bytes::from(bundle), chunks, flaw, cost });
         self.site.checker.made(truth.clone());
         truth
     }
@@ -166,10 +184,12 @@ impl Producer {
 
     /// Hands a block in to these backers, without waiting for their answers.
     pub fn hand_in_to(&self, truth: &Arc<Truth>, backers: Vec<ValidatorIndex>) {
-        let (site, truth) = (self.site.clone(), truth.clone());
-        self.site.context.child("hand_in").spawn(|context| async move {
+        let (site, truth, chain) = (self.site.clone(), truth.clone(), self.index);
+        self.site.context.child("hand_in").spawn(move |context| async move {
             let ask = async |&backer: &ValidatorIndex| {
-                let Some(handle) = site.handle(backer) else { return };
+                let arrived = site.net.upload(chain, backer, truth.bundle.len()).await;
+                let Some(handle) = site.handle(backer).filter(|_| arrived) else { return };
+                site.checker.received(truth.id());
                 let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
                 match handle.hand_in(HandIn { header, backers: backers.clone(), bundle }).await {
                     Ok(candidate) => site.checker.confirmed(&candidate),
@@ -186,8 +206,7 @@ impl Producer {
         let mut undelivered = VecDeque::new();
         let mut newest = self.chain.origin();
         loop {
-            let pause_ms = self.rng.lock().random_range(INTERVAL_MS / 2..INTERVAL_MS * 3 / 2);
-            self.site.context.sleep(Duration::from_millis(pause_ms.into())).await;
+            self.site.context.sleep(self.pause()).await;
             let (retired, tip) = (*self.retired.lock(), self.tip());
             if self.conduct != Conduct::Honest {
                 if retired {
@@ -201,10 +220,22 @@ impl Producer {
                 let truth = self.make(newest, None);
                 newest = truth.header.body.tip();
                 self.site.checker.owed(truth.id());
+                if self.site.setup.hardware.is_some() {
+                    self.site.context.sleep(cpu::coding(cpu::ENCODE_NS, truth.bundle.len())).await;
+                }
                 undelivered.push_back(truth);
             }
             undelivered.iter().for_each(|truth| self.hand_in(truth));
         }
+    }
+
+    /// The time until its next block.
+    fn pause(&self) -> Duration {
+        let interval = u64::from(self.load.interval_ms);
+        Duration::from_millis(match self.load.phase_ms {
+            Some(phase) => interval - (now_ms(&self.site.context) - u64::from(phase)) % interval,
+            None => self.rng.lock().random_range(interval / 2..interval * 3 / 2),
+        })
     }
 
     fn misbehave(&self, mut tip: Tip) {

@@ -1,9 +1,6 @@
 //! Plays a plan: the storm, and then the calm in which the network must recover.
 
-use crate::{
-    Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, machine::CHECK_MS,
-    simulate,
-};
+use crate::{Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, simulate};
 use lattice_host::Lane;
 use lattice_log::wire::{About, EngineMessage};
 use lattice_protocol::{Digest, ValidatorIndex};
@@ -25,10 +22,7 @@ enum Step {
 
 pub fn play(plan: &Plan) -> Result<Summary, Failure> {
     simulate(&plan.setup, async |world| {
-        let lies_from_ms = world.now_ms() + plan.lies_from_ms;
-        world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(lies_from_ms));
-        world.produce();
-        storm(world, plan).await;
+        begin_and_play(world, plan).await;
         tracing::info!("SIM calm");
         if plan.liars_repent {
             world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
@@ -37,7 +31,11 @@ pub fn play(plan: &Plan) -> Result<Summary, Failure> {
     })
 }
 
-async fn storm(world: &mut World, plan: &Plan) {
+/// Sets the liars and the producers going, and plays the storm. Its times count from now.
+pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
+    let began_ms = world.now_ms();
+    world.machines.iter_mut().for_each(|one| one.lie_from_ms(began_ms + plan.lies_from_ms));
+    world.produce();
     let mut steps = Vec::new();
     for (i, episode) in plan.episodes.iter().enumerate() {
         if let Fault::Machines(_, Mishap::Rollback { age_ms }) = episode.fault {
@@ -49,7 +47,7 @@ async fn storm(world: &mut World, plan: &Plan) {
     steps.sort();
     let mut images = BTreeMap::new();
     for (at_ms, step, i) in steps {
-        world.run_for(at_ms.saturating_sub(world.elapsed_ms())).await;
+        world.run_for((began_ms + at_ms).saturating_sub(world.now_ms())).await;
         let fault = &plan.episodes[i].fault;
         match (step, fault) {
             (Step::Copy, Fault::Machines(victims, _)) => {
@@ -59,7 +57,7 @@ async fn storm(world: &mut World, plan: &Plan) {
             _ => undo(world, fault),
         }
     }
-    world.run_for(plan.storm_ms.saturating_sub(world.elapsed_ms())).await;
+    world.run_for((began_ms + plan.storm_ms).saturating_sub(world.now_ms())).await;
 }
 
 pub(crate) async fn calm(world: &mut World) {
@@ -173,7 +171,7 @@ fn mend(world: &mut World, victim: ValidatorIndex, mishap: Mishap) {
             }
             machine.set_skew_ms(0);
         }
-        Mishap::Slow { .. } => machine.set_check_ms(CHECK_MS),
+        Mishap::Slow { .. } => machine.reset_check_ms(),
         _ => {}
     }
     machine.start();

@@ -1,11 +1,12 @@
 //! A founded network with its machines, its producers and its checker.
 
 use crate::{
-    Checker, Conduct, Machine, Net, Producer, Tally, Truth, Violation, machine::Site, producer,
+    Checker, Counts, Machine, Net, Producer, Setup, Tally, Truth, Violation, cpu, judge::SimJudge,
+    machine::Site, producer,
 };
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use futures::future::{Either, select};
-use lattice_adversary::{Behaviour, Plot};
+use lattice_adversary::Plot;
 use lattice_executor::Executor;
 use lattice_host::now_ms;
 use lattice_protocol::{
@@ -33,32 +34,12 @@ const TICK_MS: u64 = 50;
 
 pub(crate) static EXECUTOR: LazyLock<Executor> = LazyLock::new(Executor::new);
 
-/// What a network is founded with.
-#[derive(Clone, Debug)]
-pub struct Setup {
-    pub seed: u64,
-    pub validators: ValidatorIndex,
-    /// They lie from the start, unless [`Machine::lie_from_ms`] says otherwise.
-    pub liars: Vec<(ValidatorIndex, Vec<Behaviour>)>,
-    /// One chain for each.
-    pub chains: Vec<Conduct>,
-    pub pace_ms: u32,
-    pub period_heights: u64,
-    pub sync_ms: u64,
-}
-
-impl Setup {
-    /// An honest network with one chain.
-    pub fn new(seed: u64, validators: ValidatorIndex) -> Self {
-        let (liars, chains) = (Vec::new(), vec![Conduct::Honest]);
-        Self { seed, validators, liars, chains, pace_ms: 500, period_heights: 60, sync_ms: 3 }
-    }
-}
-
 /// A run that broke no promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     pub tally: Tally,
+    /// How often each mechanism acted.
+    pub counts: Counts,
     pub simulated_ms: u64,
     /// Fuzzing inputs, by kind.
     pub inputs: BTreeMap<&'static str, u64>,
@@ -92,9 +73,16 @@ pub fn simulate(setup: &Setup, script: impl AsyncFnOnce(&mut World)) -> Result<S
         world.follow_log().await;
         let (simulated_ms, checker) = (world.elapsed_ms(), world.checker());
         let (tally, fingerprint) = checker.close()?;
-        Ok(Summary { tally, simulated_ms, inputs: world.inputs.clone(), fingerprint })
+        Ok(Summary {
+            tally,
+            counts: world.counts(),
+            simulated_ms,
+            inputs: world.inputs.clone(),
+            fingerprint,
+        })
     };
-    let ended = catch_unwind(AssertUnwindSafe(|| deterministic::Runner::new(config).start(run)));
+    let run = AssertUnwindSafe(|| deterministic::Runner::new(config).start(run));
+    let ended = cpu::metered(|| catch_unwind(run));
     let ended = ended.unwrap_or_else(|_| Err(vec![Violation::Panicked]));
     ended.map_err(|violations| Failure { seed: setup.seed, violations })
 }
@@ -113,27 +101,38 @@ impl World {
         let rng = &mut ChaCha8Rng::seed_from_u64(!setup.seed);
         let keys: Vec<_> =
             setup.chains.iter().map(|_| SigningKey::new(&Seed::random(rng))).collect();
-        let chains = keys.iter().enumerate().map(|(i, key)| producer::registration(i, key));
+        let chains =
+            keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup.load(i)));
         let params =
             Params { period_heights: setup.period_heights, ..Params::paced(setup.pace_ms) };
         let Founded { genesis, validators, registrar } =
             deal(rng, setup.validators, params, chains.collect(), |_| Default::default());
-        let roster = Roster::new(genesis).expect("a dealt genesis");
+        let roster = Roster::new(genesis).expect("a dealt genesis").simulated(setup.soundness_bits);
 
         let allies: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();
         let disks: Vec<_> = validators.iter().map(|_| SimDisk::new(rng.random())).collect();
-        let checker = Checker::new(context.child("checker"), &roster, &allies, disks.clone());
-        let net = Net::new(context.child("net"), roster.committee(), rng.random());
+        let checker = Checker::new(context.child("checker"), &roster, setup, disks.clone());
+        let net = Net::new(context.child("net"), setup, rng.random());
         let witness = checker.clone();
         net.tap(move |from, lane, message| witness.sent(from, lane, message));
         let pump = net.clone().pump();
         context.child("pump").spawn(|_| pump);
-        let processes = Mutex::new(vec![None; validators.len()]);
-        let site = Arc::new(Site { context, roster: roster.clone(), net, checker, processes });
-
+        let site = Arc::new(Site {
+            context,
+            setup: setup.clone(),
+            roster: roster.clone(),
+            net,
+            checker: checker.clone(),
+            processes: Mutex::new(vec![None; validators.len()]),
+            scrapes: Mutex::default(),
+        });
         crate::stamp::follow(&site);
 
-        let judge: Arc<dyn Judge> = Arc::new(Referee::new(roster, EXECUTOR.clone()));
+        let judge: Arc<dyn Judge> = Arc::new(SimJudge::new(
+            Referee::new(roster, EXECUTOR.clone()),
+            checker,
+            setup.hardware.is_some(),
+        ));
         let mut machines = Vec::new();
         for (index, (keys, disk)) in (0..).zip(validators.into_iter().zip(disks)) {
             let behaviours = setup.liars.iter().find(|liar| liar.0 == index).map(|l| l.1.clone());
@@ -181,6 +180,15 @@ impl World {
 
     pub fn elapsed_ms(&self) -> u64 {
         self.now_ms() - START_MS
+    }
+
+    /// How often each mechanism has acted so far, at honest validators and on the log.
+    pub fn counts(&self) -> Counts {
+        self.site.scrape();
+        let mut counts = self.site.scrapes.lock().sum(self.checker().honest());
+        counts += &self.checker().counts();
+        counts.add("link_full", self.net().traffic().dropped);
+        counts
     }
 
     pub(crate) fn count(&mut self, kind: &'static str, inputs: u64) {
@@ -341,6 +349,6 @@ impl World {
     fn describe(&self) -> String {
         let status = |machine: &Machine| self.handle(machine.index).map(|handle| handle.status());
         let line = |machine| format!("\n    {:?}", status(machine));
-        self.checker().describe() + &self.machines.iter().map(line).collect::<String>()
+        self.checker().describe() + &self.machines.iter().take(16).map(line).collect::<String>()
     }
 }

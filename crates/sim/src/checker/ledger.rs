@@ -4,7 +4,7 @@
 use super::Violation;
 use lattice_protocol::{
     Approval, Beacon, BlockId, Book, Candidate, ChainName, Claim, Digest, Entry, Header, Level,
-    Roster, Ruling, RulingKind, SOUNDNESS_BITS, Serial, Tip, ValidatorIndex, Verdict,
+    Roster, Ruling, RulingKind, Serial, Tip, ValidatorIndex, Verdict,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +29,10 @@ impl Included {
         self.accuser.is_some() && !self.upheld && self.ending.is_none()
     }
 
+    pub fn approvals(&self) -> usize {
+        self.approvers.len()
+    }
+
     fn count(&self, verdict: Verdict) -> usize {
         self.votes.iter().filter(|vote| vote.1 == verdict).count()
     }
@@ -36,6 +40,8 @@ impl Included {
 
 pub struct Ledger {
     roster: Arc<Roster>,
+    /// R6 for each level from 1.
+    needs: Vec<usize>,
     /// By serial.
     pub blocks: Vec<Included>,
     /// Each book, and the first serial for which it came in time.
@@ -48,10 +54,12 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(roster: Arc<Roster>) -> Self {
+    pub fn new(roster: Arc<Roster>, soundness_bits: u32) -> Self {
+        let faulty = roster.genesis().validators.len() / 3;
         let chains = roster.genesis().chains.iter();
         Self {
             finalized: chains.map(|chain| (chain.name.clone(), chain.origin())).collect(),
+            needs: (1..=100).map(|level| need(faulty, level, soundness_bits)).collect(),
             roster,
             blocks: Vec::new(),
             books: BTreeMap::new(),
@@ -208,10 +216,12 @@ impl Ledger {
         let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
         let tranche = |one| block.claims[one].tranche(&self.roster, &header.id(), beacon);
         let tranches: Vec<_> = block.approvers.iter().map(tranche).collect();
-        let faulty = self.roster.genesis().validators.len() / 3;
-        let reached =
-            |level| tranches.iter().filter(|&&t| t <= level).count() >= need(faulty, level);
-        (1..=100).any(reached).then_some(()).ok_or("it has no approval certificate")
+        let reached = |(level, &need)| tranches.iter().filter(|&&t| t <= level).count() >= need;
+        (1..=100)
+            .zip(&self.needs)
+            .any(reached)
+            .then_some(())
+            .ok_or("it has no approval certificate")
     }
 
     fn descends_from_invalid(&self, header: &Header) -> bool {
@@ -223,14 +233,16 @@ impl Ledger {
     }
 }
 
-/// R6 in floating point: the least t with P[Binomial(faulty, level / 100) >= t] <= 2^-30 / 100.
-fn need(faulty: usize, level: Level) -> usize {
+/// R6 in floating point: the least t with P[Binomial(faulty, level / 100) >= t] <= 2^-bits / 100.
+fn need(faulty: usize, level: Level, bits: u32) -> usize {
     let chance = f64::from(level) / 100.0;
     let exactly = |k: usize| {
         let ways: f64 = (0..k).map(|i| (faulty - i) as f64 / (i + 1) as f64).product();
         ways * chance.powi(k as i32) * (1.0 - chance).powi((faulty - k) as i32)
     };
-    let allowed = 0.5f64.powi(SOUNDNESS_BITS as i32) / 100.0;
+    let allowed = 0.5f64.powi(bits as i32) / 100.0;
+    // The margin makes an exact tie count, as it does with integers.
+    let allowed = allowed * (1.0 + 1e-12);
     let rare = |&t: &usize| (t..=faulty).map(exactly).sum::<f64>() <= allowed;
     (1..=faulty).find(rare).unwrap_or(faulty + 1)
 }
@@ -238,5 +250,5 @@ fn need(faulty: usize, level: Level) -> usize {
 #[cfg(test)]
 #[test]
 fn need_agrees_with_the_design() {
-    assert_eq!([8, 16, 22, 100].map(|level| need(200, level)), [48, 72, 88, 201]);
+    assert_eq!([8, 16, 22, 100].map(|level| need(200, level, 30)), [48, 72, 88, 201]);
 }

@@ -3,18 +3,20 @@
 
 mod ledger;
 mod violation;
+mod waits;
 mod witness;
 
 pub use violation::Violation;
+pub use waits::Journey;
 
-use crate::Flaw;
+use crate::{Counts, Flaw, Setup};
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use lattice_erasure::Encoding;
 use lattice_host::{Lane, now_ms};
 use lattice_protocol::{
-    BlockId, Candidate, Committee, Digest, RelayBlock, RelayHeader, Roster, RulingKind, Seal,
-    SignedHeader, ValidatorIndex, Verdict, encode,
+    BlockId, Candidate, Committee, Digest, RelayBlock, RelayHeader, Roster, Ruling, RulingKind,
+    SOUNDNESS_BITS, Seal, SignedHeader, ValidatorIndex, Verdict, encode,
 };
 use lattice_relay::{Event, State};
 use lattice_store::disk::SimDisk;
@@ -24,8 +26,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::AddAssign,
     sync::Arc,
+    time::Duration,
 };
+use waits::Waits;
 use witness::Witness;
+
+/// Counts invalid blocks that became final by the rules, under a low soundness setting.
+const LUCKY: &str = "relay:liars_won_the_draw";
 
 /// A block as its producer knows it.
 pub struct Truth {
@@ -33,6 +40,8 @@ pub struct Truth {
     pub bundle: Bytes,
     pub chunks: Encoding,
     pub flaw: Option<Flaw>,
+    /// How long its rules run on simulated hardware.
+    pub cost: Duration,
 }
 
 impl Truth {
@@ -95,6 +104,11 @@ struct Notes {
     truths: BTreeMap<BlockId, Arc<Truth>>,
     owed: BTreeSet<BlockId>,
     saved: BTreeSet<BlockId>,
+    /// Whether soundness was set so low that liars will sometimes be drawn for a whole certificate.
+    lax: bool,
+    /// What the log did, by name.
+    counts: Counts,
+    waits: Waits,
     messages: u64,
     fingerprint: Digest,
     violations: Vec<Violation>,
@@ -111,20 +125,24 @@ impl Checker {
     pub(crate) fn new(
         clock: Context,
         roster: &Arc<Roster>,
-        liars: &[ValidatorIndex],
+        setup: &Setup,
         disks: Vec<SimDisk>,
     ) -> Arc<Self> {
-        let honest = roster.committee().indices().filter(|one| !liars.contains(one)).collect();
+        let is_honest = |one: &_| setup.liars.iter().all(|liar| liar.0 != *one);
+        let honest = roster.committee().indices().filter(is_honest).collect();
         let notes = Notes {
             state: State::genesis(roster).expect("the toy is admitted"),
             log: Vec::new(),
             headers: BTreeMap::new(),
             roots: BTreeMap::new(),
-            ledger: Ledger::new(roster.clone()),
+            ledger: Ledger::new(roster.clone(), setup.soundness_bits),
             witness: Witness::new(roster.clone(), disks),
             truths: BTreeMap::new(),
             owed: BTreeSet::new(),
             saved: BTreeSet::new(),
+            lax: setup.soundness_bits < SOUNDNESS_BITS,
+            counts: Counts::default(),
+            waits: Waits::default(),
             messages: 0,
             fingerprint: Digest::ZERO,
             violations: Vec::new(),
@@ -173,6 +191,19 @@ impl Checker {
         notes.saved.iter().map(|id| notes.truths[id].clone()).collect()
     }
 
+    /// The way of each block that an honest producer made by itself.
+    pub fn journeys(&self) -> Vec<Journey> {
+        self.notes.lock().waits.journeys()
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.notes.lock().counts.clone()
+    }
+
+    pub(crate) fn truth(&self, block: BlockId) -> Option<Arc<Truth>> {
+        self.notes.lock().truths.get(&block).cloned()
+    }
+
     pub fn tally(&self) -> Tally {
         let notes = self.notes.lock();
         let blocks = &notes.ledger.blocks;
@@ -209,12 +240,20 @@ impl Checker {
     }
 
     pub(crate) fn owed(&self, block: BlockId) {
-        self.notes.lock().owed.insert(block);
+        let mut notes = self.notes.lock();
+        notes.owed.insert(block);
+        notes.waits.made(block, now_ms(&self.clock));
+    }
+
+    /// A backer has the whole bundle.
+    pub(crate) fn received(&self, block: BlockId) {
+        self.notes.lock().waits.received(block, now_ms(&self.clock));
     }
 
     /// A producer was told that its block is saved.
     pub(crate) fn confirmed(&self, candidate: &Candidate) {
         let id = candidate.header.body.id();
+        self.notes.lock().waits.saved(id, now_ms(&self.clock));
         match candidate.saved.check(&self.roster, &id) {
             Ok(()) => drop(self.notes.lock().saved.insert(id)),
             Err(_) => self.report(Violation::FalseCertificate(id)),
@@ -231,8 +270,16 @@ impl Checker {
         notes.note(heard);
     }
 
+    /// A validator has just learned that this relay header is final.
+    pub(crate) fn learned(&self, validator: ValidatorIndex, header: &RelayHeader) {
+        if self.honest.contains(&validator) {
+            self.notes.lock().waits.learned(header.height, now_ms(&self.clock));
+        }
+        self.finalized(validator, header);
+    }
+
     /// A validator holds this relay header to be final.
-    pub(crate) fn finalized(&self, validator: ValidatorIndex, header: &RelayHeader) {
+    fn finalized(&self, validator: ValidatorIndex, header: &RelayHeader) {
         if self.honest.contains(&validator) {
             let notes = &mut *self.notes.lock();
             let agreed = agree(&mut notes.headers, header.height, header.digest(), validator)
@@ -245,7 +292,10 @@ impl Checker {
     pub(crate) fn stands_at(&self, validator: ValidatorIndex, state: &State, alarms: u64) {
         let notes = &mut *self.notes.lock();
         let agreed = agree(&mut notes.roots, state.height(), state.root(), validator);
-        notes.note(if alarms > 0 { Err(Violation::Alarm(validator)) } else { agreed });
+        // A lucky block that the checker has yet to read may be what the alarm is about.
+        let unread = notes.lax && state.height() > notes.log.len() as u64;
+        let excused = unread || notes.counts.get(LUCKY) > 0;
+        notes.note(if alarms > 0 && !excused { Err(Violation::Alarm(validator)) } else { agreed });
     }
 
     /// Reads the next relay block, which `validator` has supplied.
@@ -334,6 +384,8 @@ impl Notes {
         entries.iter().try_for_each(|entry| self.ledger.read(header.height, entry))?;
         for event in &applied.events {
             tracing::info!(height = header.height, ?event, "SIM log");
+            let name = serde_json::to_value(event).unwrap_or_default();
+            self.counts.add(&format!("relay:{}", name["event"].as_str().unwrap_or("event")), 1);
             match *event {
                 Event::Included { id, .. } if self.truths.contains_key(&id) => {
                     self.saved.insert(id);
@@ -343,15 +395,31 @@ impl Notes {
                 _ => {}
             }
         }
-        for ruling in applied.ruled.iter().map(|ruled| &ruled.ruling) {
-            match (ruling.kind, self.is_sound(ruling.block)) {
-                (RulingKind::Final, false) => Err(Violation::InvalidFinal(ruling.block)),
-                (RulingKind::Upheld, false) | (RulingKind::Invalid, true) => {
-                    Err(Violation::BadRuling(ruling.block, "the truth is the opposite"))
-                }
-                _ => self.ledger.rule(ruling),
-            }?;
+        for ruled in &applied.ruled {
+            self.waits.ruled(header.height, ruled);
+            self.judge(roster, &ruled.ruling)?;
         }
         self.ledger.end_height()
+    }
+
+    fn judge(&mut self, roster: &Roster, ruling: &Ruling) -> Result<(), Violation> {
+        let sound = self.is_sound(ruling.block);
+        match (ruling.kind, sound) {
+            (RulingKind::Final, false) if !self.lax => Err(Violation::InvalidFinal(ruling.block)),
+            (RulingKind::Upheld, false) | (RulingKind::Invalid, true) => {
+                Err(Violation::BadRuling(ruling.block, "the truth is the opposite"))
+            }
+            _ => self.ledger.rule(ruling),
+        }?;
+        // The ledger has now recomputed the certificate from the tickets. An honest approval in it
+        // would be a false verdict, which the witness reports. So if the block is invalid, enough
+        // liars really were drawn.
+        let block = &self.ledger.blocks[ruling.serial as usize];
+        if ruling.kind == RulingKind::Final && !block.upheld {
+            let few = block.approvals() <= roster.committee().faulty();
+            self.counts.add("relay:draw_decided", few.into());
+            self.counts.add(LUCKY, (!sound).into());
+        }
+        Ok(())
     }
 }

@@ -181,7 +181,8 @@ impl Witness {
     /// validator had written them.
     fn is_synced(&self, validator: ValidatorIndex, bytes: &[u8]) -> bool {
         let disk = &self.disks[usize::from(validator)];
-        disk.copy().contains(bytes)
+        disk.lately_synced(bytes)
+            || disk.copy().contains(bytes)
             || disk.copy_without_rot().contains(bytes)
             || self
                 .before_rot

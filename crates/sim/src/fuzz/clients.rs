@@ -26,6 +26,7 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
     }
     let runs = (header.parent_head, header.head) == (honest.parent_head, honest.head);
     let truth = Arc::new(Truth {
+        cost: std::time::Duration::ZERO,
         header: producer.sign(header),
         bundle: real.bundle.clone(),
         chunks: real.chunks.clone(),

@@ -88,6 +88,16 @@ impl File {
         contents
     }
 
+    /// Whether [`Self::synced`] holds `bytes` within its last `tail` bytes.
+    pub fn ends_with_synced(&self, bytes: &[u8], tail: usize) -> bool {
+        let holds =
+            |all: &[u8]| memchr::memmem::find(&all[all.len().saturating_sub(tail)..], bytes);
+        if self.pending.iter().any(|pending| pending.is_synced) {
+            return holds(&self.synced()).is_some();
+        }
+        holds(&self.durable).is_some()
+    }
+
     /// What would be synced if no bit had flipped.
     pub fn synced_without_rot(&self) -> Vec<u8> {
         let mut contents = self.synced();

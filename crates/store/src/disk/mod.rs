@@ -69,7 +69,15 @@ impl SimDisk {
         self.image(File::synced)
     }
 
-    /// The same, with flipped bits put right.
+    /// Whether `bytes` are synced near the end of some file. It is a shortcut for finding a recent
+    /// write in [`Self::copy`], which takes as long as the disk is large.
+    pub fn lately_synced(&self, bytes: &[u8]) -> bool {
+        let state = self.state.lock();
+        let holds = |tail| state.files.values().any(|f| f.lock().ends_with_synced(bytes, tail));
+        holds(bytes.len() + (4 << 10)) || holds(16 * bytes.len() + (64 << 10))
+    }
+
+    /// The same as [`Self::copy`], with flipped bits put right.
     pub fn copy_without_rot(&self) -> Image {
         self.image(File::synced_without_rot)
     }

@@ -1,0 +1,65 @@
+//! When each honest block reached each stage of its way.
+
+use lattice_protocol::{BlockId, Ruling, RulingKind, Timeline};
+use lattice_relay::Ruled;
+use std::collections::BTreeMap;
+
+/// One honest block's way. Times are true time, in milliseconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Journey {
+    /// Its producer began to encode it.
+    pub made_ms: u64,
+    /// The first backer had the whole bundle.
+    pub received_ms: Option<u64>,
+    /// The first backer had its saved certificate.
+    pub saved_ms: Option<u64>,
+    /// Half of the honest validators knew the relay block that included it to be final.
+    pub included_ms: Option<u64>,
+    /// The same for the relay block that made it final.
+    pub final_ms: Option<u64>,
+    /// What the log recorded, once it is final.
+    pub timeline: Option<Timeline>,
+}
+
+#[derive(Default)]
+pub struct Waits {
+    journeys: BTreeMap<BlockId, Journey>,
+    final_heights: BTreeMap<BlockId, u64>,
+    /// When honest validators learned that each height is final, earliest first.
+    learned_ms: BTreeMap<u64, Vec<u64>>,
+}
+
+impl Waits {
+    pub fn made(&mut self, block: BlockId, made_ms: u64) {
+        self.journeys.insert(block, Journey { made_ms, ..Journey::default() });
+    }
+
+    pub fn received(&mut self, block: BlockId, now_ms: u64) {
+        self.journeys.entry(block).and_modify(|one| _ = one.received_ms.get_or_insert(now_ms));
+    }
+
+    pub fn saved(&mut self, block: BlockId, now_ms: u64) {
+        self.journeys.entry(block).and_modify(|one| _ = one.saved_ms.get_or_insert(now_ms));
+    }
+
+    pub fn learned(&mut self, height: u64, now_ms: u64) {
+        self.learned_ms.entry(height).or_default().push(now_ms);
+    }
+
+    pub fn ruled(&mut self, height: u64, Ruled { ruling, timeline, .. }: &Ruled) {
+        if let Ruling { kind: RulingKind::Final, block, .. } = *ruling {
+            self.final_heights.insert(block, height);
+            self.journeys.entry(block).and_modify(|one| one.timeline = Some(timeline.clone()));
+        }
+    }
+
+    pub fn journeys(&self) -> Vec<Journey> {
+        let median = |height| self.learned_ms.get(&height).map(|times| times[times.len() / 2]);
+        let complete = |(block, journey): (_, &Journey)| Journey {
+            included_ms: journey.timeline.as_ref().and_then(|timeline| median(timeline.height)),
+            final_ms: self.final_heights.get(block).copied().and_then(median),
+            ..journey.clone()
+        };
+        self.journeys.iter().map(complete).collect()
+    }
+}

@@ -1,0 +1,83 @@
+//! What work costs in simulated time. Code that runs adds to a meter, and whoever ran it (a worker
+//! or a validator's event loop) then reads the meter and stays busy for that long.
+//!
+//! The prices are round figures for one core of a 2.3 GHz Xeon. Only signatures, erasure coding and
+//! chains' rules have a price. Parsing, encryption and system calls are free.
+
+use lattice_protocol::{
+    Digest,
+    probe::{self, Probe, Work},
+};
+use std::{
+    any::Any,
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    rc::Rc,
+    time::Duration,
+};
+
+/// From the table in `journal/erasure-coder.md`, in nanoseconds for each byte of a bundle.
+pub const ENCODE_NS: f64 = 3.6;
+pub const REBUILD_NS: f64 = 2.8;
+pub const ROOT_NS: f64 = 1.1;
+
+thread_local! {
+    static METER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub fn spend(time: Duration) {
+    METER.set(METER.get() + time);
+}
+
+/// What the running code has spent since the last [`take`].
+pub fn spent() -> Duration {
+    METER.get()
+}
+
+pub fn take() -> Duration {
+    METER.take()
+}
+
+pub fn coding(ns_per_byte: f64, bytes: usize) -> Duration {
+    Duration::from_nanos((ns_per_byte * bytes as f64) as u64)
+}
+
+fn price(work: Work) -> Duration {
+    let micros = match work {
+        Work::HashToCurve => 80,
+        Work::BlsParse => 25,
+        Work::BlsSign => 150,
+        Work::BlsVerify { keys } => 900 + 300 * keys,
+        Work::BlsWeigh { points } => 60 * points,
+        Work::Ed25519Sign => 25,
+        Work::Ed25519Verify { signatures } => 30 + 25 * signatures,
+    };
+    Duration::from_micros(micros as u64)
+}
+
+/// The results of one run's signature work, by a hash of all its inputs.
+#[derive(Default)]
+struct Results(RefCell<HashMap<Digest, Rc<dyn Any>>>);
+
+impl Probe for Results {
+    fn spend(&self, work: Work) {
+        spend(price(work));
+    }
+
+    fn recall(&self, inputs: &Digest) -> Option<Rc<dyn Any>> {
+        self.0.borrow().get(inputs).cloned()
+    }
+
+    fn keep(&self, inputs: Digest, result: Rc<dyn Any>) {
+        self.0.borrow_mut().insert(inputs, result);
+    }
+}
+
+/// Runs `world` with this thread's signature work metered and remembered.
+pub fn metered<T>(world: impl FnOnce() -> T) -> T {
+    take();
+    probe::install(Some(Rc::new(Results::default())));
+    let output = world();
+    probe::install(None);
+    output
+}

@@ -1,0 +1,114 @@
+//! The real judge, with simulated costs, and without repeating itself.
+//!
+//! A block's rules really run for only ten rounds, and the time that its producer chose is charged
+//! instead. A check that found the very same header, rules and bytes valid before, at any validator
+//! of this run, is charged but not run again. Every other check runs in full.
+
+use crate::{Checker, cpu};
+use bytes::Bytes;
+use lattice_protocol::Digest;
+use lattice_relay::Registered;
+use lattice_validator::{Case, Check, Finding, Judge, Referee, Source, Step};
+use parking_lot::Mutex;
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+/// As long as a real validator's slices.
+const SLICE: Duration = Duration::from_millis(25);
+
+type Valid = Arc<Mutex<HashMap<Digest, Bytes>>>;
+
+pub struct SimJudge {
+    referee: Referee,
+    checker: Arc<Checker>,
+    /// Whether checks are cut into slices by their cost.
+    sliced: bool,
+    valid: Valid,
+}
+
+impl SimJudge {
+    pub fn new(referee: Referee, checker: Arc<Checker>, sliced: bool) -> Self {
+        Self { referee, checker, sliced, valid: Valid::default() }
+    }
+}
+
+/// A hash of all that a verdict depends on (R1). A hand-in has none, as it must yield its chunks.
+fn inputs(case: &Case) -> Option<Digest> {
+    let bytes: Vec<_> = match &case.source {
+        Source::HandedIn(_) => return None,
+        Source::Whole(bundle) => vec![(None, bundle)],
+        Source::Chunks(chunks) => chunks.iter().map(|one| (Some(one.index), &one.data)).collect(),
+    };
+    let mut hashes: Vec<_> = bytes.iter().map(|one| Digest::of("piece", one)).collect();
+    hashes.sort();
+    Some(Digest::of("case", &(&case.header, case.rules.hash, hashes)))
+}
+
+impl Judge for SimJudge {
+    fn begin(&self, case: Case) -> Box<dyn Check> {
+        let per_byte = match case.source {
+            Source::HandedIn(_) => cpu::ENCODE_NS,
+            Source::Whole(_) => cpu::ROOT_NS,
+            Source::Chunks(_) => cpu::REBUILD_NS,
+        };
+        let truth = self.checker.truth(case.header.id());
+        Box::new(Charged {
+            opening: cpu::coding(per_byte, case.header.bundle_bytes as usize),
+            running: truth.as_ref().filter(|_| self.sliced).map_or(Duration::ZERO, |one| one.cost),
+            made: truth.map(|truth| truth.bundle.clone()),
+            inputs: inputs(&case),
+            valid: self.valid.clone(),
+            check: self.referee.begin(case),
+            verdict: None,
+        })
+    }
+
+    fn prepare(&self, rules: &Registered) {
+        self.referee.prepare(rules);
+    }
+}
+
+struct Charged {
+    check: Box<dyn Check>,
+    /// The costs that have yet to be charged, of the coding and of the rules.
+    opening: Duration,
+    running: Duration,
+    /// The producer's own copy of the bundle.
+    made: Option<Bytes>,
+    inputs: Option<Digest>,
+    valid: Valid,
+    /// Held back until the rules' cost has been charged.
+    verdict: Option<Finding>,
+}
+
+impl Charged {
+    fn real_step(&mut self) -> Step {
+        let known = self.inputs.and_then(|inputs| self.valid.lock().get(&inputs).cloned());
+        match known.map_or_else(|| self.check.step(), |bundle| Step::Done(Finding::Valid(bundle))) {
+            Step::Done(Finding::Valid(bundle)) => {
+                // Equal bytes share their memory, or a large network would hold a copy for each check.
+                let bundle = self.made.take().filter(|made| *made == bundle).unwrap_or(bundle);
+                self.valid.lock().extend(self.inputs.map(|inputs| (inputs, bundle.clone())));
+                Step::Done(Finding::Valid(bundle))
+            }
+            other => other,
+        }
+    }
+}
+
+impl Check for Charged {
+    fn step(&mut self) -> Step {
+        cpu::spend(std::mem::take(&mut self.opening));
+        let verdict = match self.verdict.take().map_or_else(|| self.real_step(), Step::Done) {
+            Step::Done(verdict @ (Finding::Valid(_) | Finding::Invalid(_))) => verdict,
+            other => return other,
+        };
+        let slice = self.running.min(SLICE);
+        cpu::spend(slice);
+        self.running -= slice;
+        if self.running.is_zero() {
+            return Step::Done(verdict);
+        }
+        self.verdict = Some(verdict);
+        Step::Working
+    }
+}

@@ -1,0 +1,80 @@
+//! What a simulated network is founded with.
+
+use crate::Conduct;
+use lattice_adversary::Behaviour;
+use lattice_protocol::{SOUNDNESS_BITS, ValidatorIndex};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub validators: ValidatorIndex,
+    /// They lie from the start, unless [`Machine::lie_from_ms`](crate::Machine::lie_from_ms) says
+    /// otherwise.
+    pub liars: Vec<(ValidatorIndex, Vec<Behaviour>)>,
+    /// One chain for each.
+    pub chains: Vec<Conduct>,
+    /// The load of the first so many chains. The others have [`Load::TINY`].
+    pub loads: Vec<Load>,
+    pub pace_ms: u32,
+    pub period_heights: u64,
+    pub sync_ms: u64,
+    /// Without it, messages and jobs take short random times, whatever their size.
+    pub hardware: Option<Hardware>,
+    /// At the real setting, a network of under about 80 validators nearly always needs `faulty` + 1
+    /// approvals, whoever is drawn. A low one lets the draw (R6) decide in small networks too.
+    pub soundness_bits: u32,
+}
+
+impl Setup {
+    /// An honest network with one chain.
+    pub fn new(seed: u64, validators: ValidatorIndex) -> Self {
+        Self {
+            seed,
+            validators,
+            liars: Vec::new(),
+            chains: vec![Conduct::Honest],
+            loads: Vec::new(),
+            pace_ms: 500,
+            period_heights: 60,
+            sync_ms: 3,
+            hardware: None,
+            soundness_bits: SOUNDNESS_BITS,
+        }
+    }
+
+    pub fn load(&self, chain: usize) -> Load {
+        self.loads.get(chain).copied().unwrap_or(Load::TINY)
+    }
+}
+
+/// Every validator's and every producer's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hardware {
+    /// Between any two machines.
+    pub round_trip_ms: u64,
+    /// Each machine's link, each way.
+    pub mbit_s: u64,
+    /// A validator's workers for checks.
+    pub checkers: usize,
+}
+
+impl Hardware {
+    pub const REFERENCE: Self = Self { round_trip_ms: 100, mbit_s: 500, checkers: 3 };
+}
+
+/// The blocks of one chain.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Load {
+    pub interval_ms: u32,
+    /// Blocks come this long after each multiple of the interval. Without it they come at random.
+    pub phase_ms: Option<u32>,
+    /// The least and the most. Sizes are log-uniform.
+    pub bundle_bytes: [u32; 2],
+    /// How long the rules run, on [`Hardware`]. Costs are uniform.
+    pub cost_ms: [f64; 2],
+}
+
+impl Load {
+    pub const TINY: Self =
+        Self { interval_ms: 2000, phase_ms: None, bundle_bytes: [4, 2000], cost_ms: [0.0, 0.0] };
+}

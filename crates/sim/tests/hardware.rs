@@ -1,0 +1,32 @@
+//! Links and work take simulated time, and the figures of a scripted run show where.
+
+use lattice_sim::measure::{Figures, Script, measure};
+
+/// Two blocks on four validators.
+fn run(round_trip_ms: u64, mbit_s: u64, bytes: u32, cost_ms: u32) -> Figures {
+    let text = format!(
+        "name = 'test'\nseed = 1\nduration_s = 8\nvalidators = 4
+         [network]\nround_trip_ms = {round_trip_ms}\nmbit_s = {mbit_s}
+         [[chains]]\ncount = 1\ninterval_ms = 4000\nphase = 'aligned'
+         bundle_bytes = [{bytes}, {bytes}]\ncost_ms = [{cost_ms}, {cost_ms}]"
+    );
+    let figures = measure(&Script::parse(&text).unwrap().plan(100, 1).unwrap()).unwrap();
+    assert_eq!((figures.journeys.len(), figures.waits_ms().len()), (2, 2), "{figures}");
+    figures
+}
+
+#[test]
+fn delay_bytes_and_cost_each_lengthen_the_wait_by_at_least_what_they_must() {
+    let quick = run(2, 1000, 1000, 1);
+    assert!(quick.waits_ms()[1] < 500, "{quick}");
+    // The hand-in, saving, two relay blocks of three hops each, and the proof.
+    let far = run(200, 1000, 1000, 1);
+    assert!(far.waits_ms()[0] > 10 * 100, "{far}");
+    // Three copies of a megabyte share the producer's link of 5 MB/s.
+    let thin = run(2, 40, 1_000_000, 1);
+    let upload_ms = thin.journeys[0].received_ms.unwrap() - thin.journeys[0].made_ms;
+    assert!((590..640).contains(&upload_ms), "{thin}");
+    let dear = run(2, 1000, 1000, 700);
+    assert!(dear.waits_ms()[0] > 700, "{dear}");
+    assert_eq!(thin, run(2, 40, 1_000_000, 1), "the figures repeat exactly");
+}
