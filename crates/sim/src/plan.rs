@@ -137,6 +137,11 @@ impl Plan {
             ..Setup::new(seed, size as ValidatorIndex)
         };
         equip(rng, scale, &mut setup);
+        if setup.soundness_bits < SOUNDNESS_BITS {
+            // Approvals that all land in one relay block would hide how few would have done.
+            let fault = Fault::Machines(committee.indices().collect(), Mishap::Slow { ms: 1000 });
+            episodes.push(Episode { at_ms: 0, for_ms: storm_ms, fault });
+        }
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
     }
 }

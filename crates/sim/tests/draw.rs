@@ -8,10 +8,12 @@ use lattice_validator::wire::Message;
 
 #[test]
 fn a_block_is_final_with_few_approvals_only_if_the_draw_allows_it() {
-    let setup = Setup { soundness_bits: 0, chains: vec![Conduct::Honest; 6], ..Setup::new(1, 22) };
+    let setup = Setup { soundness_bits: 0, chains: vec![Conduct::Honest; 3], ..Setup::new(1, 22) };
     let run = simulate(&setup, async |world| {
+        // Approvals that all land in one relay block would hide how few would have done.
+        world.machines.iter().for_each(|machine| machine.set_check_ms(1500));
         world.produce();
-        world.expect("blocks are final", 60_000, |w| w.checker().tally().finalized >= 30).await;
+        world.expect("blocks are final", 60_000, |w| w.checker().tally().finalized >= 25).await;
     })
     .unwrap();
     assert!(run.counts.get("relay:draw_decided") > 0, "no certificate had under faulty + 1");
