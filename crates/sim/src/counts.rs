@@ -13,7 +13,7 @@ const PREFIX: &str = "validator_node_";
 /// Which seeds a batch plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scale {
-    /// 4 to 13 validators.
+    /// 4 to 24 validators.
     Small,
     /// 40 to 150 validators.
     Large,
@@ -88,7 +88,8 @@ impl Scrapes {
                     ("index", index) => {
                         is_honest = index.parse().is_ok_and(|i| honest.contains(&i))
                     }
-                    ("run", _) => {}
+                    // The engine labels some of its counters with a peer's key.
+                    ("run" | "peer" | "leader", _) => {}
                     (_, value) => name = format!("{name}:{value}"),
                 }
             }

@@ -4,9 +4,9 @@
 //! instead. A check that found the very same header, rules and bytes valid before, at any validator
 //! of this run, is charged but not run again. Every other check runs in full.
 
-use crate::{Checker, cpu};
+use crate::{Checker, Setup, cpu};
 use bytes::Bytes;
-use lattice_protocol::Digest;
+use lattice_protocol::{Committee, Digest};
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, Finding, Judge, Referee, Source, Step};
 use parking_lot::Mutex;
@@ -22,12 +22,15 @@ pub struct SimJudge {
     checker: Arc<Checker>,
     /// Whether checks are cut into slices by their cost.
     sliced: bool,
+    data_chunks: usize,
     valid: Valid,
 }
 
 impl SimJudge {
-    pub fn new(referee: Referee, checker: Arc<Checker>, sliced: bool) -> Self {
-        Self { referee, checker, sliced, valid: Valid::default() }
+    pub fn new(referee: Referee, checker: Arc<Checker>, setup: &Setup) -> Self {
+        let sliced = setup.hardware.is_some();
+        let data_chunks = Committee::new(setup.validators.into()).data_chunks();
+        Self { referee, checker, sliced, data_chunks, valid: Valid::default() }
     }
 }
 
@@ -45,10 +48,14 @@ fn inputs(case: &Case) -> Option<Digest> {
 
 impl Judge for SimJudge {
     fn begin(&self, case: Case) -> Box<dyn Check> {
-        let per_byte = match case.source {
+        let per_byte = match &case.source {
             Source::HandedIn(_) => cpu::ENCODE_NS,
             Source::Whole(_) => cpu::ROOT_NS,
-            Source::Chunks(_) => cpu::REBUILD_NS,
+            Source::Chunks(chunks) => {
+                // With all of the data chunks there is nothing to decode.
+                let data = chunks.iter().filter(|one| usize::from(one.index) < self.data_chunks);
+                if data.count() < self.data_chunks { cpu::REBUILD_NS } else { cpu::ROOT_NS }
+            }
         };
         let truth = self.checker.truth(case.header.id());
         Box::new(Charged {

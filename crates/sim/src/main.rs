@@ -18,14 +18,14 @@ use tracing_subscriber::EnvFilter;
 /// Plays the random plan of each seed on a simulated network, and checks every promise.
 #[derive(Parser)]
 struct Args {
-    /// How many seeds to run [default: 200, or 24 large ones]. A batch of at least the default
+    /// How many seeds to run [default: 200, or 48 large ones]. A batch of at least the default
     /// fails if a mechanism never acted.
     #[arg(long)]
     seeds: Option<u64>,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Networks of 40 to 150 validators, instead of 4 to 13.
+    /// Networks of 40 to 150 validators, instead of 4 to 24.
     #[arg(long, conflicts_with = "fuzz")]
     large: bool,
     /// How many to run at once [default: one for each core].
@@ -83,7 +83,7 @@ impl Args {
 
     /// A batch this long sees every mechanism.
     fn full_batch(&self) -> u64 {
-        if self.large { 24 } else { 200 }
+        if self.large { 48 } else { 200 }
     }
 }
 

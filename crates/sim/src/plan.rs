@@ -6,6 +6,10 @@ use lattice_protocol::{Committee, MAX_BUNDLE_BYTES, SOUNDNESS_BITS, ValidatorInd
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+/// From this many validators on, at the lowest soundness setting, a certificate often needs fewer
+/// than `faulty` + 1 approvals.
+const DRAW_DECIDES_FROM: usize = 18;
+
 /// Something that happens to one validator's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
@@ -88,6 +92,8 @@ impl Plan {
         // Above ten validators the log routes its votes through collectors.
         let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10, 11, 12, 13].choose(rng).expect("sizes");
         let size = match scale {
+            // These get a low soundness setting. In a smaller network even that hardly helps.
+            Scale::Small if seed % 8 == 7 => rng.random_range(DRAW_DECIDES_FROM..=24),
             Scale::Small => size,
             // A run's cost grows with the square of the size, so the smaller ones come more often.
             Scale::Large => (40.0 * 3.77f64.powf(rng.random::<f64>().powi(2))) as usize,
@@ -149,10 +155,12 @@ impl Plan {
 /// Gives every large network, and some small ones, links, costs and a chain of heavy blocks.
 fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
     let large = scale == Scale::Large;
-    // A small network's draw decides only at the very lowest settings.
-    let low: &[u32] = if large { &[0, 3, 10] } else { &[0, 0, 1] };
-    let lowered = low.choose(rng).filter(|_| rng.random_bool(if large { 0.6 } else { 0.35 }));
-    setup.soundness_bits = lowered.copied().unwrap_or(SOUNDNESS_BITS);
+    if large {
+        setup.soundness_bits =
+            *[0, 3, 10, SOUNDNESS_BITS, SOUNDNESS_BITS].choose(rng).expect("bits");
+    } else if usize::from(setup.validators) >= DRAW_DECIDES_FROM {
+        setup.soundness_bits = 0;
+    }
     if large {
         // Garbage costs as much to simulate as all the rest, and two can send any of it.
         let others = setup.liars.iter_mut().skip(2);

@@ -128,11 +128,8 @@ impl World {
         });
         crate::stamp::follow(&site);
 
-        let judge: Arc<dyn Judge> = Arc::new(SimJudge::new(
-            Referee::new(roster, EXECUTOR.clone()),
-            checker,
-            setup.hardware.is_some(),
-        ));
+        let judge: Arc<dyn Judge> =
+            Arc::new(SimJudge::new(Referee::new(roster, EXECUTOR.clone()), checker, setup));
         let mut machines = Vec::new();
         for (index, (keys, disk)) in (0..).zip(validators.into_iter().zip(disks)) {
             let behaviours = setup.liars.iter().find(|liar| liar.0 == index).map(|l| l.1.clone());

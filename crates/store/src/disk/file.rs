@@ -88,10 +88,9 @@ impl File {
         contents
     }
 
-    /// Whether [`Self::synced`] holds `bytes` within its last `tail` bytes.
-    pub fn ends_with_synced(&self, bytes: &[u8], tail: usize) -> bool {
-        let holds =
-            |all: &[u8]| memchr::memmem::find(&all[all.len().saturating_sub(tail)..], bytes);
+    /// Whether [`Self::synced`] holds what `finder` looks for within its last `tail` bytes.
+    pub fn ends_with_synced(&self, finder: &memchr::memmem::Finder, tail: usize) -> bool {
+        let holds = |all: &[u8]| finder.find(&all[all.len().saturating_sub(tail)..]);
         if self.pending.iter().any(|pending| pending.is_synced) {
             return holds(&self.synced()).is_some();
         }

@@ -73,7 +73,8 @@ impl SimDisk {
     /// write in [`Self::copy`], which takes as long as the disk is large.
     pub fn lately_synced(&self, bytes: &[u8]) -> bool {
         let state = self.state.lock();
-        let holds = |tail| state.files.values().any(|f| f.lock().ends_with_synced(bytes, tail));
+        let finder = memchr::memmem::Finder::new(bytes);
+        let holds = |tail| state.files.values().any(|f| f.lock().ends_with_synced(&finder, tail));
         holds(bytes.len() + (4 << 10)) || holds(16 * bytes.len() + (64 << 10))
     }
 
