@@ -92,6 +92,8 @@ struct Wires {
 pub struct Net {
     clock: Context,
     committee: Committee,
+    /// Without hardware, delays are whole milliseconds, and so is the clock.
+    exact: bool,
     wires: Mutex<Wires>,
     sooner: Notify,
 }
@@ -113,7 +115,13 @@ impl Net {
             taps: Vec::new(),
             counter: 0,
         };
-        Arc::new(Self { clock, committee, wires: Mutex::new(wires), sooner: Notify::new() })
+        Arc::new(Self {
+            clock,
+            committee,
+            exact: setup.hardware.is_some(),
+            wires: Mutex::new(wires),
+            sooner: Notify::new(),
+        })
     }
 
     /// Connects a new run of `me`. Its earlier runs can no longer send.
@@ -202,7 +210,8 @@ impl Net {
     }
 
     fn now(&self) -> Duration {
-        self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default()
+        let now = self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
+        if self.exact { now } else { Duration::from_millis(now.as_millis() as u64) }
     }
 
     fn route(&self, wires: &mut Wires, packet: Packet) {
