@@ -33,19 +33,31 @@ impl Bucket {
 /// One bucket of blocks for each registered chain. It is twice as generous as the log's, so that
 /// it never stops a chain that the log would accept.
 #[derive(Default)]
-pub struct ChainBuckets(BTreeMap<ChainName, Bucket>);
+pub struct ChainBuckets {
+    buckets: BTreeMap<ChainName, Bucket>,
+    spare_bursts: u64,
+}
 
 impl ChainBuckets {
+    /// Holders must take whatever backers took, however unevenly it reaches them. With buckets no
+    /// deeper than the backers', a chain at its limit has each holder spend its next token on
+    /// another block, and then none is saved.
+    pub fn for_holders() -> Self {
+        Self { spare_bursts: 1, ..Self::default() }
+    }
+
     /// How long until this producer may bring another block.
     pub fn wait(&self, now: u64, chain: &Chain, producer: &PublicKey) -> u64 {
         // A producer caught with an invalid block leaves half of the bucket to the others.
-        let bursts = if chain.is_suspect(producer) { 1 } else { 2 };
+        let bursts = self.spare_bursts + if chain.is_suspect(producer) { 1 } else { 2 };
         let burst = Self::price(chain) * (u64::from(chain.burst) + 2) * bursts;
-        self.0.get(&chain.name).map_or(0, |bucket| bucket.wait(now, Self::price(chain), burst))
+        self.buckets
+            .get(&chain.name)
+            .map_or(0, |bucket| bucket.wait(now, Self::price(chain), burst))
     }
 
     pub fn charge(&mut self, now: u64, chain: &Chain) {
-        self.0.entry(chain.name.clone()).or_default().charge(now, Self::price(chain));
+        self.buckets.entry(chain.name.clone()).or_default().charge(now, Self::price(chain));
     }
 
     fn price(chain: &Chain) -> u64 {

@@ -30,7 +30,7 @@ pub struct Holder {
 impl Default for Holder {
     fn default() -> Self {
         let signed = Recent::new(RECEIPTS_KEPT);
-        Self { writing: BTreeMap::new(), signed, buckets: ChainBuckets::default() }
+        Self { writing: BTreeMap::new(), signed, buckets: ChainBuckets::for_holders() }
     }
 }
 
