@@ -6,7 +6,7 @@
 
 use crate::{Checker, Setup, cpu};
 use bytes::Bytes;
-use lattice_protocol::{Committee, Digest};
+use lattice_protocol::{ChainName, Committee, Digest};
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, Finding, Judge, Referee, Source, Step};
 use parking_lot::Mutex;
@@ -69,8 +69,8 @@ impl Judge for SimJudge {
         })
     }
 
-    fn prepare(&self, rules: &Registered) {
-        self.referee.prepare(rules);
+    fn prepare(&self, chain: &ChainName, rules: &Registered) {
+        self.referee.prepare(chain, rules);
     }
 }
 
