@@ -11,6 +11,7 @@ mod judge;
 mod liar;
 mod mouth;
 mod mutate;
+pub mod owner;
 mod plot;
 pub mod producer;
 mod replay;

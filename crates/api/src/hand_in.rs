@@ -28,8 +28,8 @@ use tokio::{task::JoinHandle, time::timeout};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_CANDIDATE_BYTES: usize = 16 << 10;
-/// Room for the largest module, in hex.
-const MAX_ORDER_BYTES: usize = 4 << 20;
+/// Room for the largest order, in hex.
+const MAX_ORDER_BYTES: usize = 2 * lattice_relay::MAX_ORDER_BYTES;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -177,12 +177,12 @@ struct OrderSchema {
     signature: Signature,
 }
 
-/// Registers a chain, changes its producers or upgrades its rules.
+/// Takes an order of the registrar, or of a chain's owner.
 #[utoipa::path(post, path = "/v1/orders", request_body = OrderSchema,
     responses((status = 202, description = "It is on its way to the log")))]
 pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
     checked(api, body, MAX_ORDER_BYTES, |api, order: SignedOrder| {
-        api.validator.submit_order(order).map_err(|why| Code::OrderRejected.because(why))
+        api.validator.submit_order(order).map_err(problems::rejected_order)
     })
     .await
 }

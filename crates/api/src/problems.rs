@@ -1,7 +1,7 @@
 //! The validator's refusals as problem documents.
 
 use lattice_client::{Code, Problem};
-use lattice_relay::Refusal;
+use lattice_relay::{Refusal, Rejection};
 use lattice_validator::{Declined, Missing};
 
 fn timed(code: Code, detail: impl std::fmt::Display, retry_after_ms: Option<u64>) -> Problem {
@@ -15,7 +15,8 @@ pub fn refusal(refusal: &Refusal) -> Problem {
     let code = match refusal {
         Refusal::UnknownChain => Code::UnknownChain,
         Refusal::UnknownProducer => Code::UnknownProducer,
-        Refusal::WrongRules => Code::WrongRules,
+        Refusal::Suspended => Code::Suspended,
+        Refusal::WrongRules | Refusal::NoRules => Code::WrongRules,
         Refusal::Empty => Code::EmptyBundle,
         Refusal::TooLarge { .. } => Code::TooLarge,
         Refusal::Stale => Code::Stale,
@@ -24,6 +25,13 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::WindowFull | Refusal::Backlog { .. } | Refusal::Overdue => Code::Busy,
     };
     timed(code, refusal, refusal.retry_after_ms())
+}
+
+pub fn rejected_order(why: Rejection) -> Problem {
+    match why {
+        Rejection::OrderDebt { owed, credit } => Code::Busy.because(why).retry_in(owed - credit),
+        _ => Code::OrderRejected.because(why),
+    }
 }
 
 pub fn declined(declined: Declined) -> Problem {

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream, stream::BoxStream};
 use lattice_client::{
     Code, Problem,
     http::{Caller, Reads},
-    wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, ValidatorStatus},
+    wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, UploadInfo, ValidatorStatus},
 };
 use lattice_log::{Finalized, Mode};
 use lattice_protocol::{BlockId, ChainName, Proof, Roster, Rules, RulingKind};
@@ -162,6 +162,15 @@ pub fn chain_info(roster: &Roster, state: &State, chain: &Chain) -> ChainInfo {
         interval_ms: chain.interval_ms,
         burst: chain.burst,
         sequence: chain.sequence,
+        registrar_sequence: chain.registrar_sequence,
+        allowance: chain.allowance(),
+        suspended: chain.is_suspended(),
+        module_bytes: chain.module_bytes(),
+        upload: chain.upload().map(|upload| UploadInfo {
+            module: upload.module,
+            module_bytes: upload.module_bytes,
+            received: upload.received(),
+        }),
     }
 }
 

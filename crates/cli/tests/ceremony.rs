@@ -58,9 +58,11 @@ impl Room {
         let rogue = Card { identity: thief.identity().public(), ..victim }.signed(&thief);
         fs::write(dir.path().join("rogue.card"), serde_json::to_vec(&rogue).unwrap()).unwrap();
         let registrar = run("keygen registrar.key");
-        let plan = run(&format!("ceremony plan --folder shared --registrar {registrar} {cards}"));
+        let terms = format!("--registrar {registrar} --max-fuel 7000 --max-module-bytes 9000");
+        let plan = run(&format!("ceremony plan --folder shared {terms} {cards}"));
         let plan = Plan::load(&dir.path().join("shared"), plan.parse().unwrap()).unwrap();
         assert_eq!((plan.cards().len(), plan.index_of(&rogue.identity)), (founders, None));
+        assert_eq!((plan.params().caps.fuel, plan.params().module_bytes), (7000, 9000));
         Self { dir, plan }
     }
 

@@ -68,6 +68,18 @@ fn a_drill_keeps_every_promise_and_fails_on_an_expectation_alone() {
 }
 
 #[test]
+fn a_drill_with_hostile_owners_passes() {
+    let owners = ["order-flood", "hoard"].map(|kind| {
+        format!(
+            "[[chains]]\ncount = 2\ninterval_ms = 2000\nphase = 'aligned'\n\
+             bundle_bytes = [1, 1]\ncost_ms = [1, 1]\nproducer = '{kind}'\n"
+        )
+    });
+    let report = drill(&format!("{NETWORK}{}", owners.concat()), true);
+    assert_eq!(report["blocks"]["final"], 6, "{report:#}");
+}
+
+#[test]
 fn a_drill_with_liars_and_faults_passes() {
     let trouble = r#"
         [[chains]]

@@ -22,6 +22,8 @@ pub enum Code {
     Unauthorized,
     BadSignature,
     UnknownProducer,
+    /// The registrar has suspended the chain.
+    Suspended,
     NoRoute,
     UnknownChain,
     UnknownBlock,
@@ -59,7 +61,7 @@ impl Code {
         match self {
             BadRequest | EmptyBundle | WrongBundle => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
-            BadSignature | UnknownProducer => StatusCode::FORBIDDEN,
+            BadSignature | UnknownProducer | Suspended => StatusCode::FORBIDDEN,
             NoRoute | UnknownChain | UnknownBlock | NotFinal | UnknownParent => {
                 StatusCode::NOT_FOUND
             }

@@ -2,8 +2,8 @@
 
 use crate::Problem;
 use lattice_protocol::{
-    BlockId, Candidate, ChainName, Digest, Head, Header, Limits, Proof, PublicKey, RelayHeader,
-    RulingKind, Timeline, Tip, ValidatorIndex,
+    Allowance, BlockId, Candidate, ChainName, Digest, Head, Header, Limits, Proof, PublicKey,
+    RelayHeader, RulingKind, Timeline, Tip, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
@@ -169,9 +169,30 @@ pub struct ChainInfo {
     pub burst: u32,
     /// What the owner's next order must carry.
     pub sequence: u64,
+    /// What the registrar's next order must carry.
+    pub registrar_sequence: u64,
+    /// What the registrar allows it.
+    pub allowance: Allowance,
+    pub suspended: bool,
+    /// How much of its module quota is used.
+    pub module_bytes: u64,
+    pub upload: Option<UploadInfo>,
+}
+
+/// A module that is being uploaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UploadInfo {
+    pub module: Digest,
+    pub module_bytes: u32,
+    pub received: u32,
 }
 
 impl ChainInfo {
+    /// How many orders its owner and the registrar have given it.
+    pub fn orders(&self) -> u64 {
+        self.sequence.saturating_add(self.registrar_sequence)
+    }
+
     /// The rules of block `number`, which must come after the final one.
     pub fn rules_at(&self, number: u64) -> RulesInfo {
         let next = RulesInfo { from_number: 0, hash: self.rules, limits: self.limits };

@@ -100,6 +100,11 @@ pub enum Producer {
     Equivocate,
     Oversize,
     Flood,
+    /// Its owner sends the largest orders that it can, as fast as it can.
+    #[serde(rename = "order-flood")]
+    OrderFlood,
+    /// Its owner stores modules that never start.
+    Hoard,
 }
 
 /// Some malicious validators. All of them collude.

@@ -13,7 +13,7 @@ use crate::growth::MAX_TABLE_ELEMENTS;
 use crate::instrument::RESERVED_PREFIX;
 
 /// The largest binary module.
-pub const MAX_MODULE_BYTES: usize = 1 << 20;
+pub const MAX_MODULE_BYTES: usize = 4 << 20;
 const MAX_TEXT_BYTES: usize = 16 << 20;
 const MAX_FUNCTION_COST: u64 = 300_000;
 const MAX_MODULE_COST: u64 = 2_000_000;

@@ -86,3 +86,14 @@ fn thread_cpu_time() -> Duration {
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
+
+/// The same rules as [`module`] gives, with a custom section that brings them to `bytes` or more.
+pub fn padded(variant: u64, bytes: usize) -> Vec<u8> {
+    let mut module = module(variant);
+    // The section's id, its length as four bytes of LEB128, and then zeros: an empty name first.
+    let length = bytes.saturating_sub(module.len() + 5).max(1);
+    let group = |shift: u32| (length >> shift) as u8 & 0x7f;
+    module.extend([0, group(0) | 0x80, group(7) | 0x80, group(14) | 0x80, group(21)]);
+    module.resize(module.len() + length, 0);
+    module
+}

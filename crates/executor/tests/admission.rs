@@ -55,7 +55,7 @@ fn the_interface_is_checked() {
 #[test]
 fn oversized_modules_are_refused() {
     for refused in [
-        with(&format!(r#"(data "{}")"#, "x".repeat(1 << 20))),
+        with(&format!(r#"(data "{}")"#, "x".repeat(lattice_executor::MAX_MODULE_BYTES))),
         with("(table 4097 funcref)"),
         with(&"(global i32 (i32.const 0))".repeat(1_001)),
         with(&format!("(func (param {}))", "i32 ".repeat(65))),

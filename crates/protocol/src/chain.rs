@@ -1,6 +1,6 @@
-//! A chain as the relay knows it: its name, its rules, its headers and its owner's orders.
+//! A chain as the relay knows it: its name, its rules, its headers and its registration.
 
-use crate::{BlockId, Digest, Head, KeySigned, PublicKey, Statement};
+use crate::{Allowance, BlockId, Digest, Head, KeySigned, PublicKey, Statement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,9 @@ use std::{fmt, io, str::FromStr, sync::Arc};
 use utoipa::ToSchema;
 
 pub const MAX_BUNDLE_BYTES: u32 = 5 << 20;
+
+/// The most that a genesis may allow for one module.
+pub const MAX_MODULE_BYTES: u32 = 4 << 20;
 
 pub const MAX_PRODUCERS: usize = 16;
 
@@ -98,10 +101,13 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub fn within(&self, caps: &Self) -> bool {
-        self.fuel <= caps.fuel
-            && self.memory_bytes <= caps.memory_bytes
-            && self.bundle_bytes <= caps.bundle_bytes
+    /// The lower of each pair.
+    pub fn capped(self, caps: Self) -> Self {
+        Self {
+            fuel: self.fuel.min(caps.fuel),
+            memory_bytes: self.memory_bytes.min(caps.memory_bytes),
+            bundle_bytes: self.bundle_bytes.min(caps.bundle_bytes),
+        }
     }
 }
 
@@ -118,7 +124,21 @@ pub struct Rules {
 
 impl Rules {
     pub fn hash(&self) -> Digest {
-        Digest::of("rules", self)
+        Self::hash_of(self.module_hash(), self.limits)
+    }
+
+    /// The hash covers the module only by its own, so that new limits cost no pass over it.
+    pub fn hash_of(module: Digest, limits: Limits) -> Digest {
+        Digest::of("rules", &(module, limits))
+    }
+
+    pub fn module_hash(&self) -> Digest {
+        Digest::of("module", &self.module)
+    }
+
+    /// Room for this module and two waiting upgrades of its size, and for a small one to grow.
+    pub fn usual_quota(&self) -> u32 {
+        u32::try_from(3 * self.module.len()).unwrap_or(u32::MAX).max(256 << 10)
     }
 }
 
@@ -202,14 +222,30 @@ pub struct Registration {
     pub interval_ms: u32,
     /// How many blocks it may hand in at once after a pause.
     pub burst: u32,
+    /// Bytes for all its modules together.
+    pub module_quota: u32,
     pub first_head: Head,
 }
 
 impl Registration {
     /// A chain with the default pace, owned by its only producer.
     pub fn new(name: ChainName, producer: PublicKey, rules: Rules) -> Self {
-        let (producers, first_head) = (vec![producer], Head::ZERO);
-        Self { name, owner: producer, producers, rules, interval_ms: 6000, burst: 16, first_head }
+        Self {
+            name,
+            owner: producer,
+            producers: vec![producer],
+            module_quota: rules.usual_quota(),
+            rules,
+            interval_ms: 6000,
+            burst: 16,
+            first_head: Head::ZERO,
+        }
+    }
+
+    /// The limits of its first rules are the most that it is allowed.
+    pub fn allowance(&self) -> Allowance {
+        let Self { interval_ms, burst, module_quota, .. } = *self;
+        Allowance { limits: self.rules.limits, interval_ms, burst, module_quota }
     }
 
     /// The parent of the chain's first block.
@@ -217,32 +253,3 @@ impl Registration {
         Tip { number: 0, id: BlockId::ZERO, head: self.first_head }
     }
 }
-
-/// A change to the set of chains. `sequence` counts a chain's earlier orders, to stop replays.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Order {
-    /// Signed by the registrar.
-    Register(Registration),
-    /// Signed by the chain's owner.
-    SetProducers { chain: ChainName, sequence: u64, producers: Vec<PublicKey> },
-    /// Signed by the chain's owner. Blocks from `from_number` on must name the new rules.
-    Upgrade { chain: ChainName, sequence: u64, rules: Rules, from_number: u64 },
-}
-
-impl Order {
-    pub fn chain(&self) -> &ChainName {
-        match self {
-            Self::Register(registration) => &registration.name,
-            Self::SetProducers { chain, .. } | Self::Upgrade { chain, .. } => chain,
-        }
-    }
-}
-
-impl Statement for Order {
-    const KIND: &'static str = "order";
-}
-
-pub type SignedOrder = KeySigned<Order>;

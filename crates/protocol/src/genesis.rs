@@ -1,8 +1,8 @@
 //! The genesis: everything that the members of a network, and its clients, agree on in advance.
 
 use crate::{
-    BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_VALIDATORS, PublicKey,
-    Registration, bls, format,
+    BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_VALIDATORS,
+    PublicKey, Registration, bls, format,
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,10 @@ pub struct Params {
     pub retention_ms: u64,
     /// The most that a chain's limits may be.
     pub caps: Limits,
+    /// The most that one module may have.
+    pub module_bytes: u32,
+    /// What all chains' module quotas may add up to. Modules are most of a snapshot.
+    pub total_module_bytes: u32,
 }
 
 impl Params {
@@ -91,6 +95,8 @@ impl Params {
             period_heights: u64::from(60_000 / pace_ms.max(1)).max(1),
             retention_ms: 24 * 3600 * 1000,
             caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
+            module_bytes: MAX_MODULE_BYTES,
+            total_module_bytes: 64 << 20,
         }
     }
 
@@ -101,7 +107,13 @@ impl Params {
             ("patience_ms", (1..=60_000).contains(&self.patience_ms)),
             ("period_heights", self.period_heights > 0),
             ("retention_ms", (1..1 << 48).contains(&self.retention_ms)),
-            ("caps.bundle_bytes", self.caps.bundle_bytes <= MAX_BUNDLE_BYTES),
+            (
+                "caps.bundle_bytes (1 to 5 MiB)",
+                (1..=MAX_BUNDLE_BYTES).contains(&self.caps.bundle_bytes),
+            ),
+            ("module_bytes (1 to 4 MiB)", (1..=MAX_MODULE_BYTES).contains(&self.module_bytes)),
+            // A snapshot is one record on the disk.
+            ("total_module_bytes (up to 512 MiB)", self.total_module_bytes <= 512 << 20),
         ];
         ranges.iter().find(|range| !range.1).map_or(Ok(()), |bad| Err(GenesisError::Param(bad.0)))
     }
@@ -122,7 +134,7 @@ pub struct Genesis {
     /// Makes the hash of each network new.
     pub nonce: Digest,
     pub params: Params,
-    /// Authorises new chains.
+    /// Authorises new chains, sets their limits, and can suspend them.
     pub registrar: PublicKey,
     pub validators: Vec<Member>,
     /// Verifies beacons.

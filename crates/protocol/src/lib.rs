@@ -16,6 +16,7 @@ mod keys;
 mod lately;
 pub mod merkle;
 mod needs;
+mod order;
 mod partials;
 pub mod probe;
 mod proof;
@@ -29,8 +30,8 @@ mod timeline;
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature};
 pub use chain::{
-    BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_PRODUCERS, Order, Registration,
-    Rules, SignedHeader, SignedOrder, Tip, WINDOW,
+    BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
+    Registration, Rules, SignedHeader, Tip, WINDOW,
 };
 pub use committee::{Committee, MAX_VALIDATORS, Signers, ValidatorIndex};
 pub use digest::{BlockId, Digest, Head, decode, encode};
@@ -39,6 +40,7 @@ pub use founding::{Founded, deal, finalize_as};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
+pub use order::{Allowance, Order, PART_BYTES, Part, SignedOrder};
 pub use partials::{Partials, Sifted};
 pub use proof::{Finalization, Proof, ProofError, Ruling, RulingKind, Seal};
 pub use roster::{EngineDigest, EngineFinalization, EngineScheme, Roster};

@@ -1,33 +1,16 @@
 //! What the log knows of one chain.
 
-use crate::shared::{Commit, write};
+use crate::{
+    Registered, Upload,
+    shared::{Commit, Shared, write},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, ChainName, Digest, PublicKey, Registration, Rules, Serial, Tip};
-use std::{collections::BTreeSet, io, sync::Arc};
+use lattice_protocol::{BlockId, ChainName, Limits, PublicKey, Registration, Serial, Tip};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Tokens come this many times faster than the chain's interval, so that it can catch up after an
 /// outage that was longer than its burst.
 const REFILL_SPEED: u32 = 2;
-
-/// Rules with their hash.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Registered {
-    #[borsh(skip)]
-    pub hash: Digest,
-    pub rules: Rules,
-}
-
-impl Registered {
-    pub fn new(rules: Rules) -> Self {
-        Self { hash: rules.hash(), rules }
-    }
-}
-
-impl BorshDeserialize for Registered {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Rules::deserialize_reader(reader).map(Self::new)
-    }
-}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
@@ -38,6 +21,16 @@ pub struct Chain {
     pub burst: u32,
     /// What the owner's next order must carry.
     pub sequence: u64,
+    /// What the registrar's next order must carry.
+    pub registrar_sequence: u64,
+    /// The most that new rules may give a block.
+    pub limits: Limits,
+    pub module_quota: u32,
+    /// While it is suspended, the last block that may still be included.
+    pub(crate) suspended_after: Option<u64>,
+    pub(crate) upload: Option<Shared<Upload>>,
+    /// Its orders are paid for at this log time.
+    pub(crate) orders_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
@@ -54,7 +47,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub(crate) fn new(registration: &Registration) -> Self {
+    pub(crate) fn new(registration: &Registration, rules: Arc<Registered>) -> Self {
         Self {
             name: registration.name.clone(),
             owner: registration.owner,
@@ -62,9 +55,15 @@ impl Chain {
             interval_ms: registration.interval_ms,
             burst: registration.burst,
             sequence: 0,
+            registrar_sequence: 0,
+            limits: registration.rules.limits,
+            module_quota: registration.module_quota,
+            suspended_after: None,
+            upload: None,
+            orders_paid_ms: 0,
             included: registration.origin(),
             finalized: registration.origin(),
-            rules: Arc::new(Registered::new(registration.rules.clone())),
+            rules,
             upgrades: Vec::new(),
             serials: Vec::new(),
             full_ms: 0,
@@ -85,12 +84,17 @@ impl Chain {
         [(self.finalized.number + 1, &self.rules)].into_iter().chain(later)
     }
 
+    /// A chain whose first module is still being uploaded has none.
+    pub fn has_rules(&self) -> bool {
+        !self.rules.rules.module.is_empty()
+    }
+
     /// Whether this producer was caught with an invalid block.
     pub fn is_suspect(&self, producer: &PublicKey) -> bool {
         self.suspects.contains(producer)
     }
 
-    /// The log time from which the token bucket allows another block or order.
+    /// The log time from which the token bucket allows another block.
     pub fn next_token_ms(&self) -> u64 {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
@@ -121,6 +125,12 @@ impl Commit for Chain {
             interval_ms,
             burst,
             sequence,
+            registrar_sequence,
+            limits,
+            module_quota,
+            suspended_after,
+            upload,
+            orders_paid_ms,
             included,
             finalized,
             rules,
@@ -133,5 +143,8 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, invalid, suspects));
+        write(out, &(registrar_sequence, limits, module_quota, suspended_after, orders_paid_ms));
+        write(out, &upload.is_some());
+        upload.iter().for_each(|upload| upload.commit(out));
     }
 }

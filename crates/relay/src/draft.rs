@@ -62,6 +62,7 @@ pub(crate) struct Draft<'a> {
     /// A voter checks the sum of a block's saved certificates. A leader, who may leave any of them
     /// out, checks each, and then every sum of them holds.
     pub saved_is_proven: bool,
+    pub orders: crate::orders::Used,
     bytes: usize,
     first_serial: u64,
     nonced: Signers,
@@ -79,6 +80,7 @@ impl<'a> Draft<'a> {
             events: Vec::new(),
             ruled: Vec::new(),
             saved_is_proven: false,
+            orders: Default::default(),
             bytes: size_of::<u32>(),
             first_serial: parent.next_serial,
             nonced: Signers::default(),

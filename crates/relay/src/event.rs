@@ -20,6 +20,18 @@ pub enum Event {
         rules: Digest,
         from_number: u64,
     },
+    AllowanceChanged {
+        chain: ChainName,
+    },
+    SuspensionChanged {
+        chain: ChainName,
+        suspended: bool,
+    },
+    /// An owner's order was paid for, and changed nothing, because its module was refused.
+    OrderFailed {
+        chain: ChainName,
+        reason: String,
+    },
     Included {
         chain: ChainName,
         id: BlockId,

@@ -23,6 +23,9 @@ impl State {
             return Ok(());
         }
         vet_header(chain, header, id)?;
+        if chain.is_suspended() {
+            return Err(Refusal::Suspended);
+        }
         self.vet_load(chain, header.body.number)
     }
 
@@ -104,6 +107,12 @@ fn vet_header(chain: &Chain, signed: &SignedHeader, id: BlockId) -> Result<(), R
     }
     if chain.invalid.contains(&(header.number, id)) {
         return Err(Refusal::KnownInvalid);
+    }
+    if !chain.may_include(header.number) {
+        return Err(Refusal::Suspended);
+    }
+    if !chain.has_rules() {
+        return Err(Refusal::NoRules);
     }
     let registered = chain.rules_at(header.number);
     let (bytes, limit) = (header.bundle_bytes, registered.rules.limits.bundle_bytes);

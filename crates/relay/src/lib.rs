@@ -6,7 +6,7 @@
 //!
 //! | stage | module |
 //! |---|---|
-//! | chains and their owners' orders | `chain`, `orders` |
+//! | chains, their limits, their modules and their orders | `chain`, `allowance`, `modules`, `orders` |
 //! | commitments to tickets | `books` |
 //! | who may back a block | `groups` |
 //! | inclusion (R4) | `inclusion` |
@@ -15,6 +15,7 @@
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
 //! | finality (R8) | `finality` |
 
+mod allowance;
 mod approval;
 mod ballots;
 mod books;
@@ -29,6 +30,7 @@ mod finality;
 pub mod golden;
 mod groups;
 mod inclusion;
+mod modules;
 mod offence;
 mod orders;
 mod pending;
@@ -41,14 +43,16 @@ mod state;
 pub mod testing;
 mod turnout;
 
-pub use chain::{Chain, Registered};
+pub use allowance::MAX_BURST;
+pub use chain::Chain;
 pub use disputes::{Dispute, EndedDispute};
 pub use draft::{Applied, MAX_BLOCK_BYTES, MAX_CANDIDATES};
 pub use escalation::Tuning;
 pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
+pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError};
-pub use orders::{MAX_BURST, MAX_CHAINS, MAX_TOTAL_MODULE_BYTES};
+pub use orders::{MAX_CHAINS, MAX_ORDER_BYTES};
 pub use pending::Pending;
 pub use pool::Pool;
 pub use rejection::{Refusal, Rejection, Standing};

@@ -3,7 +3,7 @@
 //! Nothing is verified on the way in. Instead each sender has room of its own, so a forgery can
 //! displace only its sender's entries. What does not fit is dropped: senders repeat themselves.
 
-use crate::{Applied, MAX_CANDIDATES, Rejection, Standing, State, draft::Draft};
+use crate::{Applied, MAX_CANDIDATES, MAX_CHAINS, Rejection, Standing, State, draft::Draft};
 use lattice_protocol::{
     Candidate, Digest, Entry, Roster, SavedCertificate, SignedOrder, ValidatorIndex,
 };
@@ -22,23 +22,21 @@ const KEEP_HEIGHTS: u64 = 64;
 /// A sender that was caught with a forgery is not heard, on that kind, for this many heights.
 const SHUN_HEIGHTS: u64 = 256;
 
-/// Orders are large, so they are verified on the way in and share one room.
-const ORDER_BYTES: usize = 16 << 20;
-
-/// In the order in which they go into a block: each may rest on those before it.
+/// In the order in which they go into a block: each may rest on those before it. Orders come
+/// last, so that they get only the room that nothing else needs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Nonce,
     Beacon,
-    Order,
     Book,
     Votes,
     Claim,
     Approval,
     Candidate,
+    Order,
 }
 
-const KINDS: usize = Kind::Candidate as usize + 1;
+const KINDS: usize = Kind::Order as usize + 1;
 
 impl Kind {
     /// How many entries one sender may have waiting.
@@ -46,7 +44,9 @@ impl Kind {
         match self {
             Self::Nonce => 1,
             Self::Book => 4,
-            Self::Order | Self::Beacon | Self::Votes | Self::Candidate => 64,
+            // One for each owner and one for the registrar, so owners cannot fill it.
+            Self::Order => 2 * MAX_CHAINS,
+            Self::Beacon | Self::Votes | Self::Candidate => 64,
             Self::Claim | Self::Approval => 256,
         }
     }
@@ -60,7 +60,7 @@ fn classify(entry: &Entry) -> (Kind, Key) {
     match entry {
         Entry::Nonce(_) => (Kind::Nonce, (0, 0)),
         Entry::Beacon(beacon) => (Kind::Beacon, (beacon.height, 0)),
-        Entry::Order(order) => (Kind::Order, mark(&order.signature)),
+        Entry::Order(order) => (Kind::Order, (order.body.place().number(), 0)),
         Entry::Book(book) => (Kind::Book, (book.body.number, book.body.validator.into())),
         Entry::Votes(votes) => (Kind::Votes, mark(&votes.signature)),
         Entry::Claim(claim) => (Kind::Claim, (claim.serial, claim.validator.into())),
@@ -136,7 +136,7 @@ impl Pool {
             return;
         }
         if let Entry::Order(order) = &entry
-            && !self.takes_order(state, from, order)
+            && !self.takes_order(state, from, key, order)
         {
             return;
         }
@@ -149,19 +149,15 @@ impl Pool {
         }
     }
 
-    /// One genuine order for each chain, so that no owner can crowd out another.
-    fn takes_order(&mut self, state: &State, from: ValidatorIndex, order: &SignedOrder) -> bool {
-        let size = |order| borsh::object_length(order).unwrap_or(ORDER_BYTES);
-        let mut bytes = size(order);
-        for (_, entry) in self.waiting(Kind::Order as usize) {
-            match entry {
-                Entry::Order(held) if held.body.chain() == order.body.chain() => return false,
-                Entry::Order(held) => bytes += size(held),
-                _ => {}
-            }
-        }
-        if bytes > ORDER_BYTES {
-            self.dropped += 1;
+    /// Orders are large, so they are verified on the way in, and all senders share one for each place.
+    fn takes_order(
+        &mut self,
+        state: &State,
+        from: ValidatorIndex,
+        key: Key,
+        order: &SignedOrder,
+    ) -> bool {
+        if self.rooms[Kind::Order as usize].values().any(|room| room.contains_key(&key)) {
             return false;
         }
         let genuine = order.check(&self.roster).is_ok();
@@ -211,6 +207,11 @@ impl Pool {
                 self.prepare_candidates(&draft.state, &mut waiting);
             } else if kind == Kind::Votes as usize {
                 self.prepare_votes(&draft.state, &mut waiting);
+            } else if kind == Kind::Order as usize {
+                waiting.sort_by_cached_key(|(_, entry)| match entry {
+                    Entry::Order(order) => state.order_rank(&order.body),
+                    _ => None,
+                });
             }
             for (from, entry) in waiting {
                 let surplus = matches!(entry, Entry::Votes(votes) if draft.is_surplus(&votes.body));

@@ -11,6 +11,10 @@ pub enum Refusal {
     UnknownProducer,
     #[error("the header does not name the rules that are registered for its number")]
     WrongRules,
+    #[error("the registrar has suspended this chain")]
+    Suspended,
+    #[error("the chain's first module has not been uploaded yet")]
+    NoRules,
     #[error("the bundle is empty")]
     Empty,
     #[error("the bundle has {bytes} bytes, and the chain allows {limit}")]
@@ -80,13 +84,41 @@ pub enum Rejection {
     WrongSequence { expected: u64 },
     #[error("an upgrade must start after block {included}, which is included already")]
     UpgradeInThePast { included: u64 },
-    #[error("the network has no room for more {0}")]
-    NoRoom(&'static str),
+    #[error("{name} is {limit}, and this would need {found}")]
+    Limit { name: &'static str, limit: u64, found: u64 },
+    #[error(
+        "the chain owes {owed} bytes for its orders, and may owe {credit}; it pays 1000 a second"
+    )]
+    OrderDebt { owed: u64, credit: u64 },
+    #[error("the upload's next part is at offset {expected}")]
+    WrongOffset { expected: u32 },
+    #[error("this part of the module must have {expected} bytes")]
+    WrongPartLength { expected: usize },
+    #[error("the chain has no whole module with this hash")]
+    UnknownModule,
     #[error("the module is refused: {0}")]
     Module(String),
 }
 
 impl Rejection {
+    pub(crate) fn at_most(
+        name: &'static str,
+        found: impl Into<u64>,
+        limit: impl Into<u64>,
+    ) -> Result<(), Self> {
+        let (found, limit) = (found.into(), limit.into());
+        (found <= limit).then_some(()).ok_or(Self::Limit { name, limit, found })
+    }
+
+    pub(crate) fn at_least(
+        name: &'static str,
+        found: impl Into<u64>,
+        limit: u32,
+    ) -> Result<(), Self> {
+        let (found, limit) = (found.into(), limit.into());
+        (found >= limit).then_some(()).ok_or(Self::Limit { name, limit, found })
+    }
+
     /// Whether an honest validator would never have passed the entry on.
     pub(crate) fn is_forgery(&self) -> bool {
         matches!(self, Self::Signature(_) | Self::Module(_))

@@ -25,6 +25,10 @@ pub struct State {
     pub(crate) groups: Groups,
     pub(crate) disabled: Signers,
     pub(crate) turnout: Shared<Turnout>,
+    #[borsh(
+        serialize_with = "crate::modules::write_chains",
+        deserialize_with = "crate::modules::read_chains"
+    )]
     pub(crate) chains: Shared<BTreeMap<ChainName, Shared<Chain>>>,
     pub(crate) books: Books,
     pub(crate) pending: Shared<BTreeMap<Serial, Shared<Pending>>>,

@@ -4,15 +4,15 @@ use crate::{Load, Setup, Truth, cpu, machine::Site};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future::{join_all, select};
-use lattice_adversary::{Behaviour, producer};
+use lattice_adversary::{Behaviour, owner, producer};
 use lattice_erasure::Code;
 use lattice_executor::toy;
 use lattice_host::now_ms;
 use lattice_protocol::{
-    Digest, Head, Header, KeySigned, Limits, Registration, Rules, SigningKey, Statement, Tip,
-    ValidatorIndex,
+    Digest, Head, Header, KeySigned, Limits, Order, Registration, Rules, SigningKey, Statement,
+    Tip, ValidatorIndex,
 };
-use lattice_relay::State;
+use lattice_relay::{Chain, State};
 use lattice_validator::HandIn;
 use parking_lot::Mutex;
 use rand::{
@@ -59,6 +59,10 @@ pub enum Conduct {
     /// Starts from a parent head of its own choosing.
     ForgeParent,
     Flood,
+    /// As its chain's owner, sends the largest orders that it can, as fast as it can.
+    OrderFlood,
+    /// As its chain's owner, stores modules that never start.
+    Hoard,
 }
 
 /// What is wrong with a block.
@@ -244,6 +248,8 @@ impl Producer {
             Conduct::Oversize => (&[Some(Flaw::OutOfFuel), Some(Flaw::TooLarge), None], 1),
             Conduct::ForgeParent => (&[Some(Flaw::ForgedParent), None], 1),
             Conduct::Equivocate => (&[None], 2),
+            Conduct::OrderFlood => return self.order(owner::flood),
+            Conduct::Hoard => return self.order(owner::hoard),
             Conduct::Flood | Conduct::Honest => (&[None], 4),
         };
         for _ in 0..count {
@@ -254,6 +260,14 @@ impl Producer {
                 tip = truth.header.body.tip();
             }
         }
+    }
+
+    /// Gives its next order to every honest validator.
+    fn order(&self, next: fn(&Chain) -> Order) {
+        let Some(state) = self.state() else { return };
+        let Some(order) = state.chain(&self.chain.name).map(next) else { return };
+        let order = self.sign(order);
+        self.site.honest_handles().for_each(|handle| _ = handle.submit_order(order.clone()));
     }
 
     fn state(&self) -> Option<Arc<State>> {

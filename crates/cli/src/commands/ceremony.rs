@@ -35,12 +35,14 @@ struct Gather {
     /// A folder that every validator can read and add to. It need not be trusted
     #[arg(long)]
     folder: PathBuf,
-    /// The public key that will authorise new chains
+    /// The public key that will authorise new chains, set their limits and suspend them
     #[arg(long)]
     registrar: PublicKey,
     /// The least time between two relay blocks. Hundreds of validators want about 1000
     #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     pace_ms: u32,
+    #[command(flatten)]
+    caps: super::caps::Caps,
     /// What `lattice keygen --validator` printed, one file for each validator
     #[arg(required = true)]
     cards: Vec<PathBuf>,
@@ -93,7 +95,8 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
             Err(error) => eprintln!("left out {}: {error:#}", path.display()),
         }
     }
-    let plan = Plan::new(Params::paced(gather.pace_ms), gather.registrar, cards)?;
+    let plan =
+        Plan::new(gather.caps.apply(Params::paced(gather.pace_ms)), gather.registrar, cards)?;
     plan.save(&gather.folder)?;
     let committee = plan.committee();
     eprintln!(

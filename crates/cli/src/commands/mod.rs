@@ -19,6 +19,7 @@ macro_rules! commands {
 }
 
 mod audit;
+mod caps;
 mod ceremony;
 mod chain;
 mod devnet;

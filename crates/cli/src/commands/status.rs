@@ -89,8 +89,9 @@ async fn overview(client: &Client, output: Output) -> anyhow::Result<()> {
     }
     let width = chains.iter().map(|chain| chain.name.as_str().len()).fold(5, usize::max);
     writeln!(text, "\n{:width$}  {:>8}  {:>8}", "chain", "final", "included")?;
-    for ChainInfo { name, finalized, included, .. } in &chains {
-        writeln!(text, "{name:width$}  {:>8}  {:>8}", finalized.number, included.number)?;
+    for ChainInfo { name, finalized, included, suspended, .. } in &chains {
+        let note = if *suspended { "  suspended" } else { "" };
+        writeln!(text, "{name:width$}  {:>8}  {:>8}{note}", finalized.number, included.number)?;
     }
     let validators = json!({"synced": synced, "behind": behind, "silent": silent});
     let mut json = serde_json::to_value(&status)?;

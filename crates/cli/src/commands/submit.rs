@@ -73,6 +73,7 @@ async fn draft(
     let info = client.certain_chain(&args.chain).await?;
     let (parent, limit, public) = (info.included, info.limits.bundle_bytes, key.public());
     ensure!(info.producers.contains(&public), "{public} is not a producer of {}", args.chain);
+    ensure!(!info.suspended, "the registrar has suspended {}", args.chain);
     let fits = (1..=limit as usize).contains(&bundle.len());
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let head = match args.head {

@@ -9,6 +9,7 @@ mod crashes;
 mod devnet;
 mod liars;
 mod offences;
+mod registrar;
 mod schema;
 mod strangers;
 mod web;
@@ -36,6 +37,8 @@ fn a_healthy_network() {
         ("schema", schema::the_document_describes_the_servers),
         ("python", commands::the_python_producer_gets_proofs),
         ("commands", commands::a_chain_lives_by_commands_alone),
+        ("limited", registrar::the_registrar_limits_and_suspends_a_chain),
+        ("parts", registrar::large_modules_arrive_in_parts),
         ("guard", crashes::a_gateway_guards_its_key_and_its_data),
         ("liar", liars::one_liar_in_four_decides_nothing),
         ("rivals", liars::losers_and_their_children_end_rightly),

@@ -144,6 +144,11 @@ impl Gateway {
             let why = format!("the gateway's key {producer} is not a producer of {}", self.chain);
             return Err(Code::UnknownProducer.because(why));
         }
+        if terms.suspended {
+            return Err(
+                Code::Suspended.because(format!("the registrar has suspended {}", self.chain))
+            );
+        }
         let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes;
         if post.bundle.len() > limit as usize {
             return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));

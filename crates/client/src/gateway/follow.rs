@@ -81,7 +81,7 @@ impl Gateway {
                 info = client.certain_chain(chain).await?;
             }
             self.change(|ledger| {
-                if ledger.terms.as_ref().is_ok_and(|terms| terms.sequence <= info.sequence) {
+                if ledger.terms.as_ref().is_ok_and(|terms| terms.orders() <= info.orders()) {
                     ledger.adopt(info);
                 }
             });

@@ -139,7 +139,7 @@ impl Ledger {
             true => info.included != base,
             false => !known(info.included),
         };
-        moved || !known(info.finalized) || info.sequence != terms.sequence
+        moved || !known(info.finalized) || info.orders() != terms.orders()
     }
 
     pub fn adopt(&mut self, terms: ChainInfo) {

@@ -107,6 +107,11 @@ impl Validators {
             interval_ms: 1000,
             burst: 4,
             sequence: 0,
+            registrar_sequence: 0,
+            allowance: net.state.chain(&chain(0)).unwrap().allowance(),
+            suspended: false,
+            module_bytes: 0,
+            upload: None,
         };
         Self {
             proof: net.proof(&ruled, 0),

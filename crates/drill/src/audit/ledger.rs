@@ -139,7 +139,7 @@ impl Ledger {
                 &chain.producers
             }
             Order::SetProducers { producers, .. } => producers,
-            Order::Upgrade { .. } => return,
+            _ => return,
         };
         self.producers.insert(order.chain().clone(), producers.clone());
     }

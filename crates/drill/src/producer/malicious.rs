@@ -4,9 +4,10 @@
 use super::Producer;
 use crate::{plan::Turn, record::Flaw, scenario::Producer as Kind};
 use futures::future::join_all;
-use lattice_adversary::{Behaviour, producer as forge};
+use lattice_adversary::{Behaviour, owner, producer as forge};
 use lattice_client::Draft;
-use lattice_protocol::{Tip, ValidatorIndex};
+use lattice_protocol::{Order, SignedOrder, Tip, ValidatorIndex};
+use lattice_relay::Chain;
 use rand::seq::SliceRandom;
 use std::time::Duration;
 use tokio::{
@@ -38,6 +39,8 @@ pub async fn run(producer: Producer) {
                 (Kind::Equivocate, _) => me.equivocate(turn).await,
                 (Kind::Oversize, _) => me.exceed(turn).await,
                 (Kind::Flood, _) => me.flood(turn).await,
+                (Kind::OrderFlood, _) => me.order(turn, owner::flood).await,
+                (Kind::Hoard, _) => me.order(turn, owner::hoard).await,
                 _ => me.try_honest_backers(turn).await,
             }
         }));
@@ -177,8 +180,26 @@ impl Producer {
                 parent = if tries < 10 { draft.header.body.tip() } else { self.tip() };
             }
         };
+        self.during(turn, join_all([press(), press()])).await;
+    }
+
+    /// Until its next turn, gives orders as its chain's owner, however they are answered.
+    async fn order(&self, turn: Turn, next: fn(&Chain) -> Order) {
+        let press = async {
+            loop {
+                let state = self.stage.net.ledger.lock().state().clone();
+                let Some(order) = state.chain(&self.toy().name).map(next) else { return };
+                let order = SignedOrder::new(&self.stage.net.roster, &self.toy().key, order);
+                let _ = self.client.order(&order).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        self.during(turn, press).await;
+    }
+
+    async fn during(&self, turn: Turn, work: impl Future) {
         let next_ms = turn.due_ms + u64::from(self.plan().kind.interval_ms);
         let end = self.stage.clock.instant(next_ms.min(self.stage.net.plan.duration_ms));
-        let _ = timeout_at(end, join_all([press(), press()])).await;
+        let _ = timeout_at(end, work).await;
     }
 }

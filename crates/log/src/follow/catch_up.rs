@@ -22,7 +22,7 @@ pub const RUN_HEIGHTS: u64 = 16;
 pub const RUN_BYTES: usize = 2 << 20;
 pub const PIECE_BYTES: usize = 1 << 20;
 /// A state's modules are capped, and the rest is a few MB.
-const MAX_PIECES: u32 = (lattice_relay::MAX_TOTAL_MODULE_BYTES / PIECE_BYTES) as u32 + 64;
+const OTHER_PIECES: u32 = 64;
 const USUAL_PIECES: u32 = 8;
 /// Heights that may wait to be mended. More are forgotten until they are asked for again.
 const MAX_MENDS: usize = 16;
@@ -197,7 +197,8 @@ impl<E: Runtime> Follower<E> {
         let (now_ms, tip) = (self.now_ms(), self.tree.tip.height());
         // A large snapshot is believed only after smaller claims have come to nothing, so that a
         // hostile peer cannot keep us fetching junk for long.
-        let most = MAX_PIECES.min(USUAL_PIECES << self.catch_up.failures.min(8));
+        let modules = self.shared.roster.params().total_module_bytes / PIECE_BYTES as u32;
+        let most = (modules + OTHER_PIECES).min(USUAL_PIECES << self.catch_up.failures.min(8));
         let Phase::Asking { peer, asked: Asked::Snapshot { height, piece: index, bytes }, .. } =
             &mut self.catch_up.phase
         else {

@@ -1,7 +1,7 @@
 //! This validator's entries on their way to the log.
 
 use lattice_protocol::{Digest, Entry, Roster, ValidatorIndex};
-use lattice_relay::{MAX_BLOCK_BYTES, Standing, State};
+use lattice_relay::{MAX_BLOCK_BYTES, MAX_ORDER_BYTES, Standing, State};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many coming leaders hold each entry. With two, it is in time for the next block even when
@@ -12,6 +12,8 @@ const BATCH_MS: u64 = 3;
 /// Beyond either bound the oldest entries are given up.
 const MAX_ENTRIES: usize = 4096;
 const MAX_BYTES: usize = 32 << 20;
+/// Any order without a module is smaller.
+const SMALL_ORDER_BYTES: usize = 1024;
 /// An entry that is early for this many heights in a row is given up.
 const EARLY_HEIGHTS: u32 = 1024;
 
@@ -38,7 +40,7 @@ pub struct Outbox {
 fn id(entry: &Entry) -> Digest {
     match entry {
         Entry::Candidate(candidate) => Digest::of("outbox block", &candidate.header.body),
-        Entry::Order(order) => Digest::of("outbox chain", order.body.chain()),
+        Entry::Order(order) => order.body.place(),
         _ => Digest::of("outbox", entry),
     }
 }
@@ -46,7 +48,14 @@ fn id(entry: &Entry) -> Digest {
 impl Outbox {
     /// Returns how many entries were given up to make room.
     pub fn add(&mut self, entry: Entry, now_ms: u64) -> u64 {
-        let id = id(&entry);
+        let (id, bytes) = (id(&entry), borsh::object_length(&entry).unwrap_or(0));
+        // Parts of modules never push other entries out. Their senders repeat them.
+        if matches!(entry, Entry::Order(_))
+            && bytes > SMALL_ORDER_BYTES
+            && self.bytes > MAX_BYTES / 2
+        {
+            return 1;
+        }
         if !self.ids.insert(id) {
             // The later candidate may have a wider or a newer certificate.
             let replaced = |old: &Waiting| {
@@ -56,7 +65,6 @@ impl Outbox {
             let Some(old) = place.and_then(|place| self.waiting.remove(place)) else { return 0 };
             self.bytes -= old.bytes;
         }
-        let bytes = borsh::object_length(&entry).unwrap_or(0);
         self.bytes += bytes;
         self.waiting.push_back(Waiting { id, entry, bytes, sent: Vec::new(), early_heights: 0 });
         self.due_ms.get_or_insert(now_ms + BATCH_MS);
@@ -88,7 +96,20 @@ impl Outbox {
     ) -> Vec<(ValidatorIndex, Vec<Entry>)> {
         self.due_ms = None;
         let mut batches = BTreeMap::<_, (usize, Vec<_>)>::new();
-        for waiting in &mut self.waiting {
+        let (orders, others): (Vec<_>, Vec<_>) =
+            self.waiting.iter_mut().partition(|waiting| matches!(waiting.entry, Entry::Order(_)));
+        // Orders go last. Of those with modules only the oldest go, as many as the coming blocks can
+        // take, or a flood of them would fill the links to every leader.
+        let mut order_bytes = 0;
+        for waiting in others.into_iter().chain(orders) {
+            if matches!(waiting.entry, Entry::Order(_)) && waiting.bytes > SMALL_ORDER_BYTES {
+                if order_bytes + waiting.bytes > LEADERS * MAX_ORDER_BYTES
+                    || matches!(head.standing(roster, &waiting.entry), Standing::Spent(_))
+                {
+                    continue;
+                }
+                order_bytes += waiting.bytes;
+            }
             waiting.sent.retain(|sent| turns.iter().any(|(view, _)| view == sent));
             if waiting.sent.len() == turns.len()
                 || matches!(head.standing(roster, &waiting.entry), Standing::Spent(_))
@@ -131,8 +152,25 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::Order;
+    use lattice_protocol::{Order, PART_BYTES, Part, Rules};
     use lattice_relay::testing::{Net, chain};
+
+    #[test]
+    fn parts_of_modules_push_no_other_entry_out_and_few_are_sent() {
+        let (net, mut outbox) = (Net::new(4, 200), Outbox::default());
+        let block = Entry::Candidate(Box::new(net.candidate(net.header(&chain(0), 0))));
+        let rules = Rules { module: vec![0; PART_BYTES].into(), limits: Default::default() };
+        let part = Part::split(&rules).next().unwrap();
+        for index in 0..600 {
+            let order = Order::Upload { chain: chain(index), sequence: 0, part: part.clone() };
+            outbox.add(net.order(&net.producer, order), 0);
+            if index == 50 {
+                outbox.add(block.clone(), 0);
+            }
+        }
+        let (_, sent) = outbox.flush(&net.roster, &net.state, &[(1, 0)]).remove(0);
+        assert!(sent[0] == block && sent.len() == 1 + LEADERS, "{}", sent.len());
+    }
 
     #[test]
     fn endless_variants_of_a_candidate_or_an_order_take_one_place_each() {

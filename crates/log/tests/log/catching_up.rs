@@ -47,7 +47,7 @@ fn far_behind_it_jumps_to_a_snapshot_and_restarts_from_its_own() {
         net.crash(2);
         // The snapshot has several pieces.
         for name in ["a", "bb", "ccc"] {
-            net.register_a_large_chain(0, name, 3000).await;
+            net.register_a_large_chain(0, (name, 900_000), 3000).await;
         }
         work(net, 270).await;
         net.disks[2].wipe();

@@ -8,8 +8,8 @@ use lattice_log::{
     wire::{self, About, EngineMessage, Kind},
 };
 use lattice_protocol::{
-    Digest, Entry, Head, Limits, Nonce, Order, Params, Registration, Roster, Rules, Seed, Signed,
-    SignedOrder, SigningKey, ValidatorIndex, ValidatorKeys, deal,
+    ChainName, Digest, Entry, Limits, Nonce, Order, PART_BYTES, Params, Part, Registration, Roster,
+    Rules, Seed, Signed, SignedOrder, SigningKey, ValidatorIndex, ValidatorKeys, deal,
 };
 use lattice_relay::State;
 use lattice_store::disk::{SimDisk, WithDisk};
@@ -335,34 +335,34 @@ impl Net {
         (body.nonce, Entry::Nonce(Signed::new(&self.roster, &identity, body)))
     }
 
-    /// Registers a chain whose rules are padded by 900,000 bytes, which makes for a large relay
-    /// block and a large state.
+    /// Registers a chain whose rules are padded to `bytes`, which makes for large relay blocks and
+    /// a large state. The limit is for each order.
     pub async fn register_a_large_chain(
         &self,
         validator: ValidatorIndex,
-        name: &str,
+        (name, bytes): (&str, usize),
         limit_ms: u64,
     ) {
-        let mut module = lattice_executor::toy::module(name.len() as _).to_vec();
-        // A custom section: its id, its length as LEB128, and an empty name.
-        module.extend([0, 0xa0, 0xf7, 0x36]);
-        module.resize(module.len() + 900_000, 0);
-        let key = SigningKey::new(&self.registrar);
-        let name: lattice_protocol::ChainName = name.parse().unwrap();
-        let order = Order::Register(Registration {
-            name: name.clone(),
-            owner: key.public(),
-            producers: vec![key.public()],
-            rules: Rules { module: module.into(), limits: Limits::default() },
-            interval_ms: 6000,
-            burst: 4,
-            first_head: Head::ZERO,
-        });
-        let order = SignedOrder::new(&self.roster, &key, order);
-        self.state(validator).unwrap().check_order(&self.roster, &order).unwrap();
-        self.log(validator).submit(Entry::Order(Box::new(order)));
-        let is_final = |net: &Self| net.state(validator).unwrap().chain(&name).is_some();
-        self.until("the chain is registered", limit_ms, is_final).await;
+        let (key, limits) = (SigningKey::new(&self.registrar), Limits::default());
+        let module = lattice_executor::toy::padded(name.len() as _, bytes).into();
+        let (chain, rules) = (name.parse::<ChainName>().unwrap(), Rules { module, limits });
+        let mut registration = Registration::new(chain.clone(), key.public(), rules.clone());
+        let mut orders = Vec::new();
+        if bytes > PART_BYTES {
+            registration.rules.module.clear();
+            let upload = |(sequence, part)| Order::Upload { chain: chain.clone(), sequence, part };
+            orders.extend((0..).zip(Part::split(&rules)).map(upload));
+            let (chain, sequence, module) =
+                (chain.clone(), orders.len() as u64, rules.module_hash());
+            orders.push(Order::UpgradeToStored { chain, sequence, module, limits, from_number: 1 });
+        }
+        for (done, order) in (0..).zip([Order::Register(registration)].into_iter().chain(orders)) {
+            let order = SignedOrder::new(&self.roster, &key, order);
+            self.state(validator).unwrap().check_order(&self.roster, &order).unwrap();
+            self.log(validator).submit(Entry::Order(Box::new(order)));
+            let sequence = |net: &Self| Some(net.state(validator)?.chain(&chain)?.sequence);
+            self.until("the order is final", limit_ms, |net| sequence(net) == Some(done)).await;
+        }
     }
 
     /// Has `validator` submit an entry, and returns how long it took to be final there.

@@ -145,9 +145,10 @@ fn a_block_that_reaches_only_one_peer_is_pulled_in_time() {
 #[test]
 fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
     for droppers in [0, 5] {
-        run(16, 23, async |net| {
+        // Orders make a block of 64 KiB at most, which a leader of fewer sends to all by itself.
+        run(37, 23, async |net| {
             net.advance(2, 3000).await;
-            let copies = Arc::new(Mutex::new([0; 16]));
+            let copies = Arc::new(Mutex::new([0; 37]));
             let (sent, rotation) = (copies.clone(), net.rotation.clone());
             net.meddle(move |from, _, lane, message| match LogMessage::decode(&message) {
                 Some(LogMessage::Block { block, .. })
@@ -156,18 +157,18 @@ fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
                     let view = decode::<RelayBlock>(&block).unwrap().header.view;
                     sent.lock()[usize::from(from)] += 1;
                     // The next leader is always a relayer, and others follow from half way round.
-                    let hostile = [1, 8, 10, 11, 12].map(|turn| rotation.leader(view + turn));
+                    let hostile = [1, 18, 20, 21, 22].map(|turn| rotation.leader(view + turn));
                     (!hostile[..droppers].contains(&from)).then_some(message)
                 }
                 _ => Some(message),
             });
-            net.register_a_large_chain(0, "large", LEADER_MS / 2).await;
+            net.register_a_large_chain(0, ("large", 64 << 10), LEADER_MS / 2).await;
             net.advance(0, LEADER_MS / 2).await;
             let (copies, pulls) = (*copies.lock(), net.counted("pulls"));
             if droppers == 0 {
                 assert_eq!(
                     (copies.iter().sum::<u32>(), copies.iter().max(), pulls),
-                    (15, Some(&4), 0)
+                    (36, Some(&6), 0)
                 );
             } else {
                 assert!(pulls > 0);

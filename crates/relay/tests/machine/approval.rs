@@ -43,9 +43,14 @@ fn a_certificate_takes_exactly_its_need_from_open_tranches() {
     let outsider = net.everyone().find(|v| !drawn.contains(v)).unwrap();
     assert_eq!(net.state.standing(&net.roster, &net.claim(outsider, 0)), Standing::Early);
     assert!(net.try_step(&[net.claim(outsider, 0)]).is_err());
-    // Highest ticket first, so that no lower level is met on the way.
+    // Highest ticket first, but in some draws a lower level is still met on the way.
     drawn.sort_by_key(|&v| std::cmp::Reverse(tranches[usize::from(v)]));
-    let need = net.roster.needs().at(tranches[usize::from(drawn[0])]);
+    let level = |v: &ValidatorIndex| tranches[usize::from(*v)];
+    let suffices = |some: &[ValidatorIndex]| {
+        let up_to = |top| some.iter().filter(|v| level(v) <= top).count();
+        some.iter().map(level).any(|top| up_to(top) >= net.roster.needs().at(top))
+    };
+    let need = (1..=drawn.len()).find(|&count| suffices(&drawn[..count])).unwrap();
     assert!(net.step(&net.checks(0, &drawn[..need - 1])).ruled.is_empty());
     assert!(net.try_step(&net.checks(0, &drawn[..1])).is_err(), "nobody counts twice");
     assert_eq!(rulings(&net.step(&net.checks(0, &drawn[need - 1..need]))), [(0, Final)]);

@@ -203,6 +203,8 @@ fn the_root_covers_every_byte_of_a_snapshot() {
         net.order(&net.producer, order),
         Entry::Nonce(Signed::new(&net.roster, &net.identity(0), nonce)),
     ]);
+    let part = Part::split(&rules(2)).next().unwrap();
+    net.step(&[net.order(&net.producer, Order::Upload { chain: chain(0), sequence: 1, part })]);
     let bytes = encode(&net.state);
     for place in 0..bytes.len() {
         let mut altered = bytes.clone();

@@ -8,6 +8,7 @@ mod inclusion;
 mod orders;
 mod pool;
 mod reserve;
+mod tenants;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
 use lattice_relay::{Applied, Rejection, testing::Net};

@@ -35,7 +35,7 @@ fn only_the_registrar_registers_and_only_within_the_limits() {
         |r| r.rules.limits.bundle_bytes += 1,
         |r| r.rules.module = vec![0; (1 << 20) + 1].into(),
     ];
-    assert!(out_of_range.into_iter().all(|f| matches!(with(f), Rejection::OutOfRange(_))));
+    assert!(out_of_range.into_iter().all(|f| matches!(with(f), Rejection::Limit { .. })));
     let mut order = KeySigned::new(&net.roster, &net.producer, Order::Register(good.clone()));
     let attempt = |order: &SignedOrder| rejection(&net, Entry::Order(Box::new(order.clone())));
     assert_eq!(attempt(&order), Rejection::Unauthorised("registrar"));
@@ -85,12 +85,11 @@ fn an_upgrade_starts_at_its_number_and_survives_an_orphaning() {
 }
 
 #[test]
-fn waiting_upgrades_are_few_can_be_replaced_and_are_rate_limited() {
+fn waiting_upgrades_are_few_and_can_be_replaced() {
     let mut net = Net::new(4, 1);
     net.step(&[upgrade(&net, 0, 10), upgrade(&net, 1, 20)]);
-    assert!(matches!(rejection(&net, upgrade(&net, 2, 30)), Rejection::NoRoom(_)));
+    assert!(matches!(rejection(&net, upgrade(&net, 2, 30)), Rejection::Limit { limit: 2, .. }));
     net.step(&Vec::from_iter((2..16).map(|sequence| upgrade(&net, sequence, 5))));
     let chain = net.state.chain(&chain(0)).unwrap();
     assert_eq!([4, 5, 25].map(|n| chain.rules_at(n).hash), [0, 16, 16].map(|v| rules(v).hash()));
-    assert_eq!(rejection(&net, upgrade(&net, 16, 5)), Rejection::TooFast);
 }

@@ -3,12 +3,12 @@
 use crate::{convict, entry, rulings};
 use lattice_protocol::*;
 use lattice_relay::{
-    MAX_BLOCK_BYTES, Pool, Rejection,
+    MAX_ORDER_BYTES, Pool, Rejection,
     testing::{Net, chain, rules},
 };
 
 /// Builds a block on a clone, as a worker would, and applies it as a voter would.
-fn lead(net: &mut Net, pool: &mut Pool) -> (Vec<Entry>, lattice_relay::Applied) {
+pub fn lead(net: &mut Net, pool: &mut Pool) -> (Vec<Entry>, lattice_relay::Applied) {
     let (entries, built) = pool.clone().build(&net.state, net.state.time_ms() + 250);
     assert_eq!(net.step(&entries).state.root(), built.state.root());
     pool.prune(&net.state);
@@ -82,20 +82,19 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
 }
 
 #[test]
-fn a_block_never_exceeds_its_size_and_the_rest_follows() {
+fn orders_never_exceed_their_share_and_the_rest_follows() {
     let mut net = Net::new(4, 0);
     let mut pool = Pool::new(net.roster.clone());
-    // A custom section of 800,000 bytes.
-    let padding = [&[0, 0x80, 0xea, 0x30, 0][..], &[0; 799_999]].concat();
-    let large = Rules { module: [&rules(0).module[..], &padding].concat().into(), ..rules(0) };
+    let large = Rules { module: lattice_executor::toy::padded(0, 30_000).into(), ..rules(0) };
     let register = |index| Registration::new(chain(index), net.producer.public(), large.clone());
     let orders = [0, 1, 2].map(|index| net.order(&net.registrar, Order::Register(register(index))));
-    assert_eq!(net.try_step(&orders).unwrap_err(), Rejection::BlockFull);
+    let full = net.try_step(&orders).unwrap_err();
+    assert!(matches!(full, Rejection::Limit { limit, .. } if limit == MAX_ORDER_BYTES as u64));
     for from in 0..4 {
         orders.iter().for_each(|order| pool.add(&net.state, from, order.clone()));
     }
     assert_eq!(pool.len(), 3);
-    assert!(encode(&lead(&mut net, &mut pool).0).len() <= MAX_BLOCK_BYTES);
+    assert!(encode(&lead(&mut net, &mut pool).0).len() <= MAX_ORDER_BYTES);
     lead(&mut net, &mut pool);
     assert_eq!(net.state.chains().count(), 3);
 }
@@ -188,4 +187,11 @@ fn a_leader_takes_no_certificate_that_is_good_only_beside_another() {
     let mut pool = Pool::new(net.roster.clone());
     (0..).zip([a, b, good.clone()]).for_each(|(from, entry)| pool.add(&net.state, from, entry));
     assert_eq!(pool.build(&net.state, net.state.time_ms()).0, [good]);
+}
+
+#[test]
+fn a_block_never_exceeds_its_size() {
+    let net = Net::new(4, 0);
+    let verdicts = vec![(0, Verdict::Valid); lattice_relay::MAX_BLOCK_BYTES / 9];
+    assert_eq!(net.try_step(&[net.votes(0, &verdicts)]).unwrap_err(), Rejection::BlockFull);
 }

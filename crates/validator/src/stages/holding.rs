@@ -134,6 +134,7 @@ impl Holder {
         let header = &signed.body;
         desk.state.chain(&header.chain).is_some_and(|chain| {
             chain.producers.contains(&signed.key)
+                && chain.may_include(header.number)
                 && header.number.saturating_add(WINDOW) > chain.finalized.number
                 && (1..=chain.rules_at(header.number).rules.limits.bundle_bytes)
                     .contains(&header.bundle_bytes)

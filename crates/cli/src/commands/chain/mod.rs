@@ -1,3 +1,5 @@
+mod allowance;
+mod carry;
 mod check;
 mod orders;
 
@@ -6,11 +8,11 @@ use crate::{
     output::Output,
 };
 use anyhow::Context;
-use lattice_client::wire::ChainInfo;
+use lattice_client::wire::{ChainInfo, UploadInfo};
 use lattice_protocol::{ChainName, Limits, Rules};
 use std::{fmt::Write, path::Path};
 
-/// Try a chain's rules, register it, change its producers, upgrade it, or show it
+/// Try a chain's rules, register it, change its producers or limits, upgrade, suspend or show it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -23,6 +25,11 @@ enum Action {
     Register(orders::Register),
     Producers(orders::Producers),
     Upgrade(orders::Upgrade),
+    Limits(allowance::SetLimits),
+    /// Stop backers from taking a chain's blocks. Those that are saved already still become final
+    Suspend(allowance::Suspension),
+    /// End a chain's suspension
+    Resume(allowance::Suspension),
     /// Show a chain's tips, keys, rules and backers
     Show {
         #[command(flatten)]
@@ -37,6 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Action::Register(args) => args.run(),
         Action::Producers(args) => args.run(),
         Action::Upgrade(args) => args.run(),
+        Action::Limits(args) => args.run(),
+        Action::Suspend(args) => args.run(true),
+        Action::Resume(args) => args.run(false),
         Action::Show { network, name } => {
             network.run(async |client, output| show(&client.certain_chain(&name).await?, output))
         }
@@ -44,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
-    let mut text = format!("{}\n", chain.name);
+    let mut text = format!("{}{}\n", chain.name, if chain.suspended { " (suspended)" } else { "" });
     for (label, tip) in [("final", chain.finalized), ("included", chain.included)] {
         writeln!(text, "  {label:<9} #{} {}", tip.number, tip.id)?;
     }
@@ -53,18 +63,24 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
         writeln!(text, "  producer  {producer}")?;
     }
     for rules in &chain.schedule {
-        let Limits { fuel, memory_bytes, bundle_bytes } = rules.limits;
         // When the rules of the next block began is not kept.
         let when =
             if rules.from_number > chain.finalized.number + 1 { "from" } else { "in force at" };
         writeln!(text, "  rules     {} {when} #{}", rules.hash, rules.from_number)?;
-        let limits =
-            format!("{fuel} fuel, {memory_bytes} bytes of memory, {bundle_bytes} a bundle");
-        writeln!(text, "            {limits}")?;
+        writeln!(text, "            {}", in_words(rules.limits))?;
+    }
+    writeln!(text, "  allowed   {}", in_words(chain.allowance.limits))?;
+    writeln!(text, "  modules   {} of {} bytes", chain.module_bytes, chain.allowance.module_quota)?;
+    if let Some(UploadInfo { module, module_bytes, received }) = chain.upload {
+        writeln!(text, "  upload    {module}, {received} of {module_bytes} bytes")?;
     }
     writeln!(text, "  pace      a block in {} ms, {} in a burst", chain.interval_ms, chain.burst)?;
     write!(text, "  backers   {:?}", chain.backers)?;
     output.print(chain, text)
+}
+
+fn in_words(Limits { fuel, memory_bytes, bundle_bytes }: Limits) -> String {
+    format!("{fuel} fuel, {memory_bytes} bytes of memory, {bundle_bytes} a bundle")
 }
 
 /// What one block may use.
@@ -82,13 +98,17 @@ struct LimitArgs {
 }
 
 impl LimitArgs {
-    /// Reads a `.wasm` or `.wat` file, and refuses it for the reasons that the network would.
-    fn rules(&self, path: &Path, usual: Limits) -> anyhow::Result<Rules> {
-        let limits = Limits {
+    fn or(&self, usual: Limits) -> Limits {
+        Limits {
             fuel: self.fuel.unwrap_or(usual.fuel),
             memory_bytes: self.memory.unwrap_or(usual.memory_bytes),
             bundle_bytes: self.bundle_bytes.unwrap_or(usual.bundle_bytes),
-        };
+        }
+    }
+
+    /// Reads a `.wasm` or `.wat` file, and refuses it for the reasons that the network would.
+    fn rules(&self, path: &Path, usual: Limits) -> anyhow::Result<Rules> {
+        let limits = self.or(usual);
         let Limits { fuel, memory_bytes, .. } = limits;
         let admitted = lattice_executor::to_binary(&network::read(path)?).and_then(|module| {
             lattice_executor::admit(&module, lattice_executor::Limits { fuel, memory_bytes })?;

@@ -1,18 +1,17 @@
 //! The orders that change the set of chains. Each waits until it has taken effect.
 
-use super::{LimitArgs, show};
-use crate::{network::Network, output::waiting, secrets};
-use anyhow::{Context, bail, ensure};
-use lattice_client::{Client, Code, wire::ChainInfo};
-use lattice_protocol::{
-    ChainName, Head, Limits, Order, PublicKey, Registration, SignedOrder, SigningKey,
+use super::{
+    LimitArgs,
+    carry::{carry_out, is_registered, upgrade},
+    show,
 };
-use std::{path::PathBuf, time::Duration};
-
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// Looks between two sendings of the order.
-const LOOKS: usize = 15;
-const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+use crate::{network::Network, secrets};
+use anyhow::{bail, ensure};
+use lattice_client::Code;
+use lattice_protocol::{
+    ChainName, Head, Limits, Order, PART_BYTES, PublicKey, Registration, SigningKey,
+};
+use std::path::PathBuf;
 
 /// Register a chain on a running network
 #[derive(clap::Args)]
@@ -40,6 +39,9 @@ pub struct Register {
     /// Blocks that it may hand in at once after a pause
     #[arg(long, value_name = "N", default_value_t = 16)]
     burst: u32,
+    /// Room for all its modules together [default: three times this one, and at least 256 KiB]
+    #[arg(long, value_name = "BYTES")]
+    module_quota: Option<u32>,
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -47,22 +49,43 @@ pub struct Register {
 impl Register {
     pub fn run(self) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
-        let order = Order::Register(Registration {
-            name: self.name.clone(),
-            owner: self.owner.unwrap_or(self.producer[0]),
-            producers: self.producer,
-            rules: self.limits.rules(&self.rules, Limits::default())?,
-            interval_ms: self.interval_ms,
-            burst: self.burst,
-            first_head: self.first_head.unwrap_or(Head::ZERO),
-        });
         self.network.run(async |client, output| {
-            match client.certain_chain(&self.name).await {
-                Ok(_) => bail!("a chain named {} is registered already", self.name),
-                Err(error) if error.code() == Some(Code::UnknownChain) => {}
-                Err(error) => return Err(error.into()),
+            let params = client.roster().params();
+            let rules = self.limits.rules(&self.rules, Limits::default().capped(params.caps))?;
+            let (bytes, cap) = (rules.module.len(), params.module_bytes);
+            let quota = self.module_quota.unwrap_or(rules.usual_quota());
+            for (name, limit) in [("network's cap on a module", cap), ("module quota", quota)] {
+                ensure!(
+                    bytes <= limit as usize,
+                    "the {name} is {limit}, and this would need {bytes}"
+                );
             }
-            show(&carry_out(client, &key, order).await?, output)
+            let mut registration = Registration {
+                name: self.name.clone(),
+                owner: self.owner.unwrap_or(self.producer[0]),
+                producers: self.producer,
+                rules: rules.clone(),
+                interval_ms: self.interval_ms,
+                burst: self.burst,
+                module_quota: quota,
+                first_head: self.first_head.unwrap_or(Head::ZERO),
+            };
+            if bytes > PART_BYTES {
+                registration.rules.module.clear();
+            }
+            let mut chain = match client.certain_chain(&self.name).await {
+                // An earlier run was cut short during the upload.
+                Ok(chain) if bytes > PART_BYTES && is_registered(&registration, &chain) => chain,
+                Ok(_) => bail!("a chain named {} is registered already", self.name),
+                Err(error) if error.code() == Some(Code::UnknownChain) => {
+                    carry_out(client, &key, Order::Register(registration)).await?
+                }
+                Err(error) => return Err(error.into()),
+            };
+            if bytes > PART_BYTES {
+                chain = upgrade(client, &key, chain, rules, Some(1)).await?;
+            }
+            show(&chain, output)
         })
     }
 }
@@ -116,52 +139,10 @@ impl Upgrade {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
             let now = client.certain_chain(&self.name).await?;
-            let order = Order::Upgrade {
-                chain: self.name,
-                sequence: now.sequence,
-                rules: self.limits.rules(&self.rules, now.limits)?,
-                from_number: self.from.unwrap_or(now.included.number + 1),
-            };
-            show(&carry_out(client, &key, order).await?, output)
+            // The last rules have the newest limits, which may not have started yet.
+            let usual = now.rules_at(u64::MAX).limits.capped(now.allowance.limits);
+            let rules = self.limits.rules(&self.rules, usual)?;
+            show(&upgrade(client, &key, now, rules, self.from).await?, output)
         })
-    }
-}
-
-async fn carry_out(client: &Client, key: &SigningKey, order: Order) -> anyhow::Result<ChainInfo> {
-    let signed = SignedOrder::new(client.roster(), key, order);
-    let effort = async {
-        loop {
-            // An order that has just taken effect is rejected too, so look before believing that.
-            let rejected = client.order(&signed).await.err();
-            let rejected = rejected.filter(|error| error.code().is_some_and(|c| !c.is_passing()));
-            for _ in 0..if rejected.is_some() { 1 } else { LOOKS } {
-                tokio::time::sleep(LOOK_EVERY).await;
-                if let Ok(chain) = client.certain_chain(signed.body.chain()).await
-                    && let Some(obeyed) = effect(&signed.body, &chain)
-                {
-                    ensure!(obeyed, "another order for this chain reached the log first");
-                    return Ok(chain);
-                }
-            }
-            if let Some(error) = rejected {
-                return Err(error).context("the order is rejected");
-            }
-        }
-    };
-    let effort = tokio::time::timeout(GIVE_UP_AFTER, effort);
-    let ended = waiting(|| "waiting for the log to take the order".into(), effort).await;
-    ended.context("the log has not taken the order yet; `lattice chain show` tells if it does")?
-}
-
-/// Whether the chain is as ordered, once the order's place on the log is taken.
-fn effect(order: &Order, chain: &ChainInfo) -> Option<bool> {
-    match order {
-        Order::Register(new) => Some(chain.owner == new.owner && chain.rules == new.rules.hash()),
-        Order::SetProducers { sequence, producers, .. } => {
-            (chain.sequence > *sequence).then(|| chain.producers == *producers)
-        }
-        Order::Upgrade { sequence, rules, from_number, .. } => {
-            (chain.sequence > *sequence).then(|| chain.rules_at(*from_number).hash == rules.hash())
-        }
     }
 }

@@ -1,0 +1,39 @@
+//! Owners who attack the other chains with nothing but well-signed orders.
+
+use lattice_executor::toy;
+use lattice_protocol::{Order, PART_BYTES, Part, Rules};
+use lattice_relay::Chain;
+
+/// A module of `bytes` that no other chain has, so that it cannot be shared.
+fn junk(chain: &Chain, bytes: usize, salt: u64) -> Rules {
+    let variant = chain.owner.0.iter().take(8).fold(salt, |sum, &byte| sum << 7 ^ u64::from(byte));
+    Rules { module: toy::padded(variant, bytes).into(), limits: chain.limits }
+}
+
+/// The next order of an owner who wants to fill relay blocks. Each is as large as an order can be,
+/// and makes every validator admit a new module.
+pub fn flood(chain: &Chain) -> Order {
+    let (sequence, rules) = (chain.sequence, junk(chain, PART_BYTES, chain.sequence));
+    Order::Upgrade { chain: chain.name.clone(), sequence, rules, from_number: u64::MAX }
+}
+
+/// The next order of an owner who wants all the room for modules. It puts half of its quota into
+/// an upgrade that never starts, and the rest into an upload that never ends. Then it asks for more.
+pub fn hoard(chain: &Chain) -> Order {
+    let (name, sequence, quota) = (chain.name.clone(), chain.sequence, chain.module_quota);
+    let upload = |rules: &Rules, offset| {
+        let part = Part::split(rules).find(|part| part.offset == offset)?;
+        Some(Order::Upload { chain: name.clone(), sequence, part })
+    };
+    if chain.schedule().count() > 1 {
+        let free = u64::from(quota).saturating_sub(chain.module_bytes()) as usize;
+        let bytes = if free > PART_BYTES { free } else { quota as usize };
+        return upload(&junk(chain, bytes, 1), 0).expect("a module has a first part");
+    }
+    let rules = junk(chain, quota as usize / 2, 0);
+    let (module, limits) = (rules.module_hash(), rules.limits);
+    let received = chain.upload().filter(|it| it.module == module).map_or(0, |it| it.received());
+    let chain = name.clone();
+    let park = Order::UpgradeToStored { chain, sequence, module, limits, from_number: u64::MAX };
+    upload(&rules, received).unwrap_or(park)
+}

@@ -1,0 +1,76 @@
+//! The registrar's hold on a running chain.
+
+use super::{LimitArgs, carry::carry_out, show};
+use crate::{network::Network, secrets};
+use lattice_protocol::{Allowance, ChainName, Order, SigningKey};
+use std::path::PathBuf;
+
+/// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
+#[derive(clap::Args)]
+pub struct SetLimits {
+    #[command(flatten)]
+    network: Network,
+    name: ChainName,
+    /// The registrar's key file, or the owner's
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    limits: LimitArgs,
+    /// The usual time between its blocks
+    #[arg(long, value_name = "MS")]
+    interval_ms: Option<u32>,
+    /// Blocks that it may hand in at once after a pause
+    #[arg(long, value_name = "N")]
+    burst: Option<u32>,
+    /// Room for all its modules together
+    #[arg(long, value_name = "BYTES")]
+    module_quota: Option<u32>,
+    /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
+    /// made already must be made again [default: 17 after the final one, which cannot be saved yet]
+    #[arg(long, value_name = "NUMBER")]
+    from: Option<u64>,
+}
+
+impl SetLimits {
+    pub fn run(self) -> anyhow::Result<()> {
+        let key = SigningKey::new(&secrets::read(&self.key)?);
+        self.network.run(async |client, output| {
+            let now = client.certain_chain(&self.name).await?;
+            let allowance = Allowance {
+                limits: self.limits.or(now.allowance.limits),
+                interval_ms: self.interval_ms.unwrap_or(now.interval_ms),
+                burst: self.burst.unwrap_or(now.burst),
+                module_quota: self.module_quota.unwrap_or(now.allowance.module_quota),
+            };
+            let (chain, from_number) = (self.name, self.from);
+            let order = if key.public() == client.roster().genesis().registrar {
+                let sequence = now.registrar_sequence;
+                Order::SetAllowance { chain, sequence, allowance, from_number }
+            } else {
+                Order::LowerAllowance { chain, sequence: now.sequence, allowance, from_number }
+            };
+            show(&carry_out(client, &key, order).await?, output)
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Suspension {
+    #[command(flatten)]
+    network: Network,
+    name: ChainName,
+    /// The registrar's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+impl Suspension {
+    pub fn run(self, suspended: bool) -> anyhow::Result<()> {
+        let key = SigningKey::new(&secrets::read(&self.key)?);
+        self.network.run(async |client, output| {
+            let sequence = client.certain_chain(&self.name).await?.registrar_sequence;
+            let order = Order::SetSuspended { chain: self.name, sequence, suspended };
+            show(&carry_out(client, &key, order).await?, output)
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Seeing orders onto the log.
+
+use crate::output::waiting;
+use anyhow::{Context, anyhow, ensure};
+use lattice_client::{Client, wire::ChainInfo};
+use lattice_protocol::{Order, PART_BYTES, Part, Registration, Rules, SignedOrder, SigningKey};
+use std::time::Duration;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// Looks between two sendings of the order.
+const LOOKS: usize = 15;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+
+/// Gives a chain new rules. A large module goes first, part by part, from where an earlier attempt
+/// stopped.
+pub async fn upgrade(
+    client: &Client,
+    key: &SigningKey,
+    mut now: ChainInfo,
+    rules: Rules,
+    from: Option<u64>,
+) -> anyhow::Result<ChainInfo> {
+    let (chain, module, limits) = (now.name.clone(), rules.module_hash(), rules.limits);
+    let is_kept = now.schedule.iter().any(|kept| kept.hash == Rules::hash_of(module, kept.limits));
+    let inline = rules.module.len() <= PART_BYTES;
+    if !inline && !is_kept {
+        let received = now.upload.filter(|it| it.module == module).map_or(0, |it| it.received);
+        for part in Part::split(&rules).filter(|part| part.offset >= received) {
+            let order = Order::Upload { chain: chain.clone(), sequence: now.sequence, part };
+            now = carry_out(client, key, order).await?;
+        }
+    }
+    let (sequence, from_number) = (now.sequence, from.unwrap_or(now.included.number + 1));
+    let order = match inline {
+        true => Order::Upgrade { chain, sequence, rules, from_number },
+        false => Order::UpgradeToStored { chain, sequence, module, limits, from_number },
+    };
+    carry_out(client, key, order).await
+}
+
+/// Returns once the order has taken effect.
+pub async fn carry_out(
+    client: &Client,
+    key: &SigningKey,
+    order: Order,
+) -> anyhow::Result<ChainInfo> {
+    let signed = SignedOrder::new(client.roster(), key, order);
+    let mut delay = None;
+    let effort = async {
+        loop {
+            // An order that has just taken effect is rejected too, so look before believing that.
+            let error = client.order(&signed).await.err();
+            delay = error.as_ref().map(ToString::to_string);
+            let rejected = error.filter(|error| error.code().is_some_and(|c| !c.is_passing()));
+            for _ in 0..if rejected.is_some() { 1 } else { LOOKS } {
+                tokio::time::sleep(LOOK_EVERY).await;
+                if let Ok(chain) = client.certain_chain(signed.body.chain()).await
+                    && is_decided(&signed.body, &chain)
+                {
+                    ensure!(
+                        is_obeyed(&signed.body, &chain),
+                        "the order had no effect: another reached the log first, or the chain's \
+                         module is refused under these limits, which `lattice chain check` explains"
+                    );
+                    return Ok(chain);
+                }
+            }
+            if let Some(error) = rejected {
+                return Err(error).context("the order is rejected");
+            }
+        }
+    };
+    let doing = || match &signed.body {
+        Order::Upload { part, .. } => {
+            format!("uploaded {} of {} bytes", part.offset, part.module_bytes)
+        }
+        _ => "waiting for the log to take the order".into(),
+    };
+    let ended = waiting(doing, tokio::time::timeout(GIVE_UP_AFTER, effort)).await;
+    ended
+        .map_err(|elapsed| anyhow!(delay.unwrap_or(elapsed.to_string())))
+        .context("the log has not taken the order yet; `lattice chain show` tells if it does")?
+}
+
+pub fn is_registered(new: &Registration, chain: &ChainInfo) -> bool {
+    chain.owner == new.owner && chain.rules == new.rules.hash()
+}
+
+/// Whether the order's place on the log is taken.
+fn is_decided(order: &Order, chain: &ChainInfo) -> bool {
+    let next = if order.is_registrars() { chain.registrar_sequence } else { chain.sequence };
+    order.sequence().is_none_or(|sequence| next > sequence)
+}
+
+fn is_obeyed(order: &Order, chain: &ChainInfo) -> bool {
+    match order {
+        Order::Register(new) => is_registered(new, chain),
+        Order::SetProducers { producers, .. } => chain.producers == *producers,
+        Order::Upgrade { rules, from_number, .. } => {
+            chain.rules_at(*from_number).hash == rules.hash()
+        }
+        Order::Upload { part, .. } => chain
+            .upload
+            .is_some_and(|upload| upload.module == part.module && upload.received > part.offset),
+        Order::UpgradeToStored { module, limits, from_number, .. } => {
+            chain.rules_at(*from_number).hash == Rules::hash_of(*module, *limits)
+        }
+        Order::SetAllowance { allowance, .. } | Order::LowerAllowance { allowance, .. } => {
+            chain.allowance == *allowance
+        }
+        Order::SetSuspended { suspended, .. } => chain.suspended == *suspended,
+    }
+}

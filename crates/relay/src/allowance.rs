@@ -1,0 +1,126 @@
+//! What each chain may use. The registrar decides within the genesis's caps, and an owner can only
+//! ask for less.
+
+use crate::{Chain, Rejection, State};
+use lattice_protocol::{Allowance, ChainName, Limits, Params, WINDOW};
+use std::sync::Arc;
+
+pub const MAX_BURST: u32 = 256;
+
+pub(crate) const CAPS: [&str; 3] =
+    ["the network's cap on fuel", "the network's cap on memory", "the network's cap on a bundle"];
+
+pub(crate) const ALLOWED: [&str; 3] =
+    ["the chain's limit on fuel", "the chain's limit on memory", "the chain's limit on a bundle"];
+
+pub(crate) fn vet_limits(
+    limits: Limits,
+    most: Limits,
+    [fuel, memory, bundle]: [&'static str; 3],
+) -> Result<(), Rejection> {
+    Rejection::at_most(fuel, limits.fuel, most.fuel)?;
+    Rejection::at_most(memory, limits.memory_bytes, most.memory_bytes)?;
+    Rejection::at_most(bundle, limits.bundle_bytes, most.bundle_bytes)?;
+    Rejection::at_least("a bundle's least size", limits.bundle_bytes, 1)
+}
+
+impl State {
+    /// Quotas never add up to more than the network stores, so a chain's room is its own whatever
+    /// the others do.
+    pub(crate) fn vet_allowance(
+        &self,
+        params: &Params,
+        name: &ChainName,
+        new: &Allowance,
+    ) -> Result<(), Rejection> {
+        vet_limits(new.limits, params.caps, CAPS)?;
+        Rejection::at_least("the least interval", new.interval_ms, 1)?;
+        Rejection::at_least("the least burst", new.burst, 1)?;
+        Rejection::at_most("the largest burst", new.burst, MAX_BURST)?;
+        // A chain whose quota was cut still holds the modules that it had.
+        let promised = |chain: &Chain| chain.module_bytes().max(chain.module_quota.into());
+        let others: u64 = self.chains().filter(|chain| chain.name != *name).map(promised).sum();
+        let all = others + u64::from(new.module_quota);
+        Rejection::at_most(
+            "the network's room for all module quotas",
+            all,
+            params.total_module_bytes,
+        )
+    }
+}
+
+impl Chain {
+    pub fn allowance(&self) -> Allowance {
+        let Self { limits, interval_ms, burst, module_quota, .. } = *self;
+        Allowance { limits, interval_ms, burst, module_quota }
+    }
+
+    pub(crate) fn vet_lowering(&self, new: &Allowance) -> Result<(), Rejection> {
+        vet_limits(new.limits, self.limits, ALLOWED)?;
+        Rejection::at_least("the chain's interval", new.interval_ms, self.interval_ms)?;
+        Rejection::at_most("the chain's burst", new.burst, self.burst)?;
+        self.vet_quota(new.module_quota.into())
+    }
+
+    /// Honest backers take no block beyond the window, so none after this one has been saved.
+    pub(crate) fn last_saved(&self) -> u64 {
+        self.finalized.number + WINDOW
+    }
+
+    /// The first block under new limits.
+    pub(crate) fn limits_from(&self, asked: Option<u64>) -> u64 {
+        asked.unwrap_or(self.last_saved() + 1)
+    }
+
+    /// The upgrades that put the rules of all blocks from `from` on under new limits. A limit that
+    /// the owner has kept below the allowance is not raised.
+    pub(crate) fn limited(&self, new: Limits, from: u64) -> Vec<(u64, Arc<crate::Registered>)> {
+        fn follow<T: Ord>(now: T, allowed: T, new: T) -> T {
+            if now == allowed { new } else { now.min(new) }
+        }
+        let later = self.schedule().filter(|(start, _)| *start > from);
+        let affected = [(from, self.rules_at(from))].into_iter().chain(later);
+        let changed = affected.filter_map(|(start, kept)| {
+            let (now, old) = (kept.rules.limits, self.limits);
+            let limits = Limits {
+                fuel: follow(now.fuel, old.fuel, new.fuel),
+                memory_bytes: follow(now.memory_bytes, old.memory_bytes, new.memory_bytes),
+                bundle_bytes: follow(now.bundle_bytes, old.bundle_bytes, new.bundle_bytes),
+            };
+            (limits != now).then(|| (start, Arc::new(kept.with_limits(limits))))
+        });
+        changed.collect()
+    }
+
+    pub(crate) fn allow(&mut self, new: Allowance, from: u64) {
+        for (start, rules) in self.limited(new.limits, from) {
+            self.upgrades.retain(|(other, _)| *other != start);
+            self.upgrades.push((start, rules));
+        }
+        self.upgrades.sort_by_key(|(start, _)| *start);
+        self.forget_the_past();
+        Allowance {
+            limits: self.limits,
+            interval_ms: self.interval_ms,
+            burst: self.burst,
+            module_quota: self.module_quota,
+        } = new;
+        if self.vet_quota(self.module_bytes()).is_err() {
+            self.upload = None;
+        }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_after.is_some()
+    }
+
+    /// A suspension lets in the blocks that may have been saved before it, and no others.
+    pub fn may_include(&self, number: u64) -> bool {
+        self.suspended_after.is_none_or(|last| number <= last)
+    }
+
+    pub(crate) fn suspend(&mut self, suspended: bool) {
+        let last = self.suspended_after.unwrap_or(self.last_saved());
+        self.suspended_after = suspended.then_some(last);
+    }
+}

@@ -1,0 +1,263 @@
+//! A chain can hurt only itself: its limits, its room for modules and its share of relay blocks.
+
+use crate::{entry, pool::lead, rejection};
+use lattice_executor::toy;
+use lattice_protocol::*;
+use lattice_relay::{
+    Chain, Event, MAX_ORDER_BYTES, Pool, Refusal, Rejection, State,
+    testing::{Net, chain, rules},
+};
+
+fn padded(variant: u64, bytes: usize) -> Rules {
+    Rules { module: toy::padded(variant, bytes).into(), ..rules(0) }
+}
+
+fn of(net: &Net, index: usize) -> &Chain {
+    net.state.chain(&chain(index)).unwrap()
+}
+
+fn upgrade(net: &Net, index: usize, rules: Rules, from_number: u64) -> Entry {
+    let (chain, sequence) = (chain(index), of(net, index).sequence);
+    net.order(&net.producer, Order::Upgrade { chain, sequence, rules, from_number })
+}
+
+fn part(net: &Net, index: usize, part: Part) -> Entry {
+    let (chain, sequence) = (chain(index), of(net, index).sequence);
+    net.order(&net.producer, Order::Upload { chain, sequence, part })
+}
+
+/// Uploads a module, and returns the order that puts it in force.
+fn upload(net: &mut Net, index: usize, rules: &Rules, from_number: u64) -> Entry {
+    Part::split(rules).for_each(|one| _ = net.step(&[part(net, index, one)]));
+    let (chain, sequence) = (chain(index), of(net, index).sequence);
+    let (module, limits) = (rules.module_hash(), rules.limits);
+    net.order(
+        &net.producer,
+        Order::UpgradeToStored { chain, sequence, module, limits, from_number },
+    )
+}
+
+fn allow(net: &Net, index: usize, change: impl FnOnce(&mut Allowance)) -> Entry {
+    let (mut allowance, sequence) = (of(net, index).allowance(), of(net, index).registrar_sequence);
+    change(&mut allowance);
+    let order = Order::SetAllowance { chain: chain(index), sequence, allowance, from_number: None };
+    net.order(&net.registrar, order)
+}
+
+fn lower(net: &Net, from: u64, change: impl FnOnce(&mut Allowance)) -> Entry {
+    let (mut allowance, sequence) = (of(net, 0).allowance(), of(net, 0).sequence);
+    change(&mut allowance);
+    let (chain, from_number) = (chain(0), Some(from));
+    net.order(&net.producer, Order::LowerAllowance { chain, sequence, allowance, from_number })
+}
+
+fn suspend(net: &Net, key: &SigningKey, suspended: bool) -> Entry {
+    let sequence = of(net, 0).registrar_sequence;
+    net.order(key, Order::SetSuspended { chain: chain(0), sequence, suspended })
+}
+
+#[track_caller]
+fn refused(net: &Net, order: Entry, words: &str) {
+    let said = rejection(net, order).to_string();
+    assert!(said.contains(words), "{said}");
+}
+
+#[test]
+fn only_the_registrar_raises_limits() {
+    let mut net = Net::new(4, 1);
+    let (caps, usual) = (net.roster.params().caps, rules(0).limits.fuel);
+    let dear = Rules { limits: caps, ..rules(0) };
+    refused(&net, upgrade(&net, 0, dear.clone(), 1), &format!("limit on fuel is {usual}"));
+    refused(&net, lower(&net, 1, |a| a.limits.memory_bytes += 1), "limit on memory");
+    refused(&net, lower(&net, 1, |a| a.interval_ms -= 1), "interval is 6000");
+    refused(&net, lower(&net, 1, |a| a.burst += 1), "burst is 16");
+    refused(&net, lower(&net, 1, |a| a.module_quota += 1), "quota is 262144");
+    refused(&net, allow(&net, 0, |a| a.limits.fuel = u64::MAX), "cap on fuel");
+    net.step(&[allow(&net, 0, |a| a.limits = caps)]);
+    net.step(&[upgrade(&net, 0, dear, 1)]);
+    net.step(&[lower(&net, 1, |a| a.limits.fuel = 500)]);
+    assert_eq!(of(&net, 0).rules_at(1).rules.limits.fuel, 500);
+    refused(&net, lower(&net, 1, |a| a.limits.fuel = 501), "limit on fuel is 500");
+}
+
+#[test]
+fn lowered_limits_spare_saved_blocks_and_bind_every_later_one() {
+    let mut net = Net::new(4, 1);
+    net.step(&[upgrade(&net, 0, rules(1), 100)]);
+    let saved = entry(net.candidate(net.header(&chain(0), 0)));
+    let order = allow(&net, 0, |a| a.limits.fuel = 500);
+    // The owner cannot make the registrar's order out of date.
+    net.step(&[upgrade(&net, 0, rules(2), 100)]);
+    net.step(&[order, saved]);
+    let fuel = |number| of(&net, 0).rules_at(number).rules.limits.fuel;
+    assert_eq!([WINDOW, WINDOW + 1, 100].map(fuel), [rules(0).limits.fuel, 500, 500]);
+    assert_eq!(of(&net, 0).rules_at(100).rules.module, rules(2).module);
+    refused(&net, upgrade(&net, 0, rules(3), 2), "limit on fuel is 500");
+    // Rules that could not start would leave checkers without a verdict.
+    refused(&net, allow(&net, 0, |a| a.limits.memory_bytes = 1), "initial memory");
+}
+
+#[test]
+fn an_owner_cannot_pile_up_rules_by_lowering_its_limits_ever_earlier() {
+    let mut net = Net::new(4, 1);
+    net.step(&[lower(&net, 1000, |a| a.limits.fuel = 500)]);
+    net.step(&[lower(&net, 999, |_| ())]);
+    refused(&net, lower(&net, 998, |_| ()), "waiting upgrades of a chain is 2");
+}
+
+#[test]
+fn a_suspension_stops_new_blocks_and_loses_none_that_was_saved() {
+    let mut net = Net::new(4, 2);
+    let pending = net.include(&chain(0));
+    let saved = entry(net.candidate(net.header(&chain(0), 0)));
+    refused(&net, suspend(&net, &net.producer, true), "registrar");
+    net.step(&[suspend(&net, &net.registrar, true)]);
+    net.step(&[saved]);
+    [pending, pending + 1].into_iter().for_each(|serial| net.approve(serial));
+    assert_eq!(of(&net, 0).finalized.number, 2);
+    let admit = |net: &Net, index| net.state.admit(&net.sign(net.header(&chain(index), 0)));
+    assert_eq!([admit(&net, 0), admit(&net, 1)], [Err(Refusal::Suspended), Ok(())]);
+
+    // Backers who ignore it get no further than the window.
+    while of(&net, 0).included.number < WINDOW {
+        net.include(&chain(0));
+    }
+    let next = entry(net.candidate(net.header(&chain(0), 0)));
+    assert_eq!(rejection(&net, next.clone()), Refusal::Suspended.into());
+    net.step(&[suspend(&net, &net.registrar, false)]);
+    net.idle(3000);
+    net.step(&[next]);
+}
+
+#[test]
+fn owners_cannot_use_up_another_chains_room_for_modules() {
+    let params = Params { total_module_bytes: 3 * (256 << 10), ..Params::default() };
+    let mut net = Net::at_genesis(4, 3, params);
+    let first = |bytes| Part::split(&padded(9, bytes)).next().unwrap();
+    for hoarder in [1, 2] {
+        let parked = upload(&mut net, hoarder, &padded(hoarder as u64, 200_000), u64::MAX - 1);
+        net.step(&[parked]);
+        refused(&net, upgrade(&net, hoarder, padded(7, 65_000), u64::MAX), "quota is 262144");
+        refused(&net, part(&net, hoarder, first(200_000)), "quota is 262144");
+    }
+    refused(&net, allow(&net, 1, |a| a.module_quota += 1), "all module quotas is 786432");
+    // What a chain holds stays reserved when its quota is cut.
+    net.step(&[allow(&net, 1, |a| a.module_quota = 0)]);
+    refused(&net, allow(&net, 2, |a| a.module_quota += 100_000), "all module quotas");
+
+    let before = of(&net, 0).module_bytes();
+    net.step(&[part(&net, 0, first(250_000))]);
+    assert_eq!(of(&net, 0).module_bytes(), before + 250_000);
+    let fix = upload(&mut net, 0, &padded(5, 250_000), 1);
+    net.step(&[fix]);
+    assert_eq!((of(&net, 0).module_bytes(), of(&net, 0).upload().is_none()), (250_000, true));
+}
+
+#[test]
+fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
+    let (mut net, bytes) = (Net::new(4, 2), MAX_MODULE_BYTES as usize);
+    let large = padded(1, bytes);
+    for index in [0, 1] {
+        net.step(&[allow(&net, index, |a| a.module_quota = 5 << 20)]);
+        let order = upload(&mut net, index, &large, 1);
+        let restored: State = decode(&encode(&net.state)).unwrap();
+        assert_eq!(restored.root(), net.state.root());
+        net.state = restored;
+        net.step(&[order]);
+    }
+    let snapshot = encode(&net.state);
+    assert!(snapshot.len() < bytes + 100_000, "{}", snapshot.len());
+    for state in [net.state.clone(), decode(&snapshot).unwrap()] {
+        let [a, b] = [0, 1].map(|i| state.chain(&chain(i)).unwrap().rules_at(1).clone());
+        assert!(a.rules == large && a.hash == large.hash());
+        assert_eq!(a.rules.module.as_ptr(), b.rules.module.as_ptr());
+    }
+    let too_large = Part::split(&padded(1, bytes + 1)).next().unwrap();
+    refused(&net, part(&net, 0, too_large), "cap on a module is 4194304");
+}
+
+#[test]
+fn parts_must_be_whole_in_order_and_what_they_claim() {
+    let mut net = Net::new(4, 1);
+    let (named, other) = (padded(1, 100_000), padded(2, 100_000));
+    let parts = Vec::from_iter(Part::split(&named));
+    refused(&net, part(&net, 0, parts[1].clone()), "offset 0");
+    let short = Part { bytes: parts[0].bytes.slice(1..), ..parts[0].clone() };
+    refused(&net, part(&net, 0, short), "65536 bytes");
+    let adopt = |net: &Net| {
+        let (chain, sequence) = (chain(0), of(net, 0).sequence);
+        let (module, limits, from_number) = (named.module_hash(), named.limits, 1);
+        let order = Order::UpgradeToStored { chain, sequence, module, limits, from_number };
+        net.order(&net.producer, order)
+    };
+    for one in Part::split(&other) {
+        assert_eq!(rejection(&net, adopt(&net)), Rejection::UnknownModule);
+        net.step(&[part(&net, 0, Part { module: named.module_hash(), ..one })]);
+    }
+    let owed = of(&net, 0).order_debt(net.state.time_ms());
+    assert!(matches!(net.step(&[adopt(&net)]).events[..], [Event::OrderFailed { .. }]));
+    assert_eq!(of(&net, 0).rules_at(1).hash, rules(0).hash());
+    assert!(of(&net, 0).order_debt(net.state.time_ms()) > owed + 100_000, "it is paid for");
+}
+
+#[test]
+fn a_relay_block_admits_one_large_module() {
+    let mut net = Net::new(4, 2);
+    let orders = [0, 1].map(|index| upload(&mut net, index, &padded(index as u64, 100_000), 1));
+    let said = net.try_step(&orders).unwrap_err().to_string();
+    assert!(said.contains("admitted together"), "{said}");
+    orders.into_iter().for_each(|order| _ = net.step(&[order]));
+}
+
+#[test]
+fn a_flood_of_orders_delays_no_block_and_every_chain_has_its_turn() {
+    const OWNERS: usize = 80;
+    let mut net = Net::new(4, OWNERS + 1);
+    let mut pool = Pool::new(net.roster.clone());
+    let flood = |net: &Net, index| {
+        let variant = (index as u64) << 32 | of(net, index).sequence;
+        upgrade(net, index, padded(variant, PART_BYTES), u64::MAX)
+    };
+    for round in 0..12 {
+        (1..=OWNERS).for_each(|index| pool.add(&net.state, 0, flood(&net, index)));
+        let block = entry(net.candidate(net.header(&chain(0), 0)));
+        pool.add(&net.state, 0, block.clone());
+        if round == 5 {
+            pool.add(&net.state, 0, upgrade(&net, 0, rules(1), 99));
+        }
+        if round == 6 {
+            pool.add(&net.state, 0, allow(&net, 1, |a| a.burst = 1));
+        }
+        let entries = lead(&mut net, &mut pool).0;
+        assert_eq!(entries[0], block);
+        assert!(encode(&entries[1..]).len() <= MAX_ORDER_BYTES);
+        assert_eq!(
+            (of(&net, 0).sequence, of(&net, 1).burst == 1),
+            ((round >= 5).into(), round >= 6)
+        );
+        net.approve(round);
+    }
+    let served = Vec::from_iter((1..=OWNERS).map(|index| of(&net, index).sequence));
+    assert_eq!((served.iter().sum::<u64>(), served.iter().max()), (12, Some(&1)));
+}
+
+#[test]
+fn a_chain_that_owes_too_much_waits_but_its_blocks_do_not() {
+    let mut net = Net::new(4, 1);
+    let next = |net: &Net| upgrade(net, 0, padded(of(net, 0).sequence, PART_BYTES), u64::MAX);
+    (0..4).for_each(|_| _ = net.step(&[next(&net)]));
+    refused(&net, next(&net), "may owe 524288");
+    net.include(&chain(0));
+    net.idle(5000);
+    net.step(&[next(&net)]);
+}
+
+/// Orders come last, so they would never get a token from the chain's bucket.
+#[test]
+fn a_producer_that_takes_every_token_can_be_replaced() {
+    let mut net = Net::new(4, 1);
+    net.step(&[allow(&net, 0, |a| a.burst = 1)]);
+    let (producers, block) = (vec![net.registrar.public()], net.header(&chain(0), 0));
+    let order = Order::SetProducers { chain: chain(0), sequence: 0, producers };
+    net.step(&[entry(net.candidate(block)), net.order(&net.producer, order)]);
+}
