@@ -11,6 +11,8 @@ things to the caller: a private channel between each pair, surviving a restart, 
 which dealers' logs count. The last is the hard one. Any quorum of sound logs gives a sound key,
 but each quorum gives a different one.
 
+It also tolerates one liar fewer than we promise, which we missed at first: see [thresholds](thresholds.md).
+
 ## The channel
 
 A shared folder, since every group of people has one. Letters are signed, and shares are encrypted

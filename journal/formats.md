@@ -44,3 +44,6 @@ failed before each one that succeeded. An entry that missed that one view waited
 Now a finalization resets them only if it came within an ordinary time-out of the last notarization.
 Over 16 seeds, with 13 validators and a delay of two time-outs, an entry after the first took 31 to 76
 time-outs before, and three seeds broke the test's limit of 60. It now takes 10 or 11 in all of them.
+
+Four unit tests also relied on the draw that one genesis hash happened to give. They now build the
+situation that they need, with `Net::include_drawn` or by picking backers who have left the group.

@@ -229,6 +229,19 @@ impl Net {
         self.state.next_serial() - 1
     }
 
+    /// Includes and draws a block whose draw `suits` a test. Any change to the genesis changes every
+    /// draw, so a test that needs a certain kind must ask for it.
+    #[track_caller]
+    pub fn include_drawn(&mut self, chain: &ChainName, suits: impl Fn(&Self) -> bool) {
+        let mut forks = (self.state.height()..).take(100).map(|salt| {
+            let mut fork = self.clone();
+            fork.step(&[Entry::Candidate(Box::new(self.candidate(self.header(chain, salt))))]);
+            fork.draw(fork.state.next_serial() - 1);
+            fork
+        });
+        *self = forks.find(suits).expect("a suitable draw");
+    }
+
     /// Puts a pending block's beacon on the log, if it is not there.
     #[track_caller]
     pub fn draw(&mut self, serial: Serial) {

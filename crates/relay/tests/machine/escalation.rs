@@ -110,12 +110,16 @@ fn the_first_level_follows_a_quarter_vanishing_within_one_round() {
 
 #[test]
 fn liars_who_claim_one_after_another_put_off_a_raise_only_for_a_while() {
-    let mut net = drawn_block();
-    let (level, drawn) = (net.block(0).level, net.drawn(0));
-    let mut honest = drawn.clone();
-    while net.roster.needs().certified(tranches_of(&net, &honest)).is_some() {
-        honest.pop();
-    }
+    let one_short = |net: &Net| {
+        let mut honest = net.drawn(0);
+        while net.roster.needs().certified(tranches_of(net, &honest)).is_some() {
+            honest.pop();
+        }
+        honest
+    };
+    let mut net = Net::new(150, 12);
+    net.include_drawn(&chain(0), |net| net.drawn(0).len() >= one_short(net).len() + 6);
+    let (level, drawn, honest) = (net.block(0).level, net.drawn(0), one_short(&net));
     let mut liars = drawn[honest.len()..].iter();
     assert!(liars.len() >= 6);
     net.step(&[net.checks(0, &honest), vec![net.claim(*liars.next().unwrap(), 0)]].concat());

@@ -85,7 +85,15 @@ fn groups_and_certificates_last_for_two_periods() {
     let fresh = net.candidate(old.header.body.clone());
     let stale = Candidate { saved: old.saved, ..fresh.clone() };
     assert_eq!(rejection(&net, entry(stale)), Rejection::SavedTooLongAgo);
-    let stale = Candidate { backings: old.backings, ..fresh.clone() };
+    // Some of the old group may have been drawn again.
+    let current = [
+        net.state.backers(&net.roster, &chain(0)),
+        net.state.spare_backers(&net.roster, &chain(0)),
+    ]
+    .concat();
+    let gone: Vec<_> = group.into_iter().filter(|v| !current.contains(v)).collect();
+    let backings = [gone[0], gone[1]].map(|v| net.backing(v, old.header.body.id()));
+    let stale = Candidate { backings, ..fresh.clone() };
     assert_eq!(rejection(&net, entry(stale)), Rejection::WrongBackers);
     net.step(&[entry(fresh)]);
 }

@@ -87,11 +87,15 @@ mod tests {
     /// Two drawn blocks, half a second apart. The first has all its claims, and some to spare.
     fn two_blocks() -> Net {
         let mut net = Net::new(150, 2);
-        net.include(&chain(0));
-        net.draw(0);
+        let claims = |net: &Net| Vec::from_iter(net.drawn(0).into_iter().map(|v| net.claim(v, 0)));
+        net.include_drawn(&chain(0), |net| {
+            let state = net.try_step(&claims(net)).unwrap().state;
+            let block = state.pending_at(0).unwrap();
+            state.forecast(&net.roster, block) + 2 <= block.level
+        });
         net.include(&chain(1));
         net.draw(1);
-        net.step(&Vec::from_iter(net.drawn(0).into_iter().map(|v| net.claim(v, 0))));
+        net.step(&claims(&net));
         net
     }
 
