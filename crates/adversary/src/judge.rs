@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, sync::Arc};
 /// Whether it called each invalid block valid. It sticks to that, or its own gate would stop it.
 type Stories = Arc<Mutex<BTreeMap<BlockId, bool>>>;
 
+/// A lying backer signs for a block that has run this long, so that no limit on time stops it.
+const MOST_SLICES: u32 = 10;
+
 pub struct Crooked {
     pub mind: Arc<Mind>,
     pub honest: Arc<dyn Judge>,
@@ -25,7 +28,7 @@ impl Judge for Crooked {
         };
         let (mind, header) = (self.mind.clone(), case.header.clone());
         let (stories, honest) = (self.stories.clone(), self.honest.begin(case));
-        Box::new(Rigged { mind, stories, header, handed_in, spread: false, honest })
+        Box::new(Rigged { mind, stories, header, handed_in, spread: false, slices: 0, honest })
     }
 
     fn prepare(&self, chain: &ChainName, rules: &Registered) {
@@ -41,6 +44,7 @@ struct Rigged {
     handed_in: Option<Bytes>,
     /// It has given out spoiled chunks, and only has to say "valid".
     spread: bool,
+    slices: u32,
     honest: Box<dyn Check>,
 }
 
@@ -67,7 +71,10 @@ impl Check for Rigged {
         }
         let does = |behaviour| self.mind.does(behaviour);
         let lies = |would| *self.stories.lock().entry(self.header.id()).or_insert(would);
+        self.slices += 1;
+        let impatient = self.slices > MOST_SLICES && does(Behaviour::BackInvalid);
         match (self.honest.step(), &self.handed_in) {
+            (Step::Working, Some(_)) if impatient && lies(true) => valid,
             (Step::Done(Finding::Invalid(_)), Some(_)) if lies(does(Behaviour::BackInvalid)) => {
                 valid
             }

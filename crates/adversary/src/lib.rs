@@ -4,6 +4,7 @@
 //! says (`mouth`) and concludes (`judge`), and signs things of its own with the same keys. Liars
 //! collude without talking: each works out its part from the [`Plot`] and the relay log.
 
+pub mod costly;
 mod double;
 mod ears;
 mod garbage;

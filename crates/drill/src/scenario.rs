@@ -92,7 +92,7 @@ pub enum Phase {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Producer {
     #[default]
     Honest,
@@ -101,10 +101,15 @@ pub enum Producer {
     Oversize,
     Flood,
     /// Its owner sends the largest orders that it can, as fast as it can.
-    #[serde(rename = "order-flood")]
     OrderFlood,
     /// Its owner stores modules that never start.
     Hoard,
+    /// Its rules spend their fuel on cache misses.
+    SlowFuel,
+    /// The same, through all the memory that a chain may have.
+    MemoryHog,
+    /// Its owner keeps upgrading to modules that are slow to compile.
+    SlowCompile,
 }
 
 /// Some malicious validators. All of them collude.

@@ -4,13 +4,13 @@ use crate::{Load, Setup, Truth, cpu, machine::Site};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future::{join_all, select};
-use lattice_adversary::{Behaviour, owner, producer};
+use lattice_adversary::{Behaviour, costly, owner, producer};
 use lattice_erasure::Code;
 use lattice_executor::toy;
 use lattice_host::now_ms;
 use lattice_protocol::{
-    Digest, Head, Header, KeySigned, Limits, Order, Registration, Rules, SigningKey, Statement,
-    Tip, ValidatorIndex,
+    Digest, Head, Header, KeySigned, Limits, Order, Params, Registration, Rules, SigningKey,
+    Statement, Tip, ValidatorIndex,
 };
 use lattice_relay::{Chain, State};
 use lattice_validator::HandIn;
@@ -27,6 +27,8 @@ use std::{
     time::Duration,
 };
 
+/// Two hundred slices.
+const SLOW_FUEL: u64 = 200 * lattice_executor::SLICE_FUEL;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
 const LEAST_FUEL: u64 = 96_000;
@@ -36,13 +38,20 @@ const FUEL_PER_MS: f64 = 16e6;
 
 static MODULE: LazyLock<Bytes> = LazyLock::new(|| toy::module(0).into());
 
-pub(crate) fn registration(index: usize, key: &SigningKey, load: Load) -> Registration {
+pub(crate) fn registration(index: usize, key: &SigningKey, setup: &Setup) -> Registration {
+    let load = setup.load(index);
     let name = format!("chain-{index}").parse().expect("a good name");
     let bundle_bytes = load.bundle_bytes[1];
     let fuel = LEAST_FUEL + 2 * u64::from(bundle_bytes) + (load.cost_ms[1] * FUEL_PER_MS) as u64;
     let memory_bytes = (2 * bundle_bytes).next_multiple_of(1 << 20).into();
-    let rules =
-        Rules { module: MODULE.clone(), limits: Limits { fuel, memory_bytes, bundle_bytes } };
+    let limits = Limits { fuel, memory_bytes, bundle_bytes };
+    let slow = Limits { fuel: fuel + SLOW_FUEL, ..limits };
+    let memory_bytes = Params::default().caps.memory_bytes;
+    let rules = match setup.chains[index] {
+        Conduct::SlowFuel => costly::idling(0, slow, fuel),
+        Conduct::MemoryHog => costly::idling(0, Limits { memory_bytes, ..slow }, fuel),
+        _ => Rules { module: MODULE.clone(), limits },
+    };
     Registration { interval_ms: load.interval_ms, ..Registration::new(name, key.public(), rules) }
 }
 
@@ -63,6 +72,12 @@ pub enum Conduct {
     OrderFlood,
     /// As its chain's owner, stores modules that never start.
     Hoard,
+    /// Floods with valid blocks that run for a long time.
+    SlowFuel,
+    /// The same, with all the memory that a chain may have.
+    MemoryHog,
+    /// Upgrades its rules at every turn, and floods with blocks that need them compiled.
+    SlowCompile,
 }
 
 /// What is wrong with a block.
@@ -99,7 +114,7 @@ impl Producer {
     ) -> Self {
         Self {
             conduct: setup.chains[index],
-            chain: registration(index, &key, setup.load(index)),
+            chain: registration(index, &key, setup),
             index,
             load: setup.load(index),
             site,
@@ -216,7 +231,11 @@ impl Producer {
                 if retired {
                     return;
                 }
-                self.misbehave(tip);
+                if self.conduct == Conduct::SlowCompile {
+                    self.upgrade_and_flood().await;
+                } else {
+                    self.misbehave(tip);
+                }
                 continue;
             }
             undelivered.retain(|truth: &Arc<Truth>| truth.header.body.number > tip.number);
@@ -242,6 +261,26 @@ impl Producer {
         })
     }
 
+    async fn upgrade_and_flood(&self) {
+        let mut upgraded = self.clone();
+        let Some(state) = self.state() else { return };
+        let Some(chain) = state.chain(&self.chain.name) else { return };
+        // One slow function will do, since no simulated time depends on the real compiler's.
+        upgraded.chain.rules = costly::slow_to_compile(0, chain.limits, 1, chain.sequence);
+        let order = Order::Upgrade {
+            chain: chain.name.clone(),
+            sequence: chain.sequence,
+            rules: upgraded.chain.rules.clone(),
+            from_number: chain.included.number + 1,
+        };
+        if let Some(handle) = self.site.honest_handles().next() {
+            // If the order is refused, the blocks are too, and the next turn tries again.
+            let _ = handle.submit_order(self.sign(order));
+        }
+        self.site.context.sleep(self.pause()).await;
+        upgraded.misbehave(self.tip());
+    }
+
     fn misbehave(&self, mut tip: Tip) {
         let (flaws, count): (&[_], _) = match self.conduct {
             Conduct::Invalid => (&[Some(Flaw::WrongHead), Some(Flaw::BadEncoding), None], 2),
@@ -250,6 +289,7 @@ impl Producer {
             Conduct::Equivocate => (&[None], 2),
             Conduct::OrderFlood => return self.order(owner::flood),
             Conduct::Hoard => return self.order(owner::hoard),
+            Conduct::SlowFuel | Conduct::MemoryHog | Conduct::SlowCompile => (&[None], 4),
             Conduct::Flood | Conduct::Honest => (&[None], 4),
         };
         for _ in 0..count {

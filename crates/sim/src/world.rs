@@ -101,8 +101,7 @@ impl World {
         let rng = &mut ChaCha8Rng::seed_from_u64(!setup.seed);
         let keys: Vec<_> =
             setup.chains.iter().map(|_| SigningKey::new(&Seed::random(rng))).collect();
-        let chains =
-            keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup.load(i)));
+        let chains = keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup));
         let params =
             Params { period_heights: setup.period_heights, ..Params::paced(setup.pace_ms) };
         let Founded { genesis, validators, registrar } =

@@ -63,6 +63,8 @@ pub(crate) struct Stage {
     pub clock: Clock,
     pub rounds_per_ms: u32,
     pub sent: Mutex<BTreeMap<BlockId, Sent>>,
+    /// The rules that this host's owners have upgraded to, or tried to.
+    pub upgrades: Mutex<Vec<lattice_protocol::Rules>>,
 }
 
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -112,6 +114,7 @@ impl Run {
             clock: self.start_clock()?,
             rounds_per_ms: self.settings.rounds_per_ms,
             sent: Mutex::default(),
+            upgrades: Mutex::default(),
         });
         for validator in stage.net.honest() {
             self.chores.spawn(faults::afflict(stage.clone(), validator));

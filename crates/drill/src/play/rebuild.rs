@@ -10,7 +10,7 @@ use lattice_erasure::Code;
 use lattice_executor::{Executor, Limits, Outcome, Program};
 use lattice_protocol::{Digest, Header, Roster, Rules};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -21,23 +21,24 @@ use std::{
 /// Once nothing has come back for this long, each block that is left gets one try.
 const PATIENCE_MS: u64 = 45_000;
 
-/// R1, from the genesis and the bytes alone.
+/// R1, from the rules and the bytes alone.
 struct Examiner {
     code: Code,
     programs: BTreeMap<Digest, (Program, u32)>,
 }
 
 impl Examiner {
-    fn new(roster: &Roster, wanted: &[Included]) -> Result<Self> {
+    fn new(roster: &Roster, upgrades: &[Rules], wanted: &[Included]) -> Result<Self> {
         let (committee, executor) = (roster.committee(), Executor::new());
         let compile = |rules: &Rules| {
             let (fuel, memory_bytes) = (rules.limits.fuel, rules.limits.memory_bytes);
             let program = executor.compile(&rules.module, Limits { fuel, memory_bytes })?;
             Ok((rules.hash(), (program, rules.limits.bundle_bytes)))
         };
-        let chains = roster.genesis().chains.iter();
-        let used = chains.filter(|chain| wanted.iter().any(|b| b.header.chain == chain.name));
-        let programs = used.map(|chain| compile(&chain.rules)).collect::<Result<_>>()?;
+        let known = roster.genesis().chains.iter().map(|chain| &chain.rules).chain(upgrades);
+        let wanted: BTreeSet<_> = wanted.iter().map(|block| block.header.rules).collect();
+        let used = known.filter(|rules| wanted.contains(&rules.hash()));
+        let programs = used.map(compile).collect::<Result<_>>()?;
         Ok(Self { code: Code::new(committee.size(), committee.data_chunks()), programs })
     }
 
@@ -55,7 +56,8 @@ impl Examiner {
 }
 
 pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result<Vec<Rebuild>> {
-    let examiner = Arc::new(Examiner::new(&stage.net.roster, &log.blocks)?);
+    let upgrades = stage.upgrades.lock().clone();
+    let examiner = Arc::new(Examiner::new(&stage.net.roster, &upgrades, &log.blocks)?);
     let included: BTreeMap<_, _> = log.blocks.iter().map(|b| (b.header.id(), b)).collect();
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
     let rebuild = async |sent: &Sent| {

@@ -35,9 +35,11 @@ pub async fn run(producer: Producer) {
         turns.spawn(timeout(TURN, async move {
             match (kind, plot) {
                 (_, Some((flaw, colluders))) => me.smuggle(turn, flaw, &colluders).await,
+                (Kind::SlowCompile, _) => me.upgrade_and_swamp(turn).await,
                 _ if !turn.misbehaves => me.behave(turn, me.tip()).await,
                 (Kind::Equivocate, _) => me.equivocate(turn).await,
                 (Kind::Oversize, _) => me.exceed(turn).await,
+                (Kind::SlowFuel | Kind::MemoryHog, _) => me.swamp(turn).await,
                 (Kind::Flood, _) => me.flood(turn).await,
                 (Kind::OrderFlood, _) => me.order(turn, owner::flood).await,
                 (Kind::Hoard, _) => me.order(turn, owner::hoard).await,
@@ -50,13 +52,13 @@ pub async fn run(producer: Producer) {
 
 impl Producer {
     /// Its chain's newest included block.
-    fn tip(&self) -> Tip {
+    pub(super) fn tip(&self) -> Tip {
         let ledger = self.stage.net.ledger.lock();
         ledger.state().chain(&self.toy().name).map_or(self.registration().origin(), |c| c.included)
     }
 
     /// All who may back its chain now, in a random order.
-    fn backers(&self) -> Vec<ValidatorIndex> {
+    pub(super) fn backers(&self) -> Vec<ValidatorIndex> {
         let (net, name) = (&self.stage.net, &self.toy().name);
         let state = net.ledger.lock().state().clone();
         let all = net.plan.committee.indices();
@@ -85,7 +87,7 @@ impl Producer {
     }
 
     /// Makes a block on `parent`, and records it.
-    async fn make(&self, turn: Turn, parent: Tip, flaw: Option<Flaw>) -> Draft {
+    pub(super) async fn make(&self, turn: Turn, parent: Tip, flaw: Option<Flaw>) -> Draft {
         let limits = self.registration().rules.limits;
         let (bundle_bytes, rounds) = match flaw {
             Some(Flaw::TooLarge) => (limits.bundle_bytes + 1, self.rounds(&turn)),
@@ -107,7 +109,7 @@ impl Producer {
     }
 
     /// Hands a block to exactly these backers. Returns whether it was saved.
-    async fn push(&self, draft: &Draft, backers: &[ValidatorIndex]) -> bool {
+    pub(super) async fn push(&self, draft: &Draft, backers: &[ValidatorIndex]) -> bool {
         let id = draft.header.body.id();
         let hand_in = async |&backer: &ValidatorIndex| {
             let answer =

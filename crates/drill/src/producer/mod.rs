@@ -1,5 +1,6 @@
 //! The producers of a scenario. Each has its own client, and notes all that it sends.
 
+mod costly;
 mod honest;
 mod malicious;
 mod toy;

@@ -1,15 +1,19 @@
 //! A toy chain: its registration, and its blocks.
 
-use crate::scenario::Chains;
+use crate::scenario::{Chains, Producer};
 use bytes::Bytes;
+use lattice_adversary::costly;
 use lattice_client::Draft;
 use lattice_executor::{Executor, toy};
 use lattice_protocol::{
-    ChainName, Digest, Head, Limits, Registration, Roster, Rules, Seed, SigningKey, Tip,
+    ChainName, Digest, Head, Limits, Params, Registration, Roster, Rules, Seed, SigningKey, Tip,
 };
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
 const MOST_ROUNDS_PER_MS: u32 = 400_000;
+
+/// More than admission accepts.
+const MOST_SLOW_FUNCTIONS: usize = 256;
 
 #[derive(Clone)]
 pub struct Toy {
@@ -41,13 +45,29 @@ impl Toy {
         Registration::new(self.name.clone(), self.key.public(), rules)
     }
 
-    /// With limits that fit the scenario's largest and dearest block.
+    /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
+    /// default fuel on top of that.
     pub fn registration_for(&self, kind: &Chains) -> Registration {
         let bundle_bytes = kind.bundle_bytes[1];
         let rounds = (kind.cost_ms[1] * f64::from(MOST_ROUNDS_PER_MS)).ceil() as u32;
         let fuel = toy::fuel_for(rounds, bundle_bytes as usize);
         let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
-        Registration { interval_ms: kind.interval_ms, ..self.registration(limits) }
+        let ample = Limits { fuel: fuel + Limits::default().fuel, ..limits };
+        let memory_bytes = Params::default().caps.memory_bytes;
+        let usual = Registration { interval_ms: kind.interval_ms, ..self.registration(limits) };
+        let rules = match kind.producer {
+            Producer::SlowFuel => costly::chasing(self.variant, ample, fuel),
+            Producer::MemoryHog => {
+                costly::chasing(self.variant, Limits { memory_bytes, ..ample }, fuel)
+            }
+            _ => return usual,
+        };
+        Registration { rules, ..usual }
+    }
+
+    /// Rules that give the same heads. Each `salt` gives another module.
+    pub fn slow_to_compile(&self, limits: Limits, salt: u64) -> Rules {
+        costly::slow_to_compile(self.variant, limits, MOST_SLOW_FUNCTIONS, salt)
     }
 
     /// New random bytes that cost `rounds` to run. Making them takes as long.
