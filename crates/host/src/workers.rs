@@ -115,3 +115,19 @@ fn lower_priority(niceness: i32) {
         unsafe { libc::nice(niceness) };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn a_check_does_not_wait_for_a_compile() {
+        let threads = Threads::start(1).unwrap();
+        let (_never, endless) = mpsc::channel::<()>();
+        let (checked, done) = mpsc::channel();
+        threads.submit(Urgency::Compile, Box::new(move || _ = endless.recv()));
+        threads.submit(Urgency::Check, Box::new(move || _ = checked.send(())));
+        done.recv_timeout(Duration::from_secs(20)).unwrap();
+    }
+}

@@ -222,3 +222,24 @@ impl Trial {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_relay::testing::{Net, chain};
+
+    #[test]
+    fn a_check_leaves_compiling_to_the_compiler_and_later_checks_reuse_its_work() {
+        let mut net = Net::new(4, 1);
+        net.include(&chain(0));
+        let header = net.block(0).header.body.clone();
+        let rules = net.state.chain(&chain(0)).unwrap().rules_at(1).clone();
+        let referee = Referee::new(net.roster.clone(), Executor::new());
+        let case = Case { header, rules: rules.clone(), source: Source::Whole(Bytes::new()) };
+        let mut first = referee.begin(case.clone());
+        assert!(matches!([first.step(), first.step()], [Step::Uncompiled, Step::Uncompiled]));
+        referee.prepare(&chain(0), &rules);
+        assert!(matches!(first.step(), Step::Done(_)));
+        assert!(matches!(referee.begin(case).step(), Step::Done(_)));
+    }
+}
