@@ -5,10 +5,12 @@
 
 mod links;
 pub mod mesh;
+mod monotonic;
 pub mod sockets;
 mod workers;
 
 pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
+pub use monotonic::Monotonic;
 pub use workers::{Job, Staged, Threads, Urgency, Workers, run};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
@@ -16,9 +18,9 @@ use rand_core::CryptoRng;
 use std::time::UNIX_EPOCH;
 
 /// Time, tasks, randomness, metrics and a disk.
-pub trait Runtime: Clock + CryptoRng + Metrics + Spawner + Storage {}
+pub trait Runtime: Clock + CryptoRng + Metrics + Monotonic + Spawner + Storage {}
 
-impl<E: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for E {}
+impl<E: Clock + CryptoRng + Metrics + Monotonic + Spawner + Storage> Runtime for E {}
 
 /// The local clock, in milliseconds since 1970.
 pub fn now_ms(clock: &impl Clock) -> u64 {

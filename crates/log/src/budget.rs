@@ -19,14 +19,24 @@ impl Budgets {
 
     /// Charges `peer`, unless it is over its budget already.
     pub fn allow(&mut self, peer: ValidatorIndex, cost: u64, now_ms: u64) -> bool {
-        let Some((spent, at_ms)) = self.spent.get_mut(usize::from(peer)) else { return false };
-        let refund = now_ms.saturating_sub(*at_ms).saturating_mul(self.per_second);
-        (*spent, *at_ms) = (spent.saturating_sub(refund), now_ms);
-        let allowed = *spent < self.per_second * Self::BURST_MS;
+        let allowed = self.wait_ms(peer, now_ms) == 0;
         if allowed {
             self.charge(peer, cost);
         }
         allowed
+    }
+
+    /// How long it takes until `peer` is within its budget again.
+    pub fn wait_ms(&mut self, peer: ValidatorIndex, now_ms: u64) -> u64 {
+        (self.debt(peer, now_ms) / self.per_second).saturating_sub(Self::BURST_MS - 1)
+    }
+
+    /// What `peer` has spent beyond its rate, in thousandths.
+    pub fn debt(&mut self, peer: ValidatorIndex, now_ms: u64) -> u64 {
+        let Some((spent, at_ms)) = self.spent.get_mut(usize::from(peer)) else { return u64::MAX };
+        let refund = now_ms.saturating_sub(*at_ms).saturating_mul(self.per_second);
+        (*spent, *at_ms) = (spent.saturating_sub(refund), now_ms);
+        *spent
     }
 
     /// Charges for work whose cost is known only afterwards.

@@ -20,13 +20,9 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
-use lattice_host::{Envelope, Inbox, Runtime, To, now_ms};
+use lattice_host::{Envelope, Inbox, Runtime, To};
 use lattice_protocol::ValidatorIndex;
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// What may wait for a sync. Beyond it things are dropped, as the network might drop them.
@@ -141,6 +137,7 @@ impl<E: Runtime> Desk<E> {
                 write = Some(Box::pin(async move { written.await.map(|()| version) }));
             }
             let wake_ms = wake_ms.min(self.router.next_retry_ms().unwrap_or(u64::MAX));
+            let wait = Duration::from_millis(wake_ms.saturating_sub(self.context.monotonic_ms()));
             tokio::select! {
                 biased;
                 Some(version) = OptionFuture::from(write.as_mut()) => {
@@ -154,7 +151,7 @@ impl<E: Runtime> Desk<E> {
                         self.hear(from, &message);
                     }
                 }
-                () = self.context.sleep_until(UNIX_EPOCH + Duration::from_millis(wake_ms)) => {}
+                () = self.context.sleep(wait) => {}
             }
         }
     }
@@ -173,7 +170,7 @@ impl<E: Runtime> Desk<E> {
             }
             Note::Certified(view) => self.record.add_certified(view),
             Note::Resolver(peers, message) => self.hold(Held::Resolver(peers, message)),
-            Note::Block(peer) => self.blocks.block(peer, now_ms(&self.context)),
+            Note::Block(peer) => self.blocks.block(peer, self.context.monotonic_ms()),
             Note::Entered => drop(self.follower.send(News::Entered)),
             // No view after this one could begin before the nonce existed.
             Note::Unfence(view) if self.record.signs_from.is_none() => {
@@ -195,7 +192,7 @@ impl<E: Runtime> Desk<E> {
     }
 
     fn release(&mut self) {
-        let now_ms = now_ms(&self.context);
+        let now_ms = self.context.monotonic_ms();
         while let Some((_, held)) = self.held.pop_front_if(|(needs, _)| *needs <= self.synced) {
             let sends = match held {
                 Held::Vote(about, vote) => self.route(about, vote, now_ms),
@@ -243,7 +240,7 @@ impl<E: Runtime> Desk<E> {
 
     /// Does what is due, and says when to come back.
     fn tick(&mut self) -> u64 {
-        let now_ms = now_ms(&self.context);
+        let now_ms = self.context.monotonic_ms();
         let sends = self.router.retries(&self.shared.schedule.lock(), now_ms);
         let is_vote = |send: &&(To, EngineMessage)| matches!(send.1, EngineMessage::Vote { .. });
         self.shared.counters.retries.inc_by(sends.iter().filter(is_vote).count() as u64);
@@ -312,7 +309,7 @@ impl<E: Runtime> Desk<E> {
     }
 
     fn hear(&mut self, from: ValidatorIndex, message: &[u8]) {
-        let now_ms = now_ms(&self.context);
+        let now_ms = self.context.monotonic_ms();
         let allowed = message.len() <= MAX_MESSAGE_BYTES && self.budgets.allow(from, 1, now_ms);
         let Some(message) = allowed.then(|| EngineMessage::decode(message)).flatten() else {
             self.shared.counters.refused.inc();

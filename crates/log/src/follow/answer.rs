@@ -38,10 +38,10 @@ impl<E: Runtime> Follower<E> {
             }
             Question::Propose { view, parent, reply } => match self.reach(parent) {
                 Step::Have(state) if self.is_time_to_propose(&state, asked_ms) => {
-                    let (pool, now_ms) = (self.pool.clone(), self.now_ms());
+                    let (pool, time_ms) = (self.pool.clone(), self.block_time_ms(&state, asked_ms));
                     self.work(move || {
                         Done::Built(
-                            Box::new(Block::build(&pool, (parent, &state), view, now_ms)),
+                            Box::new(Block::build(&pool, (parent, &state), view, time_ms)),
                             reply,
                         )
                     });
@@ -75,10 +75,39 @@ impl<E: Runtime> Follower<E> {
         view <= self.applied_view + UNFINALIZED_VIEWS
     }
 
+    /// If log time is ahead of our clock, it advances by as long as we have waited in this view.
+    /// That keeps rate limits and timers going, and the clocks gain on it while votes travel.
+    fn block_time_ms(&mut self, parent: &State, asked_ms: u64) -> u64 {
+        let waited_ms = (self.now_ms() - asked_ms).min(self.shared.timing.heartbeat_ms());
+        self.wall_ms().max(parent.time_ms() + waited_ms)
+    }
+
+    /// A block's time must be near our clock, or no further past its parent's than its view has
+    /// lasted. Either way, no leader can make log time outrun the honest clocks.
+    fn is_timely(&mut self, view: u64, parent: Digest, time_ms: u64) -> bool {
+        let early_ms = time_ms.saturating_sub(self.wall_ms() + CLOCK_SLACK_MS);
+        if early_ms == 0 {
+            return true;
+        }
+        let (now_ms, (entered, entered_ms)) = (self.now_ms(), self.entered);
+        let mut due_ms = now_ms.saturating_add(early_ms);
+        if entered == view
+            && let Step::Have(parent) = self.reach(parent)
+        {
+            due_ms =
+                due_ms.min(entered_ms.saturating_add(time_ms.saturating_sub(parent.time_ms())));
+        }
+        if now_ms < due_ms {
+            self.wake_at(due_ms);
+        }
+        now_ms >= due_ms
+    }
+
     fn is_time_to_propose(&mut self, parent: &State, asked_ms: u64) -> bool {
         let (now_ms, timing) = (self.now_ms(), self.shared.timing);
         // If our clock is behind the log's, the wait starts when we were asked.
-        let since_ms = parent.time_ms().min(asked_ms);
+        let age_ms = self.wall_ms().saturating_sub(parent.time_ms());
+        let since_ms = now_ms.saturating_sub(age_ms).min(asked_ms);
         let mut paced_ms = since_ms + timing.pace_ms;
         if parent.awaited_beacons().contains(&parent.height()) {
             let heard = self.beacon.filter(|(height, _)| *height >= parent.height());
@@ -126,9 +155,7 @@ impl<E: Runtime> Follower<E> {
         if header.view != view || header.parent != parent {
             return Some(false);
         }
-        let timely_ms = header.time_ms.saturating_sub(CLOCK_SLACK_MS);
-        if self.now_ms() < timely_ms {
-            self.wake_at(timely_ms);
+        if !self.is_timely(view, parent, header.time_ms) {
             return None;
         }
         match self.reach(digest) {

@@ -26,6 +26,9 @@ const OTHER_PIECES: u32 = 64;
 const USUAL_PIECES: u32 = 8;
 /// Heights that may wait to be mended. More are forgotten until they are asked for again.
 const MAX_MENDS: usize = 16;
+/// How long one peer gets for a whole snapshot. It doubles each time that it runs out, up to 16
+/// times as long, in case it is our own link that is slow.
+const SNAPSHOT_DEADLINE_MS: u64 = 10_000;
 const RETRY_MS: u64 = 20;
 
 enum Asked {
@@ -53,6 +56,9 @@ pub struct CatchUp {
     pub known: u64,
     /// Requests in a row that brought nothing.
     failures: u32,
+    /// When the snapshot under way is given up, and how many in a row were.
+    snapshot_due_ms: u64,
+    slow_snapshots: u32,
     mends: BTreeSet<u64>,
 }
 
@@ -63,6 +69,8 @@ impl CatchUp {
             replayed: false,
             known: 0,
             failures: 0,
+            snapshot_due_ms: 0,
+            slow_snapshots: 0,
             mends: BTreeSet::new(),
         }
     }
@@ -126,6 +134,8 @@ impl<E: Runtime> Follower<E> {
         } else if known > tip + NEAR_HEIGHTS && known > have {
             // When one way keeps failing the other gets a turn: peers may lack the old blocks.
             let snapshot = (known > tip + JUMP_HEIGHTS) != (failures % 8 == 7);
+            let allowed_ms = SNAPSHOT_DEADLINE_MS << self.catch_up.slow_snapshots.min(4);
+            self.catch_up.snapshot_due_ms = now_ms + allowed_ms;
             self.ask(
                 None,
                 match snapshot {
@@ -221,6 +231,9 @@ impl<E: Runtime> Follower<E> {
             self.catch_up.phase = Phase::Busy;
             let roster = self.shared.roster.clone();
             self.work(move || Done::Jump(Tip::from_snapshot(&roster, &bytes), bytes.into()));
+        } else if now_ms >= self.catch_up.snapshot_due_ms {
+            self.catch_up.slow_snapshots += 1;
+            self.catch_up.failed(now_ms);
         } else {
             self.ask(Some(sender), Asked::Snapshot { height: place.0, piece: place.1 + 1, bytes });
         }
@@ -233,6 +246,7 @@ impl<E: Runtime> Follower<E> {
         tracing::info!(from = self.tree.tip.height(), to = tip.height(), "jumping to a snapshot");
         self.shared.counters.jumps.inc();
         (self.catch_up.phase, self.catch_up.failures) = (Phase::Idle(0), 0);
+        self.catch_up.slow_snapshots = 0;
         self.tree.move_to(tip.clone());
         self.deliveries.push_back(Delivery::Jump(tip, snapshot));
         self.on_new_tip();

@@ -25,7 +25,7 @@ impl<E: Runtime> Follower<E> {
             if self.finalizations.len() > MAX_FINALIZATIONS {
                 self.finalizations.pop_first();
             }
-            self.stuck_ms.get_or_insert(lattice_host::now_ms(&self.context));
+            self.stuck_ms.get_or_insert(self.context.monotonic_ms());
         }
     }
 

@@ -8,9 +8,11 @@ mod block;
 mod catch_up;
 mod finality;
 mod outbox;
+mod requests;
 mod serve;
 mod spread;
 mod tree;
+mod wall_clock;
 
 use crate::{
     Error, Mode, Update,
@@ -33,15 +35,17 @@ use lattice_protocol::{
 };
 use lattice_relay::Pool;
 use outbox::Outbox;
+use requests::Request;
 use serve::Server;
 use spread::Spread;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 use tokio::sync::mpsc;
 use tree::{Check, Step, Storage, Tree};
+use wall_clock::WallClock;
 
 /// What one peer may make us decode.
 const BYTES_PER_SECOND: u64 = 64 << 20;
@@ -95,7 +99,10 @@ struct Follower<E> {
     spread: Spread,
     catch_up: CatchUp,
     server: Server,
+    wall_clock: WallClock,
 
+    /// The engine's view, and since when.
+    entered: (u64, u64),
     /// The engine's open questions, and when each was asked.
     questions: Vec<(Question, u64)>,
     /// The block that the next leader is most likely to build on.
@@ -148,6 +155,8 @@ pub fn start(
             spread: Spread::default(),
             catch_up: CatchUp::new(),
             server: Server::new(size),
+            wall_clock: WallClock::default(),
+            entered: (0, 0),
             questions: Vec::new(),
             finalizations: BTreeMap::new(),
             final_view: 0,
@@ -173,7 +182,8 @@ impl<E: Runtime> Follower<E> {
         self.on_new_tip();
         while !self.failed {
             self.look();
-            let wake = self.context.sleep_until(UNIX_EPOCH + Duration::from_millis(self.wake_ms));
+            let wait_ms = self.wake_ms.saturating_sub(self.now_ms());
+            let wake = self.context.sleep(Duration::from_millis(wait_ms));
             tokio::select! {
                 biased;
                 permit = keeper.reserve(), if !self.deliveries.is_empty() => {
@@ -203,6 +213,12 @@ impl<E: Runtime> Follower<E> {
     /// Starts whatever is needed and not under way.
     fn look(&mut self) {
         let now_ms = self.now_ms();
+        // A jump counts as lasting from when it is first seen.
+        self.wall_ms();
+        let view = self.shared.schedule.lock().view();
+        if self.entered.0 != view {
+            self.entered = (view, now_ms);
+        }
         self.again = true;
         while std::mem::take(&mut self.again) {
             self.wake_ms = now_ms + self.shared.timing.leader_ms();
@@ -221,6 +237,7 @@ impl<E: Runtime> Follower<E> {
         self.tree.trim();
         self.update_mode();
         self.server.expire(now_ms);
+        self.serve();
         match self.outbox.due_ms() {
             Some(due_ms) if due_ms <= now_ms => self.send_entries(),
             due_ms => self.wake_at(due_ms.unwrap_or(u64::MAX)),
@@ -327,11 +344,15 @@ impl<E: Runtime> Follower<E> {
         match message {
             LogMessage::Entries(entries) => self.add_to_pool(from, entries),
             LogMessage::Block { block, forward } => self.on_block(from, block, forward),
-            LogMessage::WantBlock(digest) => self.serve_block(from, digest),
+            LogMessage::WantBlock(digest) => self.on_request(from, Request::Block(digest)),
             LogMessage::NoBlock(digest) => self.on_no_block(from, digest),
-            LogMessage::WantFinals { from: height } => self.serve_finals(from, height),
+            LogMessage::WantFinals { from: height } => {
+                self.on_request(from, Request::Finals { from: height })
+            }
             LogMessage::Finals { from: height, blocks } => self.on_finals(from, height, blocks),
-            LogMessage::WantSnapshot { height, piece } => self.serve_snapshot(from, height, piece),
+            LogMessage::WantSnapshot { height, piece } => {
+                self.on_request(from, Request::Snapshot { height, piece })
+            }
             LogMessage::Snapshot { height, piece, pieces, bytes } => {
                 self.on_piece(from, (height, piece), pieces, &bytes);
             }
@@ -382,8 +403,14 @@ impl<E: Runtime> Follower<E> {
         self.wake_at(0);
     }
 
+    /// For timers. It has nothing to do with log time.
     fn now_ms(&self) -> u64 {
-        lattice_host::now_ms(&self.context)
+        self.context.monotonic_ms()
+    }
+
+    /// The time to compare log time with.
+    fn wall_ms(&mut self) -> u64 {
+        self.wall_clock.read(lattice_host::now_ms(&self.context), self.now_ms())
     }
 
     fn wake_at(&mut self, at_ms: u64) {

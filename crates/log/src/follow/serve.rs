@@ -1,20 +1,16 @@
-//! Answering peers that are missing something, each within a budget of its own.
+//! Answering peers that are missing something.
 
 use super::{
     Done, Follower,
     catch_up::{PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    requests::{Request, Requests},
 };
-use crate::{budget::Budgets, wire::LogMessage};
+use crate::wire::LogMessage;
 use bytes::Bytes;
 use lattice_host::{Runtime, To};
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::BTreeSet;
 
-const BYTES_PER_SECOND: u64 = 16 << 20;
-/// What a request costs, whatever the answer.
-const REQUEST_BYTES: u64 = 64 << 10;
-/// Peers for whom the disk is being read. Others are told to ask elsewhere.
-const MAX_READS: usize = 8;
 /// A snapshot is offered for this long after it was made, and kept this long after its last use.
 const SNAPSHOT_MS: u64 = 10_000;
 
@@ -26,8 +22,7 @@ struct Offer {
 }
 
 pub struct Server {
-    budgets: Budgets,
-    reading: BTreeSet<ValidatorIndex>,
+    requests: Requests,
     offer: Option<Offer>,
     /// Who waits for the snapshot that is being made.
     waiting: BTreeSet<ValidatorIndex>,
@@ -35,48 +30,53 @@ pub struct Server {
 
 impl Server {
     pub fn new(size: usize) -> Self {
-        let budgets = Budgets::new(size, BYTES_PER_SECOND);
-        Self { budgets, reading: BTreeSet::new(), offer: None, waiting: BTreeSet::new() }
+        Self { requests: Requests::new(size), offer: None, waiting: BTreeSet::new() }
     }
 
     pub fn expire(&mut self, now_ms: u64) {
         self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
     }
-
-    fn may_read(&mut self, peer: ValidatorIndex) -> bool {
-        self.reading.len() < MAX_READS && self.reading.insert(peer)
-    }
 }
 
 impl<E: Runtime> Follower<E> {
-    fn may_serve(&mut self, peer: ValidatorIndex) -> bool {
+    pub(super) fn on_request(&mut self, peer: ValidatorIndex, request: Request) {
+        let fits = self.server.requests.add(peer, request);
+        self.shared.counters.refused.inc_by(u64::from(!fits));
+    }
+
+    pub(super) fn serve(&mut self) {
         let now_ms = self.now_ms();
-        let allowed = self.server.budgets.allow(peer, REQUEST_BYTES, now_ms);
-        self.shared.counters.refused.inc_by(u64::from(!allowed));
-        allowed
+        while let Some((peer, request)) = self.server.requests.next(now_ms) {
+            match request {
+                Request::Block(digest) => self.serve_block(peer, digest),
+                Request::Finals { from } => self.serve_finals(peer, from),
+                Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
+            }
+        }
+        if let Some(due_ms) = self.server.requests.due_ms(now_ms) {
+            self.wake_at(due_ms);
+        }
     }
 
     fn answer(&mut self, peer: ValidatorIndex, message: &LogMessage) {
-        self.server.budgets.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
+        self.server.requests.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
         self.shared.send_log(To::One(peer), message);
     }
 
     pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &LogMessage) {
-        self.server.reading.remove(&peer);
+        self.server.requests.reading.remove(&peer);
         self.answer(peer, message);
     }
 
-    pub(super) fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest) {
-        if !self.may_serve(peer) {
-            return;
-        }
+    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest) {
         let message = move |block: Option<Bytes>| match block {
             Some(block) => LogMessage::Block { block, forward: Vec::new() },
             None => LogMessage::NoBlock(digest),
         };
         let block = self.tree.get(&digest).map(|node| node.block.bytes.clone());
         let archive = self.shared.archive.clone();
-        if block.is_none() && archive.has_block(digest) && self.server.may_read(peer) {
+        if block.is_none() && archive.has_block(digest) {
+            self.server.requests.reading.insert(peer);
             let read = async move { Done::Answer(peer, message(archive.block(digest).await)) };
             self.jobs.push(Box::pin(read));
         } else {
@@ -84,13 +84,8 @@ impl<E: Runtime> Follower<E> {
         }
     }
 
-    pub(super) fn serve_finals(&mut self, peer: ValidatorIndex, from: u64) {
-        if !self.may_serve(peer) {
-            return;
-        }
-        if !self.server.may_read(peer) {
-            return self.answer(peer, &LogMessage::Finals { from, blocks: Vec::new() });
-        }
+    fn serve_finals(&mut self, peer: ValidatorIndex, from: u64) {
+        self.server.requests.reading.insert(peer);
         let archive = self.shared.archive.clone();
         self.jobs.push(Box::pin(async move {
             let blocks = archive.run_of_sealed(from, RUN_HEIGHTS, RUN_BYTES).await;
@@ -98,10 +93,7 @@ impl<E: Runtime> Follower<E> {
         }));
     }
 
-    pub(super) fn serve_snapshot(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
-        if !self.may_serve(peer) {
-            return;
-        }
+    fn serve_snapshot(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
         let now_ms = self.now_ms();
         let offer = self.server.offer.as_ref();
         // An old offer stays while it is being fetched, but nobody can keep it for ever.
@@ -124,7 +116,8 @@ impl<E: Runtime> Follower<E> {
         let now_ms = self.now_ms();
         self.server.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
         for peer in std::mem::take(&mut self.server.waiting) {
-            self.send_piece(peer, height, 0);
+            // Back into the queue, or all of them would be sent a piece outside the budget.
+            self.on_request(peer, Request::Snapshot { height, piece: 0 });
         }
     }
 

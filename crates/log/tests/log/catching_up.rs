@@ -3,6 +3,8 @@
 use crate::net::{Net, run};
 use lattice_host::Lane;
 use lattice_log::{Mode, wire::LogMessage};
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 async fn work(net: &Net, count: usize) {
     for _ in 0..count {
@@ -91,5 +93,75 @@ fn damaged_blocks_and_snapshots_are_fetched_again() {
             );
         }
         assert!(missed > 0);
+    });
+}
+
+#[test]
+fn greedy_peers_share_one_budget_and_a_modest_one_goes_first() {
+    run(13, 26, async |net| {
+        net.advance(1, 3000).await;
+        let from = net.top() + 1;
+        net.register_a_large_chain(0, "large", 3000).await;
+        let served = Arc::new(Mutex::new([0; 13]));
+        let counted = served.clone();
+        net.meddle(move |_, to, lane, message| {
+            if lane == Lane::Log && message.len() > 900_000 {
+                counted.lock()[usize::from(to)] += message.len();
+                return None;
+            }
+            Some(message)
+        });
+        let want = LogMessage::WantFinals { from }.encode();
+        for round in 0..200 {
+            (1..12).for_each(|greedy| net.inject(greedy, 0, Lane::Log, want.clone()));
+            match round {
+                150 => net.inject(12, 0, Lane::Log, want.clone()),
+                155 => assert!(served.lock()[12] > 0, "the modest peer waits"),
+                _ => {}
+            }
+            net.sleep(20).await;
+        }
+        let served = *served.lock();
+        // Four seconds and a burst of two at 32 MiB/s, and the reads that were under way.
+        assert!(served.iter().sum::<usize>() < (6 * 32 + 8) << 20, "{served:?}");
+        assert!(served[1..12].iter().all(|&bytes| bytes > 12 << 20), "{served:?}");
+    });
+}
+
+#[test]
+fn a_peer_that_drips_a_snapshot_is_given_up() {
+    run(4, 27, async |net| {
+        net.advance(1, 3000).await;
+        net.crash(2);
+        work(net, 270).await;
+        // Only the liar is asked, and it answers each request just in time.
+        let asked = Arc::new(Mutex::new(Vec::new()));
+        let heard = asked.clone();
+        net.meddle(move |_, to, lane, message| match LogMessage::decode(&message) {
+            Some(LogMessage::WantSnapshot { piece, .. }) if lane == Lane::Log => {
+                heard.lock().extend((to == 3).then_some(piece));
+                None
+            }
+            Some(LogMessage::WantFinals { .. } | LogMessage::WantBlock(_)) if lane == Lane::Log => {
+                None
+            }
+            _ => Some(message),
+        });
+        net.start(2);
+        let mut furthest = 0;
+        for _ in 0..200 {
+            net.sleep(300).await;
+            let Some(piece) = asked.lock().drain(..).next_back() else { continue };
+            if piece == 0 && furthest > 0 {
+                break;
+            }
+            furthest = piece;
+            let bytes = vec![0; 1 << 20].into();
+            let drip = LogMessage::Snapshot { height: 9999, piece, pieces: 100, bytes };
+            net.inject(3, 2, Lane::Log, drip.encode());
+        }
+        assert!((1..40).contains(&furthest), "it took {furthest} pieces");
+        net.world().meddler = None;
+        net.advance(2, 20_000).await;
     });
 }

@@ -2,6 +2,7 @@
 //! itself (R10), and that all deliver the same sealed blocks in order.
 
 mod catching_up;
+mod clocks;
 mod formats;
 mod net;
 mod progress;

@@ -159,6 +159,7 @@ pub struct Net {
     registrar: Seed,
     pub disks: Vec<SimDisk>,
     pub skews_ms: Vec<i64>,
+    clocks: BTreeMap<ValidatorIndex, WithDisk<deterministic::Context>>,
     world: Arc<Mutex<World>>,
     flights: mpsc::UnboundedSender<Flight>,
     tasks: BTreeMap<ValidatorIndex, Handle<()>>,
@@ -221,6 +222,7 @@ impl Net {
             registrar,
             disks,
             skews_ms,
+            clocks: BTreeMap::new(),
             world,
             flights,
             tasks,
@@ -255,6 +257,7 @@ impl Net {
         self.started += 1;
         let context = self.context.child("validator").with_attribute("run", self.started);
         let context = WithDisk::new(context, self.disks[index].clone());
+        self.clocks.insert(me, context.child("clock"));
         let task = context.with_skew_ms(self.skews_ms[index]).spawn(move |context| async move {
             let (log, mut updates) = match lattice_log::start(context.child("log"), config).await {
                 Ok(started) => started,
@@ -266,6 +269,12 @@ impl Net {
             }
         });
         assert!(self.tasks.insert(me, task).is_none(), "validator {me} is running");
+    }
+
+    /// Makes a running validator's wall clock jump.
+    pub fn set_skew_ms(&mut self, validator: ValidatorIndex, ms: i64) {
+        self.skews_ms[usize::from(validator)] = ms;
+        self.clocks[&validator].set_skew_ms(ms);
     }
 
     /// Cuts a validator's power.
