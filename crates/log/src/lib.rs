@@ -98,6 +98,8 @@ pub enum Error {
     Unreadable(lattice_protocol::format::Format),
     #[error("the record of votes could not be replayed: {0}")]
     Replay(String),
+    #[error("the engine has stopped")]
+    EngineStopped,
 }
 
 /// Writes a new validator's first record (R11). Only for founding a network.

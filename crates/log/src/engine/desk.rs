@@ -5,12 +5,11 @@
 
 use super::{
     News, Standing,
+    instance::{Instance, Launcher},
     ports::{Channel, sign_of_life},
     record::{Record, RecordFile},
     restart::{Handshake, Sightings},
     router::{Router, Sends},
-    scheme::Voice,
-    time::EngineTime,
 };
 use crate::{
     Error,
@@ -20,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
-use lattice_host::{Envelope, Inbox, Runtime, To};
+use lattice_host::{Inbox, Runtime, To};
 use lattice_protocol::ValidatorIndex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -30,6 +29,9 @@ const MAX_HELD: usize = 4096;
 /// The engine's largest message is a certificate inside a resolver's answer.
 const MAX_MESSAGE_BYTES: usize = 4096;
 const HANDSHAKE_TICK_MS: u64 = 50;
+/// Simplex frees a view only when a later one is final. Once it holds this many that the record
+/// has forgotten, it is started anew from the record.
+const MAX_FORGOTTEN_VIEWS: usize = 256;
 
 /// What the desk is told, by the engine or by the follower.
 pub enum Note {
@@ -55,10 +57,10 @@ enum Held {
 pub struct Desk<E> {
     context: E,
     shared: Arc<Shared>,
-    voice: Voice,
-    time: EngineTime,
-    /// By [`Channel`].
-    engine: [mpsc::Sender<Envelope>; 3],
+    launcher: Launcher<E>,
+    engine: Instance,
+    /// Views that the engine holds and the record does not.
+    forgotten: usize,
     follower: mpsc::UnboundedSender<News>,
     record: Record,
     /// Counts the changes to the record that must be synced, and those that are.
@@ -77,20 +79,13 @@ pub struct Desk<E> {
 }
 
 impl<E: Runtime> Desk<E> {
-    pub fn new(
-        context: E,
-        shared: Arc<Shared>,
-        voice: Voice,
-        time: EngineTime,
-        record: Record,
-        engine: [mpsc::Sender<Envelope>; 3],
-        follower: mpsc::UnboundedSender<News>,
-    ) -> Self {
+    pub fn new(context: E, launcher: Launcher<E>, engine: Instance, record: Record) -> Self {
+        let (shared, voice) = (launcher.shared.clone(), launcher.voice.clone());
         let (committee, me) = (shared.roster.committee(), shared.me);
         let size = committee.size();
         let mut desk = Self {
             // A fenced validator asks too, to learn how far the log has got.
-            handshake: Some(Handshake::new(committee, me, voice.clone(), record.clone())),
+            handshake: Some(Handshake::new(committee, me, voice, record.clone())),
             router: Router::new(committee, me, shared.timing),
             sightings: Sightings::new(size),
             budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
@@ -102,10 +97,10 @@ impl<E: Runtime> Desk<E> {
             synced: 0,
             context,
             shared,
-            voice,
-            time,
+            follower: launcher.follower.clone(),
+            launcher,
             engine,
-            follower,
+            forgotten: 0,
             record,
         };
         for certificate in desk.record.certificates() {
@@ -122,16 +117,17 @@ impl<E: Runtime> Desk<E> {
     pub async fn run(
         mut self,
         file: RecordFile,
-        mut notes: mpsc::UnboundedReceiver<Note>,
+        mut from_follower: mpsc::UnboundedReceiver<Note>,
         mut inbox: Inbox,
     ) -> Result<(), Error> {
         let mut write: Option<BoxFuture<Result<u64, Error>>> = None;
         loop {
-            while let Ok(note) = notes.try_recv() {
+            while let Ok(note) = self.engine.notes.try_recv() {
                 self.note(note);
             }
             let wake_ms = self.tick();
             self.release();
+            self.renew_engine().await?;
             if write.is_none() && self.synced < self.version {
                 let (written, version) = (file.write(&self.record), self.version);
                 write = Some(Box::pin(async move { written.await.map(|()| version) }));
@@ -143,7 +139,9 @@ impl<E: Runtime> Desk<E> {
                 Some(version) = OptionFuture::from(write.as_mut()) => {
                     (self.synced, write) = (version?, None);
                 }
-                Some(note) = notes.recv() => self.note(note),
+                Some(note) = self.engine.notes.recv() => self.note(note),
+                Some(note) = from_follower.recv() => self.note(note),
+                _ = &mut self.engine.task => return Err(Error::EngineStopped),
                 envelope = inbox.recv() => {
                     let Some((from, message)) = envelope else { return Ok(()) };
                     self.hear(from, &message);
@@ -156,6 +154,22 @@ impl<E: Runtime> Desk<E> {
         }
     }
 
+    async fn renew_engine(&mut self) -> Result<(), Error> {
+        // A standing that is still to be released could open the forgotten views to signing again.
+        if self.forgotten < MAX_FORGOTTEN_VIEWS || self.handshake.is_some() || !self.held.is_empty()
+        {
+            return Ok(());
+        }
+        tracing::warn!(
+            final_view = self.record.floor,
+            "views are notarized, but none is finalized"
+        );
+        self.launcher.voice.close_before(self.record.signs_from.unwrap_or(u64::MAX));
+        self.engine = self.launcher.launch(&self.record).await?;
+        self.forgotten = 0;
+        Ok(())
+    }
+
     fn note(&mut self, note: Note) {
         let about = |bytes: &Bytes| About::read(bytes).expect("the engine wrote it");
         match note {
@@ -165,10 +179,16 @@ impl<E: Runtime> Desk<E> {
             }
             Note::Certificate(bytes) if self.router.knows(about(&bytes)) => {}
             Note::Certificate(bytes) => {
+                if about(&bytes).kind == Kind::Finalize && about(&bytes).view > self.record.floor {
+                    self.forgotten = 0;
+                }
                 self.record.add_certificate(about(&bytes), &bytes);
                 self.hold(Held::Certificate(about(&bytes), bytes));
             }
-            Note::Certified(view) => self.record.add_certified(view),
+            Note::Certified(view) => {
+                self.record.add_certified(view);
+                self.forgotten += self.record.forget_old_views();
+            }
             Note::Resolver(peers, message) => self.hold(Held::Resolver(peers, message)),
             Note::Block(peer) => self.blocks.block(peer, self.context.monotonic_ms()),
             Note::Entered => drop(self.follower.send(News::Entered)),
@@ -200,7 +220,7 @@ impl<E: Runtime> Desk<E> {
                 Held::Resolver(to, bytes) => vec![(To::Some(to), EngineMessage::Resolver(bytes))],
                 Held::Standing(standing) => {
                     if let Standing::Signing(first_view) = standing {
-                        self.voice.open_from(first_view);
+                        self.launcher.voice.open_from(first_view);
                     }
                     let _ = self.follower.send(News::Standing(standing));
                     continue;
@@ -221,7 +241,7 @@ impl<E: Runtime> Desk<E> {
         let sends = self.router.certificate(&schedule, about, certificate, now_ms, lot);
         let percent = self.router.stretch_percent();
         self.shared.counters.stretch.set(percent.into());
-        self.time.stretch(self.context.current(), percent);
+        self.launcher.time.stretch(self.context.current(), percent);
         sends
     }
 
@@ -355,7 +375,7 @@ impl<E: Runtime> Desk<E> {
     }
 
     fn pass_in(&self, channel: Channel, from: ValidatorIndex, message: Bytes) {
-        if self.engine[channel as usize].try_send((from, message)).is_err() {
+        if self.engine.inlets[channel as usize].try_send((from, message)).is_err() {
             self.shared.counters.dropped.inc();
         }
     }

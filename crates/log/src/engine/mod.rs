@@ -1,6 +1,7 @@
 //! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a gate on signing.
 
 mod desk;
+mod instance;
 mod ports;
 pub(crate) mod record;
 mod restart;
@@ -8,33 +9,17 @@ mod router;
 mod scheme;
 mod time;
 
-use crate::{Error, handle::Shared, timing::Timing, wire};
-use commonware_codec::Decode;
-use commonware_consensus::{
-    simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
-    types::{Epoch, ViewDelta},
-};
-use commonware_parallel::Sequential;
-use commonware_runtime::{
-    Supervisor,
-    buffer::paged::{CacheRef, page_size},
-};
-use commonware_storage::journal::segmented::variable::{self, Journal};
-use commonware_utils::{NZU64, NZUsize, NonZeroDuration, channel::oneshot};
+use crate::{Error, handle::Shared};
+use commonware_utils::channel::oneshot;
 use desk::{Desk, Note};
+use instance::Launcher;
 use lattice_host::{Inbox, Runtime};
-use lattice_protocol::{Digest, EngineDigest, Finalization, Roster, ValidatorKeys};
-use lattice_store::disk::{SimDisk, WithDisk};
-use ports::{Channel, Inlet, Outlet, Port};
+use lattice_protocol::{Digest, EngineDigest, Finalization, ValidatorKeys};
 use record::{Record, RecordFile};
 use scheme::Voice;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use time::EngineTime;
 use tokio::sync::mpsc;
-
-const JOURNAL: &str = "engine";
-/// Messages that may wait for the engine on each channel: two votes from each of 1024 validators.
-const INLET: usize = 2048;
 
 /// What the follower is told.
 pub enum News {
@@ -112,107 +97,23 @@ pub async fn start(
     let voice = Voice::new(&shared.roster, shared.me, keys).ok_or(Error::Keys)?;
     let file = RecordFile::open(context.child("record")).await?;
     let record = file.read().await?;
-    let time = EngineTime::new(context.current());
-    // Its journal is in memory, and made anew from the record.
-    let memory = WithDisk::with_dial(context.child("simplex"), SimDisk::new(0), time.clone());
-    let floor = replay(memory.child("replay"), &shared.roster, &record).await?;
-
-    let (desk, notes) = mpsc::unbounded_channel();
     let (follower, news) = mpsc::unbounded_channel();
-    let port = Port { shared: shared.clone(), voice: voice.clone(), desk, follower };
-    let open = |channel| {
-        let (sender, receiver) = mpsc::channel(INLET);
-        (sender, (Outlet(port.clone(), channel), Inlet(voice.clone(), receiver)))
+    let mut launcher = Launcher {
+        context: context.child("simplex"),
+        time: EngineTime::new(context.current()),
+        shared,
+        voice,
+        follower: follower.clone(),
+        launched: 0,
     };
-    let [(a, votes), (b, certificates), (c, resolver)] =
-        [Channel::Votes, Channel::Certificates, Channel::Resolver].map(open);
-    let engine = simplex::Engine::new(memory, config(port.clone(), floor, shared.timing));
-    let engine = engine.start(votes, certificates, resolver);
-
-    let Port { desk, follower, .. } = port;
+    let instance = launcher.launch(&record).await?;
+    let (engine, orders) = mpsc::unbounded_channel();
     context.child("desk").spawn(move |context| async move {
-        let desk = Desk::new(context, shared, voice, time, record, [a, b, c], follower.clone());
-        let why = tokio::select! {
-            biased;
-            ended = desk.run(file, notes, inbox) => {
-                ended.map_or_else(|error| error.to_string(), |()| "the network has closed".into())
-            }
-            _ = engine => "the engine has stopped".into(),
-        };
+        let desk = Desk::new(context, launcher, instance, record);
+        let ended = desk.run(file, orders, inbox).await;
+        let why =
+            ended.map_or_else(|error| error.to_string(), |()| "the network has closed".into());
         let _ = follower.send(News::Failed(why));
     });
-    Ok((Engine(desk), news))
-}
-
-fn page_cache() -> CacheRef {
-    CacheRef::new(page_size(1024), NZUsize!(8))
-}
-
-/// Writes the engine's journal from the record, and says where the engine is to start.
-async fn replay(
-    memory: impl Runtime,
-    roster: &Roster,
-    record: &Record,
-) -> Result<Floor<Voice, EngineDigest>, Error> {
-    let failed = |cause: &dyn std::fmt::Display| Error::Replay(cause.to_string());
-    let size = roster.committee().size();
-    let config = variable::Config {
-        partition: JOURNAL.into(),
-        compression: None,
-        codec_config: size,
-        page_cache: page_cache(),
-        write_buffer: NZUsize!(4096),
-    };
-    let mut journal = Journal::init(memory, config).await.map_err(|e| failed(&e))?;
-    for (view, artifact) in record.artifacts(size).ok_or(failed(&"it is of another network"))? {
-        (journal, _, _) = journal.append(view, &artifact).await.map_err(|e| failed(&e))?;
-    }
-    journal.sync_all().await.map_err(|e| failed(&e))?;
-    let Some(certificate) = &record.finalization else {
-        return Ok(Floor::Genesis(roster.hash().0.into()));
-    };
-    // The engine would panic on a bad floor.
-    let finalization = wire::finalization(certificate);
-    let block = wire::About::read(certificate).and_then(|about| about.payload);
-    if !block.is_some_and(|block| finalization.finalizes(roster, &block)) {
-        return Err(failed(&"it is of another network"));
-    }
-    Decode::decode_cfg(finalization.0, &size).map(Floor::Finalized).map_err(|e| failed(&e))
-}
-
-fn config(
-    port: Port,
-    floor: Floor<Voice, EngineDigest>,
-    timing: Timing,
-) -> simplex::Config<Voice, Port, Port, EngineDigest, Port, Port, Port, Sequential> {
-    let ms = Duration::from_millis;
-    simplex::Config {
-        scheme: port.voice.clone(),
-        elector: port.clone(),
-        blocker: port.clone(),
-        automaton: port.clone(),
-        relay: port.clone(),
-        reporter: port,
-        track_historical_votes: false,
-        strategy: Sequential,
-        partition: JOURNAL.into(),
-        mailbox_size: NZUsize!(64),
-        epoch: Epoch::zero(),
-        floor,
-        replay_buffer: NZUsize!(4096),
-        write_buffer: NZUsize!(4096),
-        page_cache: page_cache(),
-        leader_timeout: ms(timing.leader_ms()),
-        certification_timeout: ms(timing.certification_ms()),
-        timeout_retry: ms(timing.patience_ms.div_ceil(2)),
-        view_retention: ViewDelta::new(4),
-        // Early time-outs must be on for the schedule to pass over leaders. See `sign_of_life`.
-        skip: SkipPolicy::Enabled {
-            timeout: Duration::from_secs(365 * 24 * 3600),
-            budget: SkipBudget::Fixed(NZU64!(64)),
-        },
-        fetch_timeout: NonZeroDuration::new_panic(ms(timing.patience_ms.div_ceil(2))),
-        fetch_retry_delay: ms(100),
-        forward: ForwardPolicy::Disabled,
-    }
+    Ok((Engine(engine), news))
 }

@@ -23,6 +23,8 @@ use std::collections::BTreeMap;
 const KEY: lattice_store::Key = [0; 32];
 /// Old versions of the record are cleared away after this many writes.
 const PRUNE_EVERY: u64 = 512;
+/// While nothing is finalized, the record reaches back this many notarized views.
+const NOTARIZED_VIEWS: usize = 16;
 
 /// Votes and certificates are in the engine's encoding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -78,6 +80,18 @@ impl Record {
         if let Some(view) = self.at(view) {
             view.certified = true;
         }
+    }
+
+    /// Keeps the record short while views are notarized and not finalized. The log goes on from
+    /// the newest notarized view, so it is enough never to sign in the forgotten ones again.
+    /// Returns how many they are.
+    pub fn forget_old_views(&mut self) -> usize {
+        let mut notarized = self.views.iter().rev().filter(|(_, view)| view.certified);
+        let Some((&oldest, _)) = notarized.nth(NOTARIZED_VIEWS - 1) else { return 0 };
+        let before = self.views.len();
+        self.views = self.views.split_off(&oldest);
+        self.signs_from = self.signs_from.map(|first| first.max(oldest));
+        before - self.views.len()
     }
 
     pub fn certificates(&self) -> Vec<Bytes> {
@@ -167,4 +181,20 @@ impl RecordFile {
             Ok(())
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
+    let mut record = Record::first();
+    for view in 1..=100 {
+        record.add_vote(About { view, kind: Kind::Nullify, payload: None }, &Bytes::new());
+        record.add_certified(view);
+        record.forget_old_views();
+        let oldest = record.views.keys().next().copied();
+        assert!(record.views.len() <= NOTARIZED_VIEWS && record.signs_from == oldest);
+    }
+    record.fence();
+    record.add_certified(101);
+    assert_eq!((record.forget_old_views(), record.signs_from), (1, None));
 }

@@ -57,6 +57,11 @@ impl Voice {
         self.0.signs_from.store(view, Ordering::SeqCst);
     }
 
+    /// Stops it from signing before `view`, and opens nothing.
+    pub fn close_before(&self, view: u64) {
+        self.0.signs_from.fetch_max(view, Ordering::SeqCst);
+    }
+
     pub fn signs_in(&self, view: u64) -> bool {
         view >= self.0.signs_from.load(Ordering::SeqCst)
     }

@@ -86,3 +86,19 @@ fn a_repeated_proposal_can_make_a_nonce_final() {
         assert!(!signed.keys().any(|&(signer, view, _)| signer == 6 && (10..50).contains(&view)));
     });
 }
+
+#[test]
+fn memory_and_disk_stay_bounded_however_long_nothing_is_final() {
+    run(4, 104, async |net| {
+        net.advance(3, 5000).await;
+        stop_finality(net, 600).await;
+        let metrics = commonware_runtime::Metrics::encode(&net.context);
+        let lines = metrics.lines().filter(|line| !line.starts_with('#'));
+        let gauges = lines.filter(|line| line.contains("tracked_views"));
+        let views = gauges.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap());
+        let (views, bytes) = (views.max().unwrap(), net.disks[0].used_bytes());
+        assert!(views < 300 && bytes < 2 << 20, "{views} views in memory, {bytes} bytes on disk");
+        heal(net);
+        net.advance(36, 30_000).await;
+    });
+}
