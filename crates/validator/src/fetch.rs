@@ -22,6 +22,8 @@ const LEAST_PATIENCE_MS: u64 = 150;
 const WHOLE_PATIENCE_MS: u64 = 400;
 /// The pause before asking those again who have given nothing.
 const ROUND_MS: u64 = 2000;
+/// A client's fetch lasts at least this long before it counts as hopeless.
+const RELEASED_MS: u64 = 250;
 
 pub struct Fetch {
     header: Header,
@@ -85,6 +87,11 @@ impl Fetch {
 
     /// Whether so many holders said that they have nothing that it cannot succeed.
     pub fn hopeless(&self, desk: &Desk) -> bool {
+        // A holder's "released" may come just after its "lack", and makes a client's answer certain.
+        let young = self.began_at.is_some_and(|began_at| desk.now < began_at + RELEASED_MS);
+        if young && matches!(self.purpose, Purpose::Client(_)) {
+            return false;
+        }
         let committee = desk.committee();
         self.lacking.len() > committee.size() - committee.data_chunks()
     }
