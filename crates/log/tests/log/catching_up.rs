@@ -101,7 +101,7 @@ fn greedy_peers_share_one_budget_and_a_modest_one_goes_first() {
     run(13, 26, async |net| {
         net.advance(1, 3000).await;
         let from = net.top() + 1;
-        net.register_a_large_chain(0, "large", 3000).await;
+        net.register_a_large_chain(0, ("large", 900_000), 10_000).await;
         let served = Arc::new(Mutex::new([0; 13]));
         let counted = served.clone();
         net.meddle(move |_, to, lane, message| {
