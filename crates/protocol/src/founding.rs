@@ -27,6 +27,7 @@ pub struct Founded {
 }
 
 /// Makes a network of `size` validators. `place` gives each one's mesh address and API URL.
+/// The room for modules grows to fit the quotas of `chains`.
 ///
 /// # Panics
 ///
@@ -34,10 +35,12 @@ pub struct Founded {
 pub fn deal(
     rng: &mut impl CryptoRng,
     size: ValidatorIndex,
-    params: Params,
+    mut params: Params,
     chains: Vec<Registration>,
     mut place: impl FnMut(ValidatorIndex) -> (String, String),
 ) -> Founded {
+    let quotas = chains.iter().map(|chain| chain.module_quota).fold(0, u32::saturating_add);
+    params.total_module_bytes = params.total_module_bytes.max(quotas);
     let mut seeds: Vec<_> = (0..size).map(|_| Seed::random(rng)).collect();
     seeds.sort_by_cached_key(|seed| seed.identity().public());
     let total = NonZeroU32::new(size.into()).expect("a network has validators");
