@@ -20,7 +20,7 @@ pub struct Setup {
     pub sync_ms: u64,
     /// Without it, messages and jobs take short random times, whatever their size.
     pub hardware: Option<Hardware>,
-    /// At the real setting, a network of under about 80 validators nearly always needs `faulty` + 1
+    /// At the real setting, a network of under about 70 validators nearly always needs `faulty` + 1
     /// approvals, whoever is drawn. A low one lets the draw (R6) decide in small networks too.
     pub soundness_bits: u32,
 }

@@ -1,6 +1,6 @@
 //! Random plans. `lattice-sim --seeds N` runs more, and `--replay SEED` shows one.
 
-use lattice_sim::{Plan, Tally, fuzz, play};
+use lattice_sim::{Counts, Plan, Scale, Setup, Tally, fuzz, play, simulate};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 #[test]
@@ -11,6 +11,27 @@ fn fixed_seeds_keep_every_promise() {
     }
     let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;
     assert!(finalized > 50 && invalid_included > 0 && upheld > 0 && disabled > 0, "{tally:?}");
+}
+
+#[test]
+fn a_large_seed_keeps_every_promise() {
+    let plans = (0..).map(|seed| Plan::at(Scale::Large, seed));
+    let mut cheap = plans.filter(|plan| plan.setup.validators < 45 && plan.storm_ms < 6000);
+    assert!(play(&cheap.next().unwrap()).unwrap().tally.finalized > 0);
+}
+
+#[test]
+fn counts_outlive_a_crash_and_show_what_never_acted() {
+    let run = simulate(&Setup::new(1, 4), async |world| {
+        world.finalize_one(0).await;
+        world.machines.iter_mut().for_each(|machine| machine.crash());
+        world.run_for(1000).await;
+    });
+    let counts = run.unwrap().counts;
+    assert_eq!((counts.get("done:receipt"), counts.get("relay:final")), (4, 1));
+    let missing = counts.missing(Scale::Small);
+    assert!(missing.contains(&"done:accused") && !missing.contains(&"done:receipt"));
+    assert!(Counts::default().missing(Scale::Large).contains(&"relay:draw_decided"));
 }
 
 #[test]
