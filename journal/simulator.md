@@ -13,7 +13,8 @@ and a way back to any that failed.
 **The real validator, not a model.** It runs under commonware's deterministic runtime through the
 same seams as in production. Nothing is stubbed, not even the signatures, which is why networks
 are small: 4 to 13. At that size `need` is always `faulty` + 1, so random plans say nothing about
-tranches or escalation; `escalation.md` and `tickets.md` cover those.
+tranches or escalation; `escalation.md` and `tickets.md` covered those.
+[simulated-scale.md](simulated-scale.md) tells how that limit was lifted later.
 
 **Our own network and disks.** Commonware's simulated network ran out of ports at 168 validators
 (earlier research), and its power loss hits the whole runtime. Ours are a heap of packets and one
@@ -117,7 +118,8 @@ so only their serving is fuzzed.
 ## Planted bugs
 
 `experiments/planted-bugs/run` applies each to a copy, and requires a named test to pass before and
-to fail after, in the expected words. All eleven are caught.
+to fail after, in the expected words. All eleven are caught, and so are
+[two broken forms of R6](simulated-scale.md#a-low-soundness-setting) that were added later.
 
 | bug | the checker says |
 |---|---|

@@ -1,7 +1,7 @@
 //! What work costs in simulated time. Code that runs adds to a meter, and whoever ran it (a worker
 //! or a validator's event loop) then reads the meter and stays busy for that long.
 //!
-//! The prices are round figures for one core of a 2.3 GHz Xeon. Only signatures, erasure coding and
+//! `journal/simulated-scale.md` says where the prices come from. Only signatures, erasure coding and
 //! chains' rules have a price. Parsing, encryption and system calls are free.
 
 use lattice_protocol::{
@@ -44,13 +44,13 @@ pub fn coding(ns_per_byte: f64, bytes: usize) -> Duration {
 
 fn price(work: Work) -> Duration {
     let micros = match work {
-        Work::HashToCurve => 80,
-        Work::BlsParse => 25,
-        Work::BlsSign => 150,
-        Work::BlsVerify { keys } => 900 + 300 * keys,
-        Work::BlsWeigh { points } => 60 * points,
-        Work::Ed25519Sign => 25,
-        Work::Ed25519Verify { signatures } => 30 + 25 * signatures,
+        Work::HashToCurve => 65,
+        Work::BlsParse => 17,
+        Work::BlsSign => 110,
+        Work::BlsVerify { keys } => 620 + 250 * keys,
+        Work::BlsWeigh { points } => 30 * points,
+        Work::Ed25519Sign => 17,
+        Work::Ed25519Verify { signatures } => 22 + 20 * signatures,
     };
     Duration::from_micros(micros as u64)
 }

@@ -181,8 +181,7 @@ impl Witness {
     /// validator had written them.
     fn is_synced(&self, validator: ValidatorIndex, bytes: &[u8]) -> bool {
         let disk = &self.disks[usize::from(validator)];
-        disk.lately_synced(bytes)
-            || disk.copy().contains(bytes)
+        disk.has_synced(bytes)
             || disk.copy_without_rot().contains(bytes)
             || self
                 .before_rot

@@ -69,13 +69,13 @@ impl SimDisk {
         self.image(File::synced)
     }
 
-    /// Whether `bytes` are synced near the end of some file. It is a shortcut for finding a recent
-    /// write in [`Self::copy`], which takes as long as the disk is large.
-    pub fn lately_synced(&self, bytes: &[u8]) -> bool {
+    /// The same as asking [`Self::copy`] whether it contains `bytes`, but it copies nothing, and
+    /// looks first at the files' ends, where a recent write is.
+    pub fn has_synced(&self, bytes: &[u8]) -> bool {
         let state = self.state.lock();
         let finder = memchr::memmem::Finder::new(bytes);
         let holds = |tail| state.files.values().any(|f| f.lock().ends_with_synced(&finder, tail));
-        holds(bytes.len() + (4 << 10)) || holds(16 * bytes.len() + (64 << 10))
+        [bytes.len() + (4 << 10), 16 * bytes.len() + (64 << 10), usize::MAX].into_iter().any(holds)
     }
 
     /// The same as [`Self::copy`], with flipped bits put right.
