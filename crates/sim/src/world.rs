@@ -102,10 +102,13 @@ impl World {
         let keys: Vec<_> =
             setup.chains.iter().map(|_| SigningKey::new(&Seed::random(rng))).collect();
         let chains = keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup));
-        let params =
+        let chains: Vec<_> = chains.collect();
+        let mut params =
             Params { period_heights: setup.period_heights, ..Params::paced(setup.pace_ms) };
+        let quotas = chains.iter().map(|chain| chain.module_quota).sum();
+        params.total_module_bytes = params.total_module_bytes.max(quotas);
         let Founded { genesis, validators, registrar } =
-            deal(rng, setup.validators, params, chains.collect(), |_| Default::default());
+            deal(rng, setup.validators, params, chains, |_| Default::default());
         let roster = Roster::new(genesis).expect("a dealt genesis").simulated(setup.soundness_bits);
 
         let allies: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();

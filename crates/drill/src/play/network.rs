@@ -48,6 +48,8 @@ impl Network {
         let mut params = settings.params();
         params.caps.fuel =
             chains.iter().map(|c| c.rules.limits.fuel).fold(params.caps.fuel, u64::max);
+        let quotas = chains.iter().map(|chain| chain.module_quota).sum();
+        params.total_module_bytes = params.total_module_bytes.max(quotas);
         let size = plan.committee.size() as ValidatorIndex;
         let Founded { genesis, validators: keys, .. } =
             deal(&mut rng, size, params, chains, |validator| layout.addresses(validator));
