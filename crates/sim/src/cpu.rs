@@ -21,6 +21,9 @@ pub const ENCODE_NS: f64 = 3.6;
 pub const REBUILD_NS: f64 = 2.8;
 pub const ROOT_NS: f64 = 1.1;
 
+/// What drills allow for each millisecond of a block's cost.
+pub const FUEL_PER_MS: f64 = 16e6;
+
 thread_local! {
     static METER: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }

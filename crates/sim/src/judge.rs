@@ -2,10 +2,11 @@
 //!
 //! A block's rules really run for only ten rounds, and the time that its producer chose is charged
 //! instead. A check that found the very same header, rules and bytes valid before, at any validator
-//! of this run, is charged but not run again. Every other check runs in full.
+//! of this run, takes the same slices but is not run again. Every other check runs in full.
 
 use crate::{Checker, Setup, cpu};
 use bytes::Bytes;
+use lattice_executor::SLICE_FUEL;
 use lattice_protocol::{ChainName, Committee, Digest};
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, Finding, Judge, Referee, Source, Step};
@@ -15,7 +16,8 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 /// As long as a real validator's slices.
 const SLICE: Duration = Duration::from_millis(25);
 
-type Valid = Arc<Mutex<HashMap<Digest, Bytes>>>;
+/// The bundle of each valid case, and how many slices ended before its verdict.
+type Valid = Arc<Mutex<HashMap<Digest, (Bytes, usize)>>>;
 
 pub struct SimJudge {
     referee: Referee,
@@ -65,6 +67,7 @@ impl Judge for SimJudge {
             inputs: inputs(&case),
             valid: self.valid.clone(),
             check: self.referee.begin(case),
+            slices: 0,
             verdict: None,
         })
     }
@@ -83,6 +86,7 @@ struct Charged {
     made: Option<Bytes>,
     inputs: Option<Digest>,
     valid: Valid,
+    slices: usize,
     /// Held back until the rules' cost has been charged.
     verdict: Option<Finding>,
 }
@@ -90,11 +94,23 @@ struct Charged {
 impl Charged {
     fn real_step(&mut self) -> Step {
         let known = self.inputs.and_then(|inputs| self.valid.lock().get(&inputs).cloned());
-        match known.map_or_else(|| self.check.step(), |bundle| Step::Done(Finding::Valid(bundle))) {
+        let step = match known {
+            Some((bundle, slices)) if self.slices >= slices => Step::Done(Finding::Valid(bundle)),
+            Some(_) => Step::Working,
+            None => self.check.step(),
+        };
+        match step {
+            Step::Working => {
+                self.slices += 1;
+                cpu::spend(Duration::from_secs_f64(SLICE_FUEL as f64 / cpu::FUEL_PER_MS / 1000.0));
+                Step::Working
+            }
             Step::Done(Finding::Valid(bundle)) => {
                 // Equal bytes share their memory, or a large network would hold a copy for each check.
                 let bundle = self.made.take().filter(|made| *made == bundle).unwrap_or(bundle);
-                self.valid.lock().extend(self.inputs.map(|inputs| (inputs, bundle.clone())));
+                self.valid
+                    .lock()
+                    .extend(self.inputs.map(|inputs| (inputs, (bundle.clone(), self.slices))));
                 Step::Done(Finding::Valid(bundle))
             }
             other => other,

@@ -33,16 +33,14 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
 const LEAST_FUEL: u64 = 96_000;
 
-/// What drills allow for each millisecond of a block's cost.
-const FUEL_PER_MS: f64 = 16e6;
-
 static MODULE: LazyLock<Bytes> = LazyLock::new(|| toy::module(0).into());
 
 pub(crate) fn registration(index: usize, key: &SigningKey, setup: &Setup) -> Registration {
     let load = setup.load(index);
     let name = format!("chain-{index}").parse().expect("a good name");
     let bundle_bytes = load.bundle_bytes[1];
-    let fuel = LEAST_FUEL + 2 * u64::from(bundle_bytes) + (load.cost_ms[1] * FUEL_PER_MS) as u64;
+    let fuel =
+        LEAST_FUEL + 2 * u64::from(bundle_bytes) + (load.cost_ms[1] * cpu::FUEL_PER_MS) as u64;
     let memory_bytes = (2 * bundle_bytes).next_multiple_of(1 << 20).into();
     let limits = Limits { fuel, memory_bytes, bundle_bytes };
     let slow = Limits { fuel: fuel + SLOW_FUEL, ..limits };
