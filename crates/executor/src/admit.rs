@@ -15,7 +15,7 @@ use crate::instrument::RESERVED_PREFIX;
 /// The largest binary module.
 pub const MAX_MODULE_BYTES: usize = 4 << 20;
 const MAX_TEXT_BYTES: usize = 16 << 20;
-const MAX_FUNCTION_COST: u64 = 300_000;
+pub(crate) const MAX_FUNCTION_COST: u64 = 300_000;
 const MAX_MODULE_COST: u64 = 2_000_000;
 /// Of each of types, globals, exports, data segments and element segments.
 const MAX_ITEMS: u64 = 1_000;

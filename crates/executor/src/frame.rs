@@ -59,9 +59,13 @@ impl Frame {
         while !reader.eof() {
             let (operator, offset) = reader.read_with_offset()?;
             let (taken, given) = operator.operator_arity(&*validator).unwrap_or_default();
-            validator.op(offset, &operator)?;
             let code = &body.as_bytes()[offset - body.range().start..];
             frame.count(&operator, code[0], taken + given);
+            // It will be refused anyway, and validating one wide `br_table` can take seconds.
+            if frame.work > crate::admit::MAX_FUNCTION_COST {
+                return Ok(frame);
+            }
+            validator.op(offset, &operator)?;
             frame.surcharge(&operator, offset, taken + given);
             if let Some(flows) = &mut flows {
                 let (operator, ends_function) = (&operator, reader.eof());

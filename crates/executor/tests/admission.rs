@@ -125,3 +125,11 @@ fn long_constant_expressions_are_refused() {
     let global = format!("(global i32 i32.const 0 {})", "i32.const 1 i32.add ".repeat(100_000));
     assert!(matches!(with(&global), Err(Refused::TooLarge { .. })));
 }
+
+/// Every validator admits a module on the relay chain's path, so the work must stop at the limit.
+/// Had it gone on, it would have found the `i32.add` without operands.
+#[test]
+fn admission_stops_reading_a_function_that_is_too_costly_already() {
+    let refused = with(&format!("(func {} i32.add)", "nop ".repeat(1_000_000)));
+    assert!(matches!(refused, Err(Refused::TooCostly { .. })), "{refused:?}");
+}
