@@ -31,6 +31,9 @@ fn owners_who_flood_and_hoard_hold_up_neither_blocks_nor_orders_of_another_chain
         // A hoarder needs four turns, and a relay block has one for one of 43 owners.
         let is_full = |index| of(index).module_bytes() == u64::from(of(index).module_quota);
         world.expect("each hoarder holds its quota", 60_000, |_| (41..=43).all(is_full)).await;
+        let flooded = of(1).sequence;
+        world.expect("all had two more turns", 90_000, |_| of(1).sequence > flooded + 1).await;
+        world.require((41..=43).all(is_full), "no hoarder got more");
         world.producers.iter().for_each(|producer| producer.retire());
     })
     .unwrap();
