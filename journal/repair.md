@@ -4,6 +4,9 @@ Operators wipe the next disk when repair says "done". A [reading](review.md) fou
 a block that was saved but never included, and that one liar could keep it from ever saying so. The
 tests in `sim/tests/repair.rs` reproduced both.
 
+Since then, "done" after a lost disk has come to [need a proof](answers.md#repairs-done). What follows
+still decides what repair works on, and when it is done after an ordinary restart.
+
 ## A doubt is not an end
 
 Such a block has no certificate on the log. When liars deny it and its honest holders are slow, it looks
@@ -29,7 +32,7 @@ them, and 30 s more, plus 0.2 s for each page of our own inventory. Then they ar
 ## No new day
 
 A restored chunk of a block without a ruling now gets the latest deadline that any peer reports. An
-early one could lose the block, so it is believed only when two thirds, or all twenty who were asked,
+early one could lose the block, so it is believed only when over two thirds of all validators
 have answered. Otherwise it is a new day, as before. A liar can also still report a late one.
 
 ## Runs
@@ -42,9 +45,9 @@ the load, but only a run on a quiet machine settles it.
 
 ## Limits
 
-- "Done" may come before such a block is back. Its holders must answer within about a second, at some
-  reading during the day.
-- In a large network only 24 inventories are read whole. If just a third are honest holders of a
-  block, all 24 miss it about once in 17,000 times (a calculation).
+- A block's holders must answer within about a second, at some reading. Until then it stays in doubt.
+- After an ordinary restart only 24 inventories are read whole. If just a third are honest holders of a
+  block, all 24 miss it about once in 17,000 times (a calculation). The validator never signed for that
+  block, so nothing counts on its chunk.
 - A flood of blocks that were never saved still lengthens repair, since honest peers list them too.
   So does a liar who keeps listing blocks that can truly be rebuilt.

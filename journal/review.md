@@ -51,24 +51,23 @@ only on what they find, do not confirm.
 
 ## Still open
 
-These were found by reading, and not reproduced.
+Six items of this list could give a wrong answer, lose data or fill a disk. [answers.md](answers.md) tells
+how each was reproduced and fixed. These remain, and none of them gives a wrong answer within the fault bound.
 
-- Repair can say "done" without a block that was saved but never included, while liars deny it and its
-  holders are slow. The chunk comes back later, but an operator may wipe the next disk meanwhile.
-  [repair.md](repair.md) has this and repair's other limits.
-- Among `faulty` + 1 who say "unknown" one is honest, but it may itself have been unable to reach the
-  holders of a block that was saved and never included.
-- A block that was never included still answers 503 after its retention while a third are silent *and* another holder's
-  deadline is later ([the rest is fixed](churn.md#why-and-the-fix)).
-- A rebuild is numbered by the validator's uptime. An answer from before a block was saved that outlived the asker's
-  restart, and met a rebuild of that block begun at the same millisecond of uptime, would still count towards "unknown".
-- A validator that restarts every three periods or sooner never prunes. It keeps the periods' log times only in memory,
-  and pruning by any later time could delete a chunk whose certificate is still good.
+- After a lost disk, silent validators can keep repair from saying "done" while a block is held by a few
+  and was perhaps never saved. [No rule can be both prompt and safe there.](answers.md#repairs-done)
+- While a third are silent, a block that was never included answers 503 until the last honest holder's
+  deadline. That is 49 hours at most after the holder was last sent it.
 - When answers usually take 8 s, no-shows put off a raise for 20 s, and for 28 s if two liars backed the block and
-  overstated its cost.
-- A client with many addresses gets many shares of the places for rebuilding.
-- Damage that *zeroes or cuts off* the last votes, straight after a power cut,
-  [cannot be seen](store.md#what-one-sync-cannot-tell).
+  overstated its cost. This was found by reading, and not reproduced.
+- A client with many addresses gets many shares of the places for rebuilding, and all clients share one
+  budget for lookups.
+- Damage that zeroes or cuts off the last votes in *both* of their files, straight after a power cut,
+  [cannot be seen](store.md#what-one-sync-cannot-tell). R11 then finds it if a peer saw the vote.
+- Repair skips a block without a ruling in the last hour before its holders' deadline. If it was saved a
+  second time within an hour of the first, part of that hour is still promised.
+- A block that was orphaned and later saved again is "expired" a day after its ruling, not a day after
+  the second saving. It can never be included.
 
 ## The second reading
 

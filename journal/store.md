@@ -53,7 +53,16 @@ cannot be helped. Cut the power during a write, or let the write finish, send th
 it: the two disks are the same, byte for byte. Whatever the first sync writes can be undone with it,
 so only a second sync, made elsewhere before the vote leaves, could tell them apart. Nor can a validator
 play safe by sitting out the view whenever its last write may be missing: after a blackout that is
-everybody, and the view would never end. That case is left to R11, and then counts among the faulty.
+everybody, and the view would never end.
+
+So the record now has that second sync: `Register` writes it to two files at once, the vote waits for
+both, and the newer one counts. Opening brings a file that is behind up to date, so the two can be struck
+in turn. The syncs overlap, but a vote costs two, about 0.26 ms more CPU by the table below. A commit mark
+synced after the data would cost the same, and double the wait as well.
+
+If the last write is zeroed in both files, the argument above applies again, as it would for any number
+of copies. R11 then asks a quorum for the validator's newest signatures, and fences it if one shows the
+lost vote. Only if none of them saw it, or all have lost power too, does it count among the faulty.
 
 ## Pruning
 

@@ -57,11 +57,9 @@ pub fn missing(missing: Missing) -> Problem {
         Missing::BadEncoding => {
             Code::InvalidBlock.because("its producer encoded it badly, so it has no bundle")
         }
-        Missing::Unavailable | Missing::Scarce | Missing::Unsaved => {
-            Code::Unavailable.because("too few of its holders answer")
-        }
+        Missing::Unavailable => Code::Unavailable.because("too few validators answer to tell"),
         Missing::NotSynced => not_synced(),
-        Missing::Busy => Code::Busy.because("too many bundles are being fetched"),
+        Missing::Busy => Code::Busy.because("too many blocks are being looked up or rebuilt"),
     }
 }
 

@@ -263,6 +263,7 @@ impl Reads for Api {
             peers: status.peers,
             pending: state.pending().count(),
             chunks_missing: status.repair.missing,
+            inventories_in_doubt: status.repair.in_doubt,
             chunks_restored: status.repair.restored,
             checks_begun: status.checks_begun,
             checks_waiting: status.checks_waiting,

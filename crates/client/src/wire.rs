@@ -230,7 +230,11 @@ pub struct ValidatorStatus {
     pub peers: usize,
     /// Blocks that are included and have not ended.
     pub pending: usize,
+    /// Zero once repair is done, and the next validator's disk may be replaced.
     pub chunks_missing: u64,
+    /// How much of `chunks_missing` only other validators' answers can settle.
+    #[serde(default)]
+    pub inventories_in_doubt: u64,
     pub chunks_restored: u64,
     pub checks_begun: u64,
     pub checks_waiting: usize,

@@ -202,6 +202,12 @@ impl Machine {
         self.disk.set_sync_latency(move || clock.sleep(Duration::from_millis(ms)));
     }
 
+    /// Makes every read take `ms`.
+    pub fn set_read_ms(&self, ms: u64) {
+        let clock = self.site.context.child("reads");
+        self.disk.set_read_latency(move || clock.sleep(Duration::from_millis(ms)));
+    }
+
     /// If it is a liar, makes it honest before this time.
     pub fn lie_from_ms(&mut self, ms: u64) {
         self.plot.iter_mut().for_each(|plot| plot.from_ms = ms);

@@ -228,12 +228,14 @@ impl World {
         }
     }
 
-    /// Waits until every honest validator is caught up, votes, and has all its chunks.
+    /// Waits until every honest validator is caught up, votes, and has all the chunks that it can get.
     pub async fn expect_health(&mut self, limit_ms: u64) {
         let height = self.checker().height();
         let healthy = |handle: Handle| {
             let status = handle.status();
-            status.synced && status.height >= height && status.repair.missing == 0
+            status.synced
+                && status.height >= height
+                && status.repair.missing == status.repair.in_doubt
         };
         self.expect("every honest validator is synced and repaired", limit_ms, |world| {
             world.checker().honest().iter().all(|&one| world.handle(one).is_some_and(healthy))
@@ -298,13 +300,7 @@ impl World {
                     .unwrap_or(answer);
             }
             match answer {
-                Err(
-                    Missing::Unavailable
-                    | Missing::Scarce
-                    | Missing::Unsaved
-                    | Missing::Busy
-                    | Missing::NotSynced,
-                ) => {
+                Err(Missing::Unavailable | Missing::Busy | Missing::NotSynced) => {
                     self.run_for(1000).await;
                 }
                 _ => break,

@@ -1,12 +1,12 @@
 //! Floods of cheap requests, which must leave room for everybody else's.
 
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, StreamExt, future::join_all};
 use lattice_host::Lane;
 use lattice_protocol::{BlockId, decode, encode};
 use lattice_sim::{Conduct, Fate, Packet, Setup, World, simulate};
 use lattice_validator::{
     Missing,
-    wire::{Message, Purpose, Spread},
+    wire::{Message, Purpose, Query, Spread},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -73,6 +73,85 @@ fn wants_for_old_chunks_leave_disk_reads_for_a_pending_block() {
         let served = flood(world, old.iter().chain([&pending.id()]).map(want).collect()).await;
         assert!(served.contains(&pending.id()));
         assert_eq!(served.len(), 32 + 1);
+    })
+    .unwrap();
+}
+
+#[test]
+fn one_peer_cannot_take_all_the_disk_reads() {
+    simulate(&Setup::new(24, 4), async |world| {
+        let old = old_blocks(world, 40).await;
+        restart(world).await;
+        let want = |&block| Message::Want { block, purpose: Purpose::Approval, whole: false };
+        let askers = [0; 36].into_iter().chain([1; 4]);
+        let served = flood(world, askers.zip(old.iter().map(want)).collect()).await;
+        assert!(old[36..].iter().all(|block| served.contains(block)));
+    })
+    .unwrap();
+}
+
+#[test]
+fn one_peers_lookups_leave_reads_for_others_and_its_own_budget_for_chunks() {
+    simulate(&Setup::new(25, 4), async |world| {
+        let block = old_blocks(world, 1).await[0];
+        let answers = Arc::new(Mutex::new([0; 3]));
+        let heard = answers.clone();
+        world.net().surrender(move |packet| {
+            match (packet.from, packet.to, read(packet.lane, &packet.bytes)) {
+                (VICTIM, 1, Some(Message::Found(_))) => heard.lock()[0] += 1,
+                (VICTIM, 1, Some(Message::Inventory { .. })) => heard.lock()[1] += 1,
+                (VICTIM, 0, Some(Message::Chunk { .. })) => heard.lock()[2] += 1,
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        world.machine(VICTIM).set_read_ms(50);
+        let lookup = |from| (from, Message::Lookup { nonce: 0, query: Query::Block(block) });
+        for _ in 0..20 {
+            let mut requests = vec![lookup(0); 400];
+            requests.extend([lookup(1), (1, Message::AskInventory { before: None })]);
+            requests.push((0, Message::Want { block, purpose: Purpose::Client(0), whole: false }));
+            for (from, request) in requests {
+                let bytes = encode(&request).into();
+                assert!(world.net().inject(Packet { from, to: VICTIM, lane: Lane::Duty, bytes }));
+            }
+            world.run_for(100).await;
+        }
+        world.run_for(500).await;
+        assert_eq!(*answers.lock(), [20; 3]);
+    })
+    .unwrap();
+}
+
+/// Each denial takes a message to every validator.
+#[test]
+fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
+    simulate(&Setup::new(26, 4), async |world| {
+        old_blocks(world, 2).await;
+        world.machine(VICTIM).kill();
+        world.machine(VICTIM).disk.wipe();
+        world.machine(VICTIM).start();
+        let is_synced = |world: &World| world.handle(VICTIM).is_some_and(|one| one.status().synced);
+        world.expect("it catches up", 60_000, is_synced).await;
+        // One silent peer keeps every lookup open for a second.
+        world.net().surrender(|packet| match read(packet.lane, &packet.bytes) {
+            Some(Message::Found(_)) if packet.from == 0 => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        let handle = world.handle(VICTIM).unwrap();
+        let mut asked = futures::stream::FuturesUnordered::new();
+        let mut answers = Vec::new();
+        for round in 0..100_u8 {
+            let id = |nth: u8| BlockId([[round, nth]; 16].concat().try_into().unwrap());
+            asked.extend((0..100).map(|nth| handle.find(id(nth))));
+            let ended = asked.by_ref().take_until(world.run_for(100));
+            answers.extend(ended.map(Result::err).collect::<Vec<_>>().await);
+        }
+        let count = |missing| answers.iter().filter(|one| **one == Some(missing)).count();
+        assert!((3000..5600).contains(&count(Missing::Unknown)), "{}", count(Missing::Unknown));
+        assert!(count(Missing::Busy) > 3000);
+        assert_eq!(handle.status().repair.missing, 0);
+        assert!(world.checker().saved().iter().all(|truth| world.holds(VICTIM, truth)));
     })
     .unwrap();
 }

@@ -5,7 +5,7 @@ use lattice_protocol::{BlockId, Header, Order, decode, encode};
 use lattice_sim::{Fate, Packet, Setup, Truth, World, simulate};
 use lattice_validator::{
     Record,
-    wire::{Message, Query},
+    wire::{Found, Message, Query},
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -42,7 +42,7 @@ async fn saved_only(world: &mut World) -> Arc<Truth> {
 }
 
 fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
-    let bytes = encode(&Message::Inventory { blocks, next }).into();
+    let bytes = encode(&Message::Inventory { before: None, blocks, next }).into();
     world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
 }
 
@@ -162,6 +162,12 @@ fn is_done(world: &World) -> bool {
     world.handle(VICTIM).is_some_and(|one| one.status().repair.missing == 0)
 }
 
+/// Whether repair has done all that it can without further answers.
+fn is_idle(world: &World) -> bool {
+    let repair = world.handle(VICTIM).map(|one| one.status().repair);
+    repair.is_some_and(|repair| repair.missing == repair.in_doubt)
+}
+
 /// What is put in a packet's place.
 enum Forgery {
     None,
@@ -194,7 +200,8 @@ where
 }
 
 /// Of six validators, the victim and a liar are the faulty third. Two more never got their chunks.
-/// The two honest holders' answers of the kind that is `slow` come only well after repair is done.
+/// The two honest holders' answers of the kind that is `slow` come only well after repair has done
+/// all that it can, and after a restart that could make it forget so.
 fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
     const LIAR: u16 = 4;
     simulate(&Setup::new(18, 6), async |world| {
@@ -205,31 +212,49 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
             (LIAR, VICTIM, Message::Chunk { block, .. }) => {
                 Forgery::Swap(Message::Lack { block, whole: false })
             }
-            (LIAR, VICTIM, Message::Found { query, .. }) => {
-                Forgery::Swap(Message::Found { query, record: None })
+            (LIAR, VICTIM, Message::Found(found)) => {
+                Forgery::Swap(Message::Found(Found { record: None, ..found }))
             }
             (0 | 1, VICTIM, answer) if slow(&answer) && !*is_over.lock() => Forgery::Loss,
             // As on a busy day, the block is not on the first page, where spot checks look.
             (VICTIM, _, Message::AskInventory { before: None }) => {
-                Forgery::Reply(Message::Inventory { blocks: Vec::new(), next: Some(u64::MAX) })
+                Forgery::Reply(Message::Inventory {
+                    before: None,
+                    blocks: Vec::new(),
+                    next: Some(u64::MAX),
+                })
             }
             _ => Forgery::None,
         });
-        world.run_heights(1).await;
+        let follows =
+            |world: &World, backer| world.handle(backer).is_some_and(|one| one.status().height > 0);
+        world
+            .expect("both backers follow the log", 25_000, |world| {
+                follows(world, 0) && follows(world, 1)
+            })
+            .await;
         let truth = orphan(world);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);
         world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
 
         wipe(world);
-        world.expect("repair is done", 120_000, |world| (send(world), is_done(world)).1).await;
-        let until_ms = world.now_ms() + 30_000;
-        world
-            .expect("time passes", 60_000, |world| (send(world), world.now_ms() > until_ms).1)
-            .await;
-        world.require(!world.holds(VICTIM, &truth), "it could not wait for the block");
+        for _ in 0..2 {
+            world.expect("repair idles", 120_000, |world| (send(world), is_idle(world)).1).await;
+            let until_ms = world.now_ms() + 30_000;
+            let waited = |world: &World| {
+                send(world);
+                world.require(!is_done(world), "repair is not done while the chunk is missing");
+                world.now_ms() > until_ms
+            };
+            world.expect("time passes", 60_000, waited).await;
+            world.require(!world.holds(VICTIM, &truth), "it could not get the block");
+            world.machine(VICTIM).crash();
+            world.machine(VICTIM).start();
+        }
         *over.lock() = true;
         let back = |world: &World| (send(world), world.holds(VICTIM, &truth)).1;
         world.expect("the chunk is back", 120_000, back).await;
+        world.expect("repair is done", 120_000, |world| (send(world), is_done(world)).1).await;
     })
     .unwrap();
 }
@@ -244,6 +269,35 @@ fn a_denied_block_comes_back_after_its_holders_records_were_slow() {
     outlasts_slow_holders(|answer| matches!(answer, Message::Found { .. }));
 }
 
+/// Of 22 validators, only the eight that a saved block needs admit to holding it, and their
+/// inventories are slow. The other thirteen are more than a sample waits for.
+#[test]
+fn a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk() {
+    simulate(&Setup::new(36, 22), async |world| {
+        // Until a backer has seen a relay block, it declines the one hand-in.
+        world.run_heights(1).await;
+        let truth = saved_only(world).await;
+        let send = forge(world, |from, to, message| match (from, to, message) {
+            (VICTIM, 14.., Message::AskInventory { .. }) => Forgery::Loss,
+            (VICTIM, _, Message::AskInventory { before }) => {
+                Forgery::Reply(Message::Inventory { before, blocks: Vec::new(), next: None })
+            }
+            _ => Forgery::None,
+        });
+        world.machine(VICTIM).crash();
+        world.machine(VICTIM).start();
+        world.expect("repair is done", 60_000, |world| (send(world), is_done(world)).1).await;
+
+        wipe(world);
+        world.expect("repair idles", 60_000, |world| (send(world), is_idle(world)).1).await;
+        world.require(!is_done(world), "repair is not done while the chunk is missing");
+        world.net().release();
+        world.expect("repair is done", 60_000, is_done).await;
+        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+    })
+    .unwrap();
+}
+
 /// Validator 0's inventory never ends. Each page names `invented` blocks that only it knows, signed
 /// with a producer's key.
 fn outlasts_an_endless_inventory(invented: usize) {
@@ -251,21 +305,21 @@ fn outlasts_an_endless_inventory(invented: usize) {
         let (truth, producer) = (saved_only(world).await, world.producers[0].clone());
         let (model, mut headers) = (truth.header.body.clone(), BTreeMap::new());
         let send = forge(world, move |from, to, message| match (from, to, message) {
-            (VICTIM, 0, Message::AskInventory { .. }) => {
+            (VICTIM, 0, Message::AskInventory { before }) => {
                 let invent = |_| {
                     let header = Header { number: 3 + headers.len() as u64, ..model.clone() };
                     headers.insert(header.id(), header.clone());
                     header.id()
                 };
                 let blocks = (0..invented).map(invent).collect();
-                Forgery::Reply(Message::Inventory { blocks, next: Some(1) })
+                Forgery::Reply(Message::Inventory { before, blocks, next: Some(1) })
             }
-            (VICTIM, 0, Message::Lookup(query @ Query::Block(block))) => {
+            (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block) }) => {
                 let record = headers.get(&block).map(|header| {
                     let header = producer.sign(header.clone());
                     Box::new(Record { header, proof: None, timeline: None, kept_until_ms: None })
                 });
-                Forgery::Reply(Message::Found { query, record })
+                Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }
             _ => Forgery::None,
         });

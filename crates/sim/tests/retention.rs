@@ -139,7 +139,7 @@ fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
     .unwrap();
 }
 
-/// A restarted validator prunes late, so for a while it alone has a chunk. The liars' silence keeps
+/// A validator with a slow clock prunes late, so for a while it alone has a chunk. The liars' silence keeps
 /// those who lack theirs from being enough.
 #[test]
 fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
@@ -148,11 +148,8 @@ fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() 
         let truth = saved_only(world).await;
         world.run_for(1000).await;
         sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
-        for _ in 0..4 {
-            world.machine(6).kill();
-            world.machine(6).start();
-            world.run_heights(20).await;
-        }
+        world.machine(6).set_skew_ms(-2 * HOUR_MS as i64);
+        world.run_heights(80).await;
         let holders: Vec<_> = (2..7).filter(|&one| world.holds(one, &truth)).collect();
         assert_eq!(holders, [6]);
         let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
@@ -162,10 +159,10 @@ fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() 
 }
 
 #[test]
-fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_a_year() {
+fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(22, 7) }, async |world| {
         world.run_heights(1).await;
-        world.machine(6).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        world.machine(6).set_skew_ms(23 * HOUR_MS as i64);
         let truth = saved_only(world).await;
         world.run_for(1000).await;
         world.machine(6).set_skew_ms(0);
@@ -225,7 +222,7 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         };
         let (answers, ()) = futures::join!(asked, lying);
         for answer in [answers.0, answers.1] {
-            assert!(matches!(answer, Some(Missing::Unavailable | Missing::Scarce)), "{answer:?}");
+            assert_eq!(answer, Some(Missing::Unavailable));
         }
         world.net().release();
         world.expect_intact(5, &truth).await;

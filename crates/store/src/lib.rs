@@ -11,10 +11,12 @@ mod files;
 mod index;
 mod record;
 mod recover;
+mod register;
 mod shelf;
 mod tail;
 mod writer;
 
+pub use register::Register;
 pub use shelf::Shelf;
 
 /// The name of a record.

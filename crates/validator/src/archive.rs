@@ -77,6 +77,10 @@ fn upheld_key(block: &BlockId) -> Key {
     Digest::of("upheld", block).0
 }
 
+fn periods_key() -> Key {
+    Digest::of("periods", &()).0
+}
+
 impl Archive {
     pub fn new(shelf: Shelf, retention_ms: u64) -> Self {
         Self { shelf, life_ms: 2 * retention_ms }
@@ -141,6 +145,15 @@ impl Archive {
     /// The proof that a dispute found `block` valid.
     pub async fn upheld(&self, block: &BlockId) -> Option<Proof> {
         read(&self.shelf, upheld_key(block)).await
+    }
+
+    /// The follower's notes of when the last few periods began.
+    pub async fn periods(&self) -> Vec<(u64, u64)> {
+        read(&self.shelf, periods_key()).await.unwrap_or_default()
+    }
+
+    pub async fn put_periods(&self, periods: &[(u64, u64)], now_ms: u64) -> Result<(), Error> {
+        Ok(self.shelf.put(periods_key(), encode(&periods).into(), now_ms + self.life_ms).await?)
     }
 
     pub async fn sync(&self) -> Result<(), Error> {

@@ -1,15 +1,16 @@
 //! Carries out the stages' chores on the disk and the workers.
 
 use crate::{
-    Check, Error, Handle, Judge, Missing, Step,
+    Check, Error, Handle, Judge, Known, Record, Step,
+    absence::Failure,
     archive::ruled_ms,
     chunks::{Held, life_ms},
     desk::Chore,
     gate::Recorded,
     judge::code,
     scheduler::Owner,
-    stages::{inventories::INVENTORY_PAGE, rebuilds::Asker},
-    wire::{Message, Query},
+    stages::{inventories::INVENTORY_PAGE, repair::Outcome},
+    wire::{Found, Message, Query},
 };
 use bytes::Bytes;
 use lattice_erasure::{Chunk, RebuildError};
@@ -30,8 +31,10 @@ pub enum Done {
     Recovered(u64, Result<Beacon, Sifted>),
     ChunkRead(BlockId, Option<Chunk>),
     Answer(ValidatorIndex, Message),
-    Rebuilt(BlockId, Result<Bytes, Missing>),
-    Restored(BlockId, Result<u64, Missing>),
+    Rebuilt(BlockId, Result<Bytes, Failure>),
+    Recalled(BlockId, Option<Box<Record>>),
+    Restored(BlockId, Outcome),
+    MarkedIntact,
 }
 
 pub struct Chores {
@@ -76,6 +79,7 @@ impl Chores {
             }
             Chore::Hold { block, period, new } => {
                 let held = match new {
+                    _ if shared.is_far_ahead_of_log() => None,
                     Some(new) => Some(chunks.hold(new.0, new.1, shared.latest_ms()).await?),
                     None => chunks.confirm(block, shared.latest_ms()).await,
                 };
@@ -92,25 +96,33 @@ impl Chores {
             Chore::ReadChunk(block) => {
                 Done::ChunkRead(block, chunks.read(&block).await.map(|stored| stored.chunk))
             }
-            Chore::ReadRecord(peer, query) => {
+            Chore::ReadRecord(peer, nonce, query) => {
                 let record = shared.archive.get_or_header(&query, chunks).await.map(Box::new);
-                Done::Answer(peer, Message::Found { query, record })
+                let state = self.handle.state();
+                let released = matches!(&query, Query::Block(id) if chunks.has_lapsed(id, &state));
+                Done::Answer(peer, Message::Found(Found { nonce, record, released }))
             }
             Chore::ReadInventory(peer, before) => {
                 let (blocks, next) = chunks.inventory(before, INVENTORY_PAGE).await;
-                Done::Answer(peer, Message::Inventory { blocks, next })
+                Done::Answer(peer, Message::Inventory { before, blocks, next })
             }
             Chore::Rebuild(header, proven) => {
                 let (root, length) = (header.chunk_root.0, header.bundle_bytes as usize);
                 let rebuild = move || code(&roster).rebuild(&root, length, &proven);
                 let result =
                     self.work(Urgency::Check, rebuild).await?.map_err(|error| match error {
-                        RebuildError::BadEncoding => Missing::BadEncoding,
-                        RebuildError::TooFew => Missing::Unavailable,
+                        RebuildError::BadEncoding => Failure::BadEncoding,
+                        RebuildError::TooFew => Failure::Silence,
                     });
                 Done::Rebuilt(header.id(), result)
             }
-            Chore::Restore(block, hint) => Done::Restored(block, self.restore(block, hint).await?),
+            Chore::Recall(block) => {
+                Done::Recalled(block, shared.archive.get(&Query::Block(block)).await.map(Box::new))
+            }
+            Chore::Restore(known, bundle) => {
+                Done::Restored(known.header.body.id(), self.restore(*known, bundle).await?)
+            }
+            Chore::MarkIntact => shared.intact.set(true).await.map(|()| Done::MarkedIntact)?,
         })
     }
 
@@ -125,35 +137,28 @@ impl Chores {
         Ok(Done::Compiled { chain, rules, took_ms })
     }
 
-    /// Rebuilds a block to get this validator's chunk of it. Gives the bundle's size.
-    async fn restore(
-        &self,
-        block: BlockId,
-        hint: Option<ValidatorIndex>,
-    ) -> Result<Result<u64, Missing>, Error> {
-        let shared = &self.handle.0;
-        let rebuilt = async {
-            let known = self.handle.find_near(block, hint).await?;
-            let bundle = self.handle.rebuild(&known, Asker::Repair).await?;
-            Ok((known, bundle))
-        };
-        let (known, bundle) = match rebuilt.await {
-            Ok(rebuilt) => rebuilt,
-            Err(missing) => return Ok(Err(missing)),
-        };
+    async fn restore(&self, known: Known, bundle: Bytes) -> Result<Outcome, Error> {
+        let (shared, block) = (&self.handle.0, known.header.body.id());
         let (code, header) = (code(&shared.roster), &known.header.body);
         let (root, length) = (header.chunk_root.0, bundle.len());
         let index = shared.roster.committee().chunk_of(&block, shared.me);
         let cut = move || code.prove(&root, length, code.encode(&bundle).chunk(index));
         let Ok(chunk) = self.work(Urgency::Check, cut).await? else {
-            return Ok(Err(Missing::BadEncoding));
+            return Ok(Outcome::Failed(Failure::BadEncoding));
         };
         // Counting from the ruling, or as the other holders do, keeps repair from making a block
         // immortal.
         let held_ms = known.kept_until_ms.unwrap_or(u64::MAX);
         let held_ms = held_ms.saturating_sub(life_ms(shared.roster.params()));
-        let from_ms = known.proof.as_ref().map_or(held_ms.min(shared.latest_ms()), ruled_ms);
-        shared.chunks.hold(known.header, chunk, from_ms).await?;
-        Ok(Ok(length as u64))
+        let log_ms = self.handle.state().time_ms();
+        let now_ms = if shared.is_far_ahead_of_log() { log_ms } else { shared.latest_ms() };
+        let from_ms = known.proof.as_ref().map_or(held_ms.min(now_ms), ruled_ms);
+        let Known { header, proof, timeline, .. } = known;
+        let record = Record { header: header.clone(), proof, timeline, kept_until_ms: None };
+        if shared.archive.get(&Query::Block(block)).await.is_none() {
+            shared.archive.put(record).await?;
+        }
+        shared.chunks.hold(header, chunk, from_ms).await?;
+        Ok(Outcome::Restored(length as u64))
     }
 }

@@ -1,7 +1,8 @@
 //! What every stage has to hand, and the effects that it can ask for.
 
 use crate::{
-    Case, Check, Judge,
+    Case, Check, Judge, Known,
+    absence::Nonce,
     chunks::Chunks,
     gate::Gate,
     meters::Meters,
@@ -48,11 +49,15 @@ pub enum Chore {
     Certify(BlockId, Receipts, Option<SavedCertificate>),
     Recover(u64, BeaconShares),
     ReadChunk(BlockId),
-    ReadRecord(ValidatorIndex, Query),
+    ReadRecord(ValidatorIndex, Nonce, Query),
     ReadInventory(ValidatorIndex, Option<u64>),
     Rebuild(Box<Header>, Vec<ProvenChunk>),
-    /// Finds, rebuilds and stores this validator's chunk of a block that a peer may know of.
-    Restore(BlockId, Option<ValidatorIndex>),
+    /// Reads the archive's record of a block that repair wants.
+    Recall(BlockId),
+    /// Cuts this validator's chunk from a rebuilt bundle, and stores it.
+    Restore(Box<Known>, Bytes),
+    /// Notes that repair has made good a loss of data.
+    MarkIntact,
 }
 
 pub struct Desk {

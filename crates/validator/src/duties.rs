@@ -11,9 +11,8 @@ use crate::{
         checking::Checker,
         draw::Draw,
         holding::Holder,
-        lookups::{self, Lookups},
-        rebuilds::{self, Asker, Rebuilds},
-        repair::Repair,
+        lookups, rebuilds,
+        recovery::Recovery,
         serving::Server,
         voting::Voter,
     },
@@ -23,15 +22,15 @@ use bytes::Bytes;
 use lattice_log::Mode;
 use lattice_protocol::{BlockId, Header, Serial, SignedHeader, ValidatorIndex, decode};
 use lattice_relay::State;
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 use tokio::sync::oneshot;
 
 /// What the [`Handle`](crate::Handle) asks of the stages.
 pub enum Request {
     HandIn(Box<HandIn>, backing::Reply),
     BackerStage(BlockId, oneshot::Sender<Option<(SignedHeader, Stage)>>),
-    Lookup(Query, Option<ValidatorIndex>, lookups::Reply),
-    Rebuild(Box<Header>, Asker, rebuilds::Reply),
+    Lookup(Query, lookups::Reply),
+    Rebuild(Box<Header>, IpAddr, rebuilds::Reply),
     ChecksBegun(oneshot::Sender<Vec<Serial>>),
 }
 
@@ -43,14 +42,12 @@ pub struct Duties {
     voter: Voter,
     checker: Checker,
     server: Server,
-    lookups: Lookups,
-    rebuilds: Rebuilds,
-    repair: Repair,
+    recovery: Recovery,
     compiler: Compiler,
 }
 
 impl Duties {
-    pub fn new(desk: Desk) -> Self {
+    pub fn new(desk: Desk, recovery: Recovery) -> Self {
         Self {
             desk,
             backer: Backer::default(),
@@ -59,9 +56,7 @@ impl Duties {
             voter: Voter::default(),
             checker: Checker::default(),
             server: Server::default(),
-            lookups: Lookups::default(),
-            rebuilds: Rebuilds::default(),
-            repair: Repair::default(),
+            recovery,
             compiler: Compiler::default(),
         }
     }
@@ -75,10 +70,10 @@ impl Duties {
         desk.throttle.lock().on_log(&state);
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
             desk.peers.certified(&pending.holders, desk.now);
-            self.repair.expect(desk, pending.id);
+            self.recovery.repair.expect(desk, pending.id);
         }
         if desk.synced() && !was_synced {
-            self.repair.on_synced(desk);
+            self.recovery.repair.on_synced(desk);
         }
         self.draw.reconcile(desk);
         self.reconcile();
@@ -112,9 +107,7 @@ impl Duties {
         self.backer.on_tick(desk);
         self.draw.reconcile(desk);
         self.checker.on_tick(desk);
-        self.lookups.on_tick(desk);
-        self.rebuilds.on_tick(desk);
-        self.repair.on_tick(desk);
+        self.recovery.on_tick(desk);
         if self.voter.is_due(desk.now) {
             self.reconcile();
         }
@@ -155,25 +148,27 @@ impl Duties {
             }
             Message::Chunk { block, chunk } => {
                 self.checker.on_chunk(desk, from, block, &chunk);
-                self.rebuilds.on_chunk(desk, from, block, &chunk);
+                self.recovery.rebuilds.on_chunk(desk, from, block, &chunk);
             }
             Message::Whole { block, bundle } => self.checker.on_whole(desk, from, block, bundle),
             Message::Lack { block, whole } => {
-                let fetches = [self.checker.fetch_of(&block), self.rebuilds.fetch_of(&block)];
+                let fetches =
+                    [self.checker.fetch_of(&block), self.recovery.rebuilds.fetch_of(&block)];
                 fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(desk, from, whole));
             }
             Message::Released { block, rebuild } => {
-                if let Some(fetch) = self.rebuilds.fetch_of(&block) {
+                if let Some(fetch) = self.recovery.rebuilds.fetch_of(&block) {
                     fetch.on_released(from, rebuild);
                 }
             }
-            Message::Lookup(query) => self.server.on_lookup(desk, from, query),
-            Message::Found { query, record } => {
-                self.lookups.on_found(desk, from, query, record.map(|record| *record));
+            Message::Lookup { nonce, query } => self.server.on_lookup(desk, from, nonce, query),
+            Message::Found(found) => {
+                self.recovery.lookups.on_found(desk, from, found);
+                self.recovery.advance(desk);
             }
             Message::AskInventory { before } => self.server.on_ask_inventory(desk, from, before),
-            Message::Inventory { blocks, next } => {
-                self.repair.on_inventory(desk, from, blocks, next)
+            Message::Inventory { before, blocks, next } => {
+                self.recovery.repair.on_inventory(desk, from, before, blocks, next)
             }
         }
     }
@@ -183,10 +178,8 @@ impl Duties {
         match request {
             Request::HandIn(hand_in, reply) => self.backer.on_hand_in(desk, *hand_in, reply),
             Request::BackerStage(block, reply) => drop(reply.send(self.backer.stage(&block))),
-            Request::Lookup(query, hint, reply) => self.lookups.start(desk, query, hint, reply),
-            Request::Rebuild(header, asker, reply) => {
-                self.rebuilds.start(desk, *header, asker, reply);
-            }
+            Request::Lookup(query, reply) => self.recovery.look_up(desk, query, reply),
+            Request::Rebuild(header, by, reply) => self.recovery.rebuild(desk, *header, by, reply),
             Request::ChecksBegun(reply) => drop(reply.send(self.checker.begun())),
         }
     }
@@ -223,19 +216,24 @@ impl Duties {
             }
             Done::ChunkRead(block, chunk) => {
                 if chunk.is_none() {
-                    self.repair.expect(desk, block);
+                    self.recovery.repair.expect(desk, block);
                 }
                 self.server.on_read(desk, block, chunk);
             }
             Done::Answer(to, answer) => self.server.on_answer(desk, to, &answer),
-            Done::Rebuilt(block, result) => self.rebuilds.finish(&block, result),
-            Done::Restored(block, result) => self.repair.on_restored(desk, block, result),
+            Done::Rebuilt(block, result) => {
+                self.recovery.rebuilds.finish(&block, result);
+                self.recovery.advance(desk);
+            }
+            Done::Recalled(block, record) => self.recovery.on_recalled(desk, block, record),
+            Done::Restored(block, outcome) => self.recovery.repair.on_outcome(desk, block, outcome),
+            Done::MarkedIntact => {}
         }
     }
 
     /// Updates the queues' gauges. Gives the checks that are owed, and the repair's progress.
     pub fn measure(&self) -> (usize, Progress) {
-        let (meters, repair) = (&self.desk.meters, self.repair.progress(&self.desk));
+        let (meters, repair) = (&self.desk.meters, self.recovery.repair.progress(&self.desk));
         meters.queued("backing", self.backer.count());
         let throttle = self.desk.throttle.lock();
         meters.queued("under_way", throttle.under_way() as usize);
@@ -245,8 +243,8 @@ impl Duties {
         meters.queued("workers", self.desk.scheduler.count());
         meters.queued("check_memory_bytes", self.desk.scheduler.reserved_bytes() as usize);
         meters.queued("serving", self.server.count());
-        meters.queued("lookups", self.lookups.count());
-        meters.queued("rebuilds", self.rebuilds.count());
+        meters.queued("lookups", self.recovery.lookups.count());
+        meters.queued("rebuilds", self.recovery.rebuilds.count());
         meters.queued("repair", repair.missing as usize);
         (self.checker.count(), repair)
     }

@@ -5,6 +5,7 @@
 
 use crate::{
     Source,
+    absence::{Denials, Failure, Nonce},
     desk::Desk,
     peers::Repute,
     wire::{Message, Purpose},
@@ -39,7 +40,7 @@ pub struct Fetch {
     awaited: BTreeMap<ValidatorIndex, u64>,
     lacking: Signers,
     /// Those who have said, in any round, that they lack their chunk or that its time is up.
-    released: Signers,
+    denials: Denials,
     began_at: Option<u64>,
     asked_at: u64,
     given_at: u64,
@@ -54,6 +55,10 @@ impl Fetch {
         purpose: Purpose,
         sources: Vec<ValidatorIndex>,
     ) -> Self {
+        let nonce = match purpose {
+            Purpose::Client(nonce) | Purpose::Repair(nonce) => nonce,
+            Purpose::Approval | Purpose::Dispute => 0,
+        };
         let mut fetch = Self {
             block: header.id(),
             header,
@@ -65,7 +70,7 @@ impl Fetch {
             asked: Signers::default(),
             awaited: BTreeMap::new(),
             lacking: Signers::default(),
-            released: Signers::default(),
+            denials: Denials::new(nonce),
             began_at: None,
             asked_at: desk.now,
             given_at: 0,
@@ -80,9 +85,9 @@ impl Fetch {
         self.given.len()
     }
 
-    /// Whether two thirds have answered, and still there are too few chunks.
-    pub fn doubtful(&self, desk: &Desk) -> bool {
-        self.given.len() + self.lacking.len() >= desk.committee().two_thirds()
+    /// What it would show if the fetch ended now.
+    pub fn failure(&self, desk: &Desk) -> Failure {
+        self.denials.failure(desk.committee(), self.given.len() + self.lacking.len())
     }
 
     /// Whether so many holders said that they have nothing that it cannot succeed.
@@ -96,18 +101,8 @@ impl Fetch {
         self.lacking.len() > committee.size() - committee.data_chunks()
     }
 
-    /// Whether the block was not owed when this began: it was not saved, or its time was up. For
-    /// `data_chunks` honest validators hold each block that is owed, and would not say so (R3).
-    pub fn not_owed(&self, desk: &Desk) -> bool {
-        let committee = desk.committee();
-        self.released.len() > committee.size() - committee.data_chunks()
-    }
-
-    /// An answer to an earlier rebuild may be from before the block was saved.
-    pub fn on_released(&mut self, from: ValidatorIndex, rebuild: u64) {
-        if self.purpose == Purpose::Client(rebuild) {
-            self.released.insert(from);
-        }
+    pub fn on_released(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        self.denials.add(from, nonce);
     }
 
     /// An unproven bundle is taken only from the validator that was asked last.

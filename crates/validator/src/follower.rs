@@ -4,7 +4,7 @@ use crate::{Error, Handle};
 use lattice_log::{Finalized, Mode, Update};
 use lattice_protocol::RulingKind;
 use lattice_relay::State;
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
 /// The archive is synced this often. After a crash the log replays the rest.
@@ -23,16 +23,18 @@ pub struct Newest {
 pub struct Follower {
     handle: Handle,
     stages: watch::Sender<Newest>,
-    /// The first log time seen in each of the last few periods.
-    periods: VecDeque<(u64, u64)>,
+    /// The first log time seen in each of the last few periods. It is also on disk, or a validator
+    /// that restarts often would never prune.
+    periods: Vec<(u64, u64)>,
 }
 
 impl Follower {
     pub fn new(handle: Handle, stages: watch::Sender<Newest>) -> Self {
-        Self { handle, stages, periods: VecDeque::new() }
+        Self { handle, stages, periods: Vec::new() }
     }
 
     pub async fn run(mut self, mut updates: mpsc::Receiver<Update>) -> Result<(), Error> {
+        self.periods = self.handle.0.archive.periods().await;
         while let Some(update) = updates.recv().await {
             match update {
                 Update::State(state) => {
@@ -40,6 +42,10 @@ impl Follower {
                     self.handle.0.newest.lock().state = state;
                 }
                 Update::Mode(mode) => {
+                    // Only an empty, old or damaged disk fences a validator (R12).
+                    if mode == Mode::Fenced {
+                        self.handle.0.intact.set(false).await?;
+                    }
                     self.stages.send_modify(|newest| newest.mode = mode);
                     self.handle.0.newest.lock().mode = mode;
                 }
@@ -68,8 +74,8 @@ impl Follower {
             shared.archive.sync().await?;
             shared.log.archived(state.height());
         }
-        if self.periods.back().is_none_or(|&(period, _)| period < state.period()) {
-            self.periods.push_back((state.period(), state.time_ms()));
+        if self.periods.last().is_none_or(|&(period, _)| period < state.period()) {
+            self.periods.push((state.period(), state.time_ms()));
             self.prune(state).await?;
         }
         Ok(())
@@ -77,14 +83,11 @@ impl Follower {
 
     /// R3: deletes only what log time and the local clock both allow, and nothing that is pending.
     async fn prune(&mut self, state: &State) -> Result<(), Error> {
-        let mut settled_ms = None;
-        while let Some(&(period, time_ms)) = self.periods.front()
-            && period + CERTIFICATE_PERIODS <= state.period()
-        {
-            settled_ms = Some(time_ms);
-            self.periods.pop_front();
-        }
+        let is_settled = |&(period, _): &(u64, u64)| period + CERTIFICATE_PERIODS <= state.period();
+        let settled = self.periods.partition_point(is_settled);
+        let settled_ms = self.periods.drain(..settled).next_back().map(|(_, time_ms)| time_ms);
         let shared = &self.handle.0;
+        shared.archive.put_periods(&self.periods, state.time_ms()).await?;
         let Some(now_ms) = settled_ms.map(|ms| ms.min(shared.local_ms())) else { return Ok(()) };
         let pending: Vec<_> = state.pending().map(|pending| pending.id).collect();
         for block in &pending {

@@ -2,13 +2,15 @@
 
 use crate::{
     Declined, HandIn, Known, Missing, Progress, Record, Stage, Status,
-    archive::{Archive, ruled_ms},
-    chunks::{Chunks, life_ms, slack_ms},
+    absence::{self, Failure, Retention},
+    archive::Archive,
+    chunks::Chunks,
     duties::Request,
     follower::Newest,
     gate::Gate,
+    intact::Intact,
     meters::Meters,
-    stages::{backing, rebuilds::Asker},
+    stages::backing,
     throttle::Throttle,
     wire::Query,
 };
@@ -32,6 +34,7 @@ pub(crate) struct Shared {
     pub gate: Arc<Gate>,
     pub chunks: Chunks,
     pub archive: Archive,
+    pub intact: Intact,
     pub throttle: Arc<Mutex<Throttle>>,
     pub meters: Meters,
     pub clock: Box<dyn Fn() -> u64 + Send + Sync>,
@@ -50,6 +53,15 @@ impl Shared {
     /// The later of the local clock and log time: the safe start for a promise to keep something.
     pub fn latest_ms(&self) -> u64 {
         self.local_ms().max(self.newest.lock().state.time_ms())
+    }
+
+    /// Whether the local clock is a whole retention time ahead of the log. Either the clock is wrong
+    /// or the log has long stalled. A deadline taken from a wrong clock would keep a chunk, and keep
+    /// peers from calling its block expired, for as long as the clock was ahead.
+    pub fn is_far_ahead_of_log(&self) -> bool {
+        let log_ms = self.newest.lock().state.time_ms();
+        // Log time is zero until the first relay block.
+        log_ms > 0 && self.local_ms() > log_ms + self.roster.params().retention_ms
     }
 
     /// R8: call for a final block. Nothing is reverted.
@@ -176,65 +188,45 @@ impl Handle {
 
     /// What this validator knows for sure, without asking peers.
     pub async fn block(&self, block: BlockId) -> Result<Known, Missing> {
-        let (known, sure) = self.local(block).await?;
-        sure.then_some(known).ok_or(Missing::Unknown)
+        let local = self.local(block).await?.filter(|(_, is_sure)| *is_sure);
+        local.map(|(known, _)| known).ok_or(Missing::Unavailable)
     }
 
     /// With whether no ruling on the block can have been missed.
-    async fn local(&self, block: BlockId) -> Result<(Known, bool), Missing> {
+    async fn local(&self, block: BlockId) -> Result<Option<(Known, bool)>, Missing> {
         let state = self.synced_state()?;
         let stored = self.0.chunks.read(&block).await;
         let saved_ms = stored.as_ref().map(|stored| stored.stored_ms);
         if let Some(record) = self.0.archive.get(&Query::Block(block)).await {
-            return Ok((record.known(saved_ms), true));
+            return Ok(Some((record.known(saved_ms), true)));
         }
-        let unruled = |header, stage| {
-            let (timeline, kept_until_ms, proof, pending) = (None, None, None, None);
-            Known { header, stage, timeline, saved_ms, kept_until_ms, proof, pending }
-        };
         if let Some(pending) = state.pending_block(&block).cloned() {
-            let stage = match (pending.is_disputed(), pending.approved) {
-                (true, _) => Stage::Disputed,
-                (false, true) => Stage::Approved,
-                (false, false) => Stage::Included,
-            };
-            let (known, timeline) =
-                (unruled(pending.header.clone(), stage), Some(pending.timeline()));
-            return Ok((Known { timeline, pending: Some(pending), ..known }, true));
+            return Ok(Some((Known { saved_ms, ..Known::pending(pending) }, true)));
         }
         let backed = self.ask(|reply| Request::BackerStage(block, reply)).await.flatten();
         let held = stored.map(|stored| (stored.header, Stage::Received));
-        let (header, stage) = backed.or(held).ok_or(Missing::Unknown)?;
+        let Some((header, stage)) = backed.or(held) else { return Ok(None) };
         let chain = state.chain(&header.body.chain);
         let ahead = chain.is_some_and(|chain| header.body.number > chain.finalized.number);
-        Ok((unruled(header, stage), ahead))
+        Ok(Some((Known { saved_ms, ..Known::unruled(header, stage) }, ahead)))
     }
 
     /// Like [`Self::block`], but asks peers for what this validator lacks.
     pub async fn find(&self, block: BlockId) -> Result<Known, Missing> {
-        self.find_near(block, None).await
-    }
-
-    pub(crate) async fn find_near(
-        &self,
-        block: BlockId,
-        hint: Option<ValidatorIndex>,
-    ) -> Result<Known, Missing> {
-        let local = match self.local(block).await {
-            Ok((known, true)) => return Ok(known),
-            Err(Missing::NotSynced) => return Err(Missing::NotSynced),
-            other => other.map(|(known, _)| known),
+        let local = match self.local(block).await? {
+            Some((known, true)) => return Ok(known),
+            unsure => unsure.map(|(known, _)| known),
         };
-        match self.lookup(Query::Block(block), hint).await {
-            Ok(record) => Ok(record.known(local.ok().and_then(|known| known.saved_ms))),
-            Err(Missing::Unknown) => local,
-            Err(other) => Err(other),
+        match (self.lookup(Query::Block(block)).await, local) {
+            (Ok(record), local) => Ok(record.known(local.and_then(|known| known.saved_ms))),
+            (Err(Failure::NotOwed | Failure::Scarce), Some(known)) => Ok(known),
+            (Err(failure), _) => Err(absence::of_block(failure)),
         }
     }
 
-    async fn lookup(&self, query: Query, hint: Option<ValidatorIndex>) -> Result<Record, Missing> {
-        let answer = self.ask(|reply| Request::Lookup(query, hint, reply)).await;
-        let record = answer.unwrap_or(Err(Missing::Busy))?;
+    async fn lookup(&self, query: Query) -> Result<Record, Failure> {
+        let answer = self.ask(|reply| Request::Lookup(query, reply)).await;
+        let record = answer.unwrap_or(Err(Failure::Busy))?;
         // Only a cache here. If the disk has failed, the follower stops the validator.
         let _ = self.0.archive.put(record.clone()).await;
         Ok(record)
@@ -243,58 +235,29 @@ impl Handle {
     pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Known, Missing> {
         let state = self.synced_state()?;
         if !state.chain(chain).is_some_and(|chain| (1..=chain.finalized.number).contains(&number)) {
-            return Err(Missing::Unknown);
+            return Err(absence::of_number(number));
         }
         let query = Query::Final(chain.clone(), number);
-        match self.0.archive.get(&query).await {
-            Some(record) => Ok(record.known(None)),
-            None => match self.lookup(query, None).await {
-                Ok(record) => Ok(record.known(None)),
-                // It is final, so its record was filed once.
-                Err(Missing::Unknown) => Err(Missing::Expired),
-                Err(other) => Err(other),
-            },
-        }
+        let record = match self.0.archive.get(&query).await {
+            Some(record) => record,
+            None => self.lookup(query).await.map_err(absence::of_final_block)?,
+        };
+        Ok(record.known(None))
     }
 
     /// The bundle of a saved block, rebuilt from its chunks and checked against its header.
     /// Clients share the places for that by their addresses.
     pub async fn bundle(&self, block: BlockId, client: IpAddr) -> Result<Bytes, Missing> {
-        let known = match self.local(block).await {
-            Ok((known, _)) => known,
-            Err(_) => self.find(block).await?,
+        let known = match self.local(block).await? {
+            Some((known, _)) => known,
+            None => self.find(block).await?,
         };
-        self.rebuild(&known, Asker::Client(client)).await
-    }
-
-    pub(crate) async fn rebuild(&self, known: &Known, asker: Asker) -> Result<Bytes, Missing> {
         let now_ms = self.0.local_ms().min(self.state().time_ms());
-        let older_than =
-            |life_ms| known.proof.as_ref().is_some_and(|p| ruled_ms(p) + life_ms < now_ms);
-        let params = self.roster().params();
-        let past_promise = older_than(params.retention_ms);
-        let due_to_go = known.kept_until_ms.is_some_and(|ms| ms < now_ms + slack_ms(params));
-        if older_than(life_ms(params)) || (past_promise || due_to_go) && asker == Asker::Repair {
-            return Err(Missing::Expired);
-        }
+        let retention = Retention { known: &known, params: self.roster().params(), now_ms };
+        retention.check()?;
         let header = Box::new(known.header.body.clone());
-        let lapsed = self.0.chunks.has_lapsed(&header.id(), &self.state());
-        let answer = self.ask(|reply| Request::Rebuild(header, asker, reply)).await;
-        match answer.unwrap_or(Err(Missing::Busy)) {
-            Err(Missing::Unavailable | Missing::Scarce | Missing::Unsaved | Missing::Unknown)
-                if past_promise =>
-            {
-                Err(Missing::Expired)
-            }
-            // The log holds its saved certificate, so enough holders will answer in the end (R3).
-            Err(Missing::Scarce | Missing::Unsaved | Missing::Unknown)
-                if known.stage >= Stage::Included =>
-            {
-                Err(Missing::Unavailable)
-            }
-            // Its own deadline alone would not do: the others may have been sent the block again.
-            Err(Missing::Unknown) if lapsed => Err(Missing::Expired),
-            answer => answer,
-        }
+        let lapsed = self.0.chunks.has_lapsed(&block, &self.state());
+        let answer = self.ask(|reply| Request::Rebuild(header, client, reply)).await;
+        answer.unwrap_or(Err(Failure::Busy)).map_err(|failure| retention.of_bundle(failure, lapsed))
     }
 }

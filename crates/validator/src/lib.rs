@@ -4,6 +4,7 @@
 //! go in, effects come out. `driver` and `chores` are the thin I/O around them, and everything
 //! that the validator signs passes `gate`.
 
+mod absence;
 mod archive;
 mod bucket;
 mod chores;
@@ -18,6 +19,7 @@ mod gate;
 #[cfg(test)]
 mod golden;
 mod handle;
+mod intact;
 mod judge;
 mod meters;
 mod peers;

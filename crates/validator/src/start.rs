@@ -11,11 +11,13 @@ use crate::{
     follower::{Follower, Newest},
     gate::Gate,
     handle::Shared,
+    intact::Intact,
     judge::code,
     meters::Meters,
     peers::Peers,
     recent::Recent,
     scheduler::{Budget, Scheduler},
+    stages::recovery::Recovery,
     throttle::Throttle,
     whole::Whole,
 };
@@ -51,6 +53,7 @@ pub struct Config {
 /// Writes a validator's first record. Only for founding a network: without it a validator starts
 /// fenced, which is what one that lost its disk must do (R11).
 pub async fn found(context: impl Runtime) -> Result<(), Error> {
+    open_intact(&context).await?.set(true).await?;
     lattice_log::found(context.child("log")).await.map_err(log_error)
 }
 
@@ -76,19 +79,29 @@ async fn open(
     Ok(Shelf::open(context.child(name), config).await?)
 }
 
+async fn open_intact(context: &impl Runtime) -> Result<Intact, Error> {
+    let (name, version) = ("intact".into(), format::CHUNKS.version);
+    let config =
+        lattice_store::Config { name, version, segment_bytes: SEGMENT_BYTES, segment_ms: u64::MAX };
+    Ok(Intact::load(Shelf::open(context.child("intact"), config).await?).await)
+}
+
 /// Starts a validator. The future resolves, with the reason, if it must stop.
 pub async fn start<E: Runtime>(
-    context: E,
+    mut context: E,
     config: Config,
 ) -> Result<(Handle, impl Future<Output = Error> + Send + use<E>), Error> {
     let Config { roster, keys, network, workers, judge } = config;
     let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
     let me = identify(&roster, &keys)?;
     let params = roster.params();
-    let chunks = Chunks::new(
-        open(&context, "chunks", format::CHUNKS, SEGMENT_BYTES, &roster).await?,
-        params.clone(),
-    );
+    let chunks = open(&context, "chunks", format::CHUNKS, SEGMENT_BYTES, &roster).await?;
+    let intact = open_intact(&context).await?;
+    if chunks.damage_at_open() > 0 {
+        intact.set(false).await?;
+    }
+    let recovery = Recovery::new(context.next_u64(), intact.clone());
+    let chunks = Chunks::new(chunks, params.clone());
     let archive = Archive::new(
         open(&context, "archive", format::RULINGS, SEGMENT_BYTES, &roster).await?,
         params.retention_ms,
@@ -122,16 +135,17 @@ pub async fn start<E: Runtime>(
         gate,
         chunks,
         archive,
+        intact,
         throttle,
         meters: Meters::new(&context),
         clock: Box::new(move || lattice_host::now_ms(&clock)),
         newest: Mutex::new(newest.clone()),
-        measured: Mutex::new((0, Progress { missing: 1, restored: 0 })),
+        measured: Mutex::new((0, Progress { missing: 1, ..Progress::default() })),
         finalized: broadcast::channel(FINALIZED_KEPT).0,
         requests,
     }));
     let (stages, newest) = watch::channel(newest);
-    let duties = Duties::new(desk(&handle, judge.clone(), workers.checkers()));
+    let duties = Duties::new(desk(&handle, judge.clone(), workers.checkers()), recovery);
     let chores = Arc::new(Chores { handle: handle.clone(), workers, judge });
     let driver =
         Driver { duties, chores, links, newest, requests: requested, duty_inbox, bulk_inbox };

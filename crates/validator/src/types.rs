@@ -90,10 +90,6 @@ pub enum Missing {
     BadEncoding,
     #[error("too few validators answered")]
     Unavailable,
-    #[error("two thirds of the validators answered, and too few of them hold its chunks")]
-    Scarce,
-    #[error("so many validators lack its chunks that it cannot have been saved")]
-    Unsaved,
     #[error("this validator is catching up")]
     NotSynced,
     #[error("this validator is answering too many requests")]
@@ -129,11 +125,38 @@ pub struct Known {
     pub pending: Option<Arc<Pending>>,
 }
 
+impl Known {
+    pub(crate) fn unruled(header: SignedHeader, stage: Stage) -> Self {
+        Self {
+            header,
+            stage,
+            timeline: None,
+            saved_ms: None,
+            kept_until_ms: None,
+            proof: None,
+            pending: None,
+        }
+    }
+
+    pub(crate) fn pending(pending: Arc<Pending>) -> Self {
+        let stage = match (pending.is_disputed(), pending.approved) {
+            (true, _) => Stage::Disputed,
+            (false, true) => Stage::Approved,
+            (false, false) => Stage::Included,
+        };
+        let known = Self::unruled(pending.header.clone(), stage);
+        Self { timeline: Some(pending.timeline()), pending: Some(pending), ..known }
+    }
+}
+
 /// How far the restoring of missing chunks has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// Chunks known to be missing, plus peers' inventories still to be read. Zero means done.
     pub missing: u64,
+    /// How many of `missing` are inventories that only other validators' answers can settle. Repair
+    /// has then done all that it can, but a block that was saved and never included may be missing.
+    pub in_doubt: u64,
     pub restored: u64,
 }
 

@@ -14,9 +14,9 @@ use lattice_protocol::{
 pub enum Purpose {
     Approval,
     Dispute,
-    /// With a number that tells the asker's rebuilds apart.
+    /// A rebuild names its nonce, which a `Released` repeats.
     Client(u64),
-    Repair,
+    Repair(u64),
 }
 
 /// How a block is asked after.
@@ -24,6 +24,15 @@ pub enum Purpose {
 pub enum Query {
     Block(BlockId),
     Final(ChainName, u64),
+}
+
+/// The answer to a lookup.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Found {
+    pub nonce: u64,
+    pub record: Option<Box<Record>>,
+    /// The sender's chunk only awaits deletion.
+    pub released: bool,
 }
 
 /// A backer gives a validator its chunk, and asks for a receipt.
@@ -67,20 +76,21 @@ pub enum Message {
         block: BlockId,
         whole: bool,
     },
-    Lookup(Query),
-    Found {
+    Lookup {
+        nonce: u64,
         query: Query,
-        record: Option<Box<Record>>,
     },
+    Found(Found),
     /// Asks which blocks the receiver holds chunks of, newest first.
     AskInventory {
         before: Option<u64>,
     },
     Inventory {
+        before: Option<u64>,
         blocks: Vec<BlockId>,
         next: Option<u64>,
     },
-    /// Comes before the answer to a client's `Want`: the chunk is not here, or only awaits deletion.
+    /// Comes before the answer to a rebuild's `Want`: the chunk is not here, or only awaits deletion.
     Released {
         block: BlockId,
         rebuild: u64,

@@ -17,12 +17,9 @@ use commonware_consensus::{
 };
 use lattice_host::Runtime;
 use lattice_protocol::{EngineDigest, decode, encode, format::VOTE_RECORD};
-use lattice_store::Shelf;
+use lattice_store::Register;
 use std::collections::BTreeMap;
 
-const KEY: lattice_store::Key = [0; 32];
-/// Old versions of the record are cleared away after this many writes.
-const PRUNE_EVERY: u64 = 512;
 /// While nothing is finalized, the record reaches back this many notarized views.
 const NOTARIZED_VIEWS: usize = 16;
 
@@ -136,25 +133,25 @@ impl Record {
 
 /// Where the record is kept. Each write replaces the whole of it: about a kilobyte.
 #[derive(Clone)]
-pub struct RecordFile(Shelf);
+pub struct RecordFile(Register);
 
 impl RecordFile {
     pub async fn open(context: impl Runtime) -> Result<Self, Error> {
         let (name, version) = ("log-record".into(), VOTE_RECORD.version);
         let config =
             lattice_store::Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
-        Ok(Self(Shelf::open_for_one(context, config, KEY).await?))
+        Ok(Self(Register::open(context, config).await?))
     }
 
     pub fn exists(&self) -> bool {
-        !self.0.is_empty() || self.0.damage_at_open() > 0
+        !self.0.is_empty() || self.0.is_damaged()
     }
 
     /// A record that is missing or damaged reads as a fenced one (R12). One that is intact but
     /// makes no sense is an error: if a bad release fenced a third of the validators, the network
     /// would stop for good.
     pub async fn read(&self) -> Result<Record, Error> {
-        let stored = match self.0.get(KEY).await {
+        let stored = match self.0.read().await {
             Err(lattice_store::Error::Damaged) => None,
             stored => stored?,
         };
@@ -162,7 +159,7 @@ impl RecordFile {
             Some(bytes) => decode(&bytes).map_err(|_| Error::Unreadable(VOTE_RECORD))?,
             None => Record::default(),
         };
-        if self.0.damage_at_open() > 0 {
+        if self.0.is_damaged() {
             record.fence();
         }
         Ok(record)
@@ -170,16 +167,8 @@ impl RecordFile {
 
     /// Resolves once `record` is synced. One write at a time.
     pub fn write(&self, record: &Record) -> impl Future<Output = Result<(), Error>> + use<> {
-        let (shelf, bytes) = (self.0.clone(), encode(record));
-        async move {
-            // The deadline counts the writes, so pruning can only ever remove older versions.
-            let version = shelf.kept_until(KEY).map_or(1, |version| version + 1);
-            shelf.put_twice(KEY, bytes.into(), version).await?;
-            if version.is_multiple_of(PRUNE_EVERY) {
-                shelf.prune(version).await?;
-            }
-            Ok(())
-        }
+        let (register, bytes) = (self.0.clone(), encode(record));
+        async move { Ok(register.write(bytes.into()).await?) }
     }
 }
 

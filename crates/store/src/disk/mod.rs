@@ -154,6 +154,14 @@ impl SimDisk {
         self.state.lock().sync_pause = Some(Arc::new(move || Box::pin(pause())));
     }
 
+    /// The same for every read.
+    pub fn set_read_latency<F>(&self, pause: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.state.lock().read_pause = Some(Arc::new(move || Box::pin(pause())));
+    }
+
     /// The total length of all files.
     pub fn used_bytes(&self) -> u64 {
         self.state.lock().used_bytes("")

@@ -37,6 +37,7 @@ pub struct State {
     pub last_operation: Countdown,
     pub capacity_bytes: Option<u64>,
     pub sync_pause: Option<Pause>,
+    pub read_pause: Option<Pause>,
     pub operations: u64,
     pub syncs: u64,
 }
@@ -53,6 +54,7 @@ impl State {
             last_operation: Countdown::default(),
             capacity_bytes: None,
             sync_pause: None,
+            read_pause: None,
             operations: 0,
             syncs: 0,
         }

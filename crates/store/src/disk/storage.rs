@@ -130,6 +130,10 @@ impl SimBlob {
 
 impl Blob for SimBlob {
     async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let pause = self.disk.state.lock().read_pause.clone();
+        if let Some(pause) = pause {
+            pause().await;
+        }
         Ok(IoBufMut::from(self.read(offset, len)?).into())
     }
 

@@ -2,8 +2,11 @@
 //!
 //! Each peer is read at its own pace, so a liar slows only its own list. A list that leaves a doubt
 //! is read again for a day. So it is also the list of what to retry, which no flood can overflow.
+//!
+//! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
+//! are read until an honest holder of every saved block must be among those that left no doubt.
 
-use crate::{desk::Desk, wire::Message};
+use crate::{absence::includes_a_holder, desk::Desk, wire::Message};
 use lattice_host::To;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +65,7 @@ enum Page {
 /// The reading of one peer's inventory. It lasts until repair has dealt with all that it named.
 struct Sweep {
     depth: Depth,
+    began_at: u64,
     page: Page,
     before: Option<u64>,
     pages: u32,
@@ -79,6 +83,8 @@ pub struct Inventories {
     rereads: BTreeMap<ValidatorIndex, u32>,
     /// The peers whose whole inventory has been dealt with.
     read: BTreeSet<ValidatorIndex>,
+    /// Those whose whole inventory named only blocks that are now here, or proven not to be owed.
+    settled: BTreeSet<ValidatorIndex>,
     swept: bool,
     spot_check_at: u64,
     moved_at: u64,
@@ -92,6 +98,44 @@ impl Inventories {
     /// How many "done" still waits for.
     pub fn unread(&self, desk: &Desk) -> usize {
         self.awaited().max(usize::from(!self.read_enough(desk)))
+    }
+
+    /// How many more must be settled to prove that no saved block is missing. This validator counts
+    /// as one, since it is no holder of a block that it lacks.
+    pub fn unsettled(&self, desk: &Desk) -> usize {
+        let suffices =
+            |more: &usize| includes_a_holder(desk.committee(), self.settled.len() + 1 + more);
+        (0..).find(suffices).unwrap_or_default()
+    }
+
+    /// Once the sample is read, keeps as many more inventories open as are still needed.
+    pub fn read_more(&mut self, desk: &Desk) {
+        let wanted = self.unsettled(desk).min(SWEPT_PEERS);
+        if self.awaited() > 0 || !self.read_enough(desk) {
+            return;
+        }
+        // Each validator starts elsewhere, to spread the load.
+        let others = desk.committee().indices().cycle().skip(usize::from(desk.me) + 1);
+        let is_fresh = |peer: &ValidatorIndex| {
+            !self.settled.contains(peer)
+                && !self.sweeps.contains_key(peer)
+                && !self.planned.contains_key(&(*peer, Depth::Again))
+        };
+        let fresh = others.take(desk.committee().size() - 1).filter(is_fresh);
+        // A liar's list may never end, so only lists that are still young take up a place.
+        let young =
+            self.sweeps.values().filter(|sweep| desk.now < sweep.began_at + self.patience_ms(desk));
+        let chosen: Vec<_> = fresh.take(wanted.saturating_sub(young.count())).collect();
+        for peer in chosen {
+            let is_worn_out = self.rereads.get(&peer).is_some_and(|&count| count >= MOST_REREADS);
+            let pause_ms = if is_worn_out { LONGEST_PAUSE_MS } else { 0 };
+            self.planned.insert((peer, Depth::Again), desk.now + pause_ms);
+        }
+    }
+
+    /// How long an honest list takes to read, if nothing in it is missing.
+    fn patience_ms(&self, desk: &Desk) -> u64 {
+        STRAGGLER_MS + (desk.chunks.count() / INVENTORY_PAGE) as u64 * STRAGGLER_MS_PER_PAGE
     }
 
     fn awaited(&self) -> usize {
@@ -138,8 +182,16 @@ impl Inventories {
         matches!(sweep.page, Page::AskedUntil(_)).then_some(sweep.depth)
     }
 
-    pub fn on_page(&mut self, from: ValidatorIndex, next: Option<u64>, any_missing: bool) {
+    pub fn on_page(
+        &mut self,
+        from: ValidatorIndex,
+        before: Option<u64>,
+        next: Option<u64>,
+        any_missing: bool,
+    ) {
         let Some(sweep) = self.sweeps.get_mut(&from) else { return };
+        // A late answer to an earlier request may skip pages.
+        sweep.left_a_doubt |= before != sweep.before;
         (sweep.before, sweep.pages, sweep.tries) = (next, sweep.pages + 1, 0);
         let most = if sweep.depth == Depth::Spot { MOST_SPOT_PAGES } else { MOST_PAGES };
         let more = next.is_some() && (sweep.depth.is_whole() || any_missing) && sweep.pages < most;
@@ -172,8 +224,7 @@ impl Inventories {
     /// `gaps` counts each peer's blocks that repair is still at. True if "done" has just stopped
     /// waiting for the last lists.
     pub fn on_tick(&mut self, desk: &mut Desk, gaps: &BTreeMap<ValidatorIndex, usize>) -> bool {
-        let own_pages = (desk.chunks.count() / INVENTORY_PAGE) as u64;
-        let idle = desk.now > self.moved_at + STRAGGLER_MS + own_pages * STRAGGLER_MS_PER_PAGE;
+        let idle = desk.now > self.moved_at + self.patience_ms(desk);
         let (enough, awaited) = (self.read_enough(desk), self.awaited() > 0);
         let straggling = enough && awaited && idle;
         if straggling {
@@ -188,7 +239,7 @@ impl Inventories {
         self.planned.retain(|&(peer, depth), due_at| {
             let waits = desk.now < *due_at || self.sweeps.contains_key(&peer);
             if !waits {
-                self.sweeps.insert(peer, Sweep::new(depth));
+                self.sweeps.insert(peer, Sweep::new(depth, desk.now));
             }
             waits
         });
@@ -207,6 +258,9 @@ impl Inventories {
         }
         let rereads = self.rereads.entry(peer).or_default();
         let unsettled = sweep.left_a_doubt || sweep.page == Page::Abandoned;
+        if sweep.depth.is_whole() && !unsettled {
+            self.settled.insert(peer);
+        }
         if sweep.depth.is_whole() && unsettled && *rereads < MOST_REREADS {
             *rereads = if sweep.depth == Depth::Again { *rereads + 1 } else { 0 };
             let pause_ms = (FIRST_PAUSE_MS << *rereads).min(LONGEST_PAUSE_MS);
@@ -216,9 +270,18 @@ impl Inventories {
 }
 
 impl Sweep {
-    fn new(depth: Depth) -> Self {
+    fn new(depth: Depth, began_at: u64) -> Self {
         let page = Page::Due;
-        Self { depth, page, before: None, pages: 0, tries: 0, wasted: 0, left_a_doubt: false }
+        Self {
+            depth,
+            began_at,
+            page,
+            before: None,
+            pages: 0,
+            tries: 0,
+            wasted: 0,
+            left_a_doubt: false,
+        }
     }
 
     /// Asks for a page if there is room for it. False when the sweep is over.

@@ -16,4 +16,5 @@ pub mod voting;
 
 pub mod lookups;
 pub mod rebuilds;
+pub mod recovery;
 pub mod repair;

@@ -4,7 +4,7 @@
 //! until it has no more than the newcomer.
 
 use crate::{
-    Missing,
+    absence::{Failure, Nonce},
     desk::{Chore, Desk},
     fetch::Fetch,
     wire::Purpose,
@@ -26,10 +26,10 @@ const REPAIR_STALL_MS: u64 = 5000;
 /// Still less once those could all be liars, for then the block was probably never saved.
 const DOUBTFUL_STALL_MS: u64 = 1000;
 
-pub type Reply = oneshot::Sender<Result<Bytes, Missing>>;
+pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Asker {
+enum Asker {
     Repair,
     Client(IpAddr),
 }
@@ -40,74 +40,98 @@ impl Asker {
     }
 }
 
-struct Waiter {
-    asker: Asker,
-    since: u64,
-    reply: Reply,
+pub enum Waiter {
+    Repair,
+    Client(IpAddr, Reply),
+}
+
+impl Waiter {
+    fn asker(&self) -> Asker {
+        match self {
+            Self::Repair => Asker::Repair,
+            Self::Client(address, _) => Asker::Client(*address),
+        }
+    }
+
+    fn has_left(&self) -> bool {
+        matches!(self, Self::Client(_, reply) if reply.is_closed())
+    }
 }
 
 struct Rebuild {
     header: Header,
-    /// Whose share it takes.
-    owner: Asker,
+    /// Who began it, and whose share it takes.
+    owner: Waiter,
     /// `None` while a worker decodes.
     fetch: Option<Fetch>,
     began_at: u64,
     /// When it began, or last got a chunk.
     moved_at: u64,
-    waiters: Vec<Waiter>,
+    joined: Vec<Waiter>,
 }
 
 #[derive(Default)]
-pub struct Rebuilds(BTreeMap<BlockId, Rebuild>);
+pub struct Rebuilds {
+    open: BTreeMap<BlockId, Rebuild>,
+    /// The results that repair has yet to take.
+    pub for_repair: Vec<(BlockId, Result<Bytes, Failure>)>,
+}
 
 impl Rebuilds {
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.open.len()
     }
 
-    pub fn start(&mut self, desk: &mut Desk, header: Header, owner: Asker, reply: Reply) {
-        let (block, waiter) = (header.id(), Waiter { asker: owner, since: desk.now, reply });
-        if let Some(Rebuild { waiters, .. }) = self.0.get_mut(&block) {
-            waiters.retain(|one| !one.reply.is_closed());
-            if waiters.iter().filter(|one| one.asker == owner).count() < MOST_WAITERS {
-                return waiters.push(waiter);
+    pub fn start(&mut self, desk: &mut Desk, nonce: Nonce, header: Header, waiter: Waiter) {
+        let (block, asker) = (header.id(), waiter.asker());
+        if let Some(Rebuild { owner, joined, .. }) = self.open.get_mut(&block) {
+            joined.retain(|one| !one.has_left());
+            let same = joined.iter().chain([&*owner]).filter(|one| one.asker() == asker);
+            if same.count() < MOST_WAITERS {
+                return joined.push(waiter);
             }
-        } else if self.make_room(desk, owner) {
-            let purpose =
-                if owner.is_client() { Purpose::Client(desk.now) } else { Purpose::Repair };
-            let fetch = Some(Fetch::start(desk, header.clone(), purpose, Vec::new()));
-            let (began_at, moved_at, waiters) = (desk.now, desk.now, vec![waiter]);
-            self.0.insert(block, Rebuild { header, owner, fetch, began_at, moved_at, waiters });
+        } else if self.make_room(desk, asker) {
+            let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
+            let rebuild = Rebuild {
+                fetch: Some(Fetch::start(desk, header.clone(), purpose(nonce), Vec::new())),
+                header,
+                owner: waiter,
+                began_at: desk.now,
+                moved_at: desk.now,
+                joined: Vec::new(),
+            };
+            self.open.insert(block, rebuild);
             return;
         }
         desk.meters.dropped("rebuilds_full");
-        let _ = waiter.reply.send(Err(Missing::Busy));
+        self.answer(block, waiter, Err(Failure::Busy));
     }
 
     /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
     fn make_room(&mut self, desk: &Desk, asker: Asker) -> bool {
         let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
         loop {
-            let rivals =
-                || self.0.iter().filter(|(_, one)| one.owner.is_client() == asker.is_client());
+            let is_rival = |one: &Rebuild| one.owner.asker().is_client() == asker.is_client();
+            let rivals = || self.open.iter().filter(|(_, one)| is_rival(one));
             let mut shares = BTreeMap::from([(asker, 0)]);
-            rivals().for_each(|(_, one)| *shares.entry(one.owner).or_default() += bytes(one));
+            for (_, one) in rivals() {
+                *shares.entry(one.owner.asker()).or_default() += bytes(one);
+            }
             if shares.values().sum::<u32>() < MOST_BYTES {
                 return true;
             }
-            let spare = rivals().filter(|(_, one)| {
-                one.fetch.is_some() && shares[&one.owner] > shares[&asker] + bytes(one)
-            });
-            let newest = spare.max_by_key(|(_, one)| (shares[&one.owner], one.began_at));
+            let share = |one: &Rebuild| shares[&one.owner.asker()];
+            let spare = rivals()
+                .filter(|(_, one)| one.fetch.is_some() && share(one) > shares[&asker] + bytes(one));
+            let newest = spare.max_by_key(|(_, one)| (share(one), one.began_at));
             let Some((&block, _)) = newest else { return false };
             desk.meters.dropped("rebuild_evicted");
-            self.finish(&block, Err(Missing::Busy));
+            self.finish(&block, Err(Failure::Busy));
         }
     }
 
     pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
-        self.0.get_mut(block)?.fetch.as_mut()
+        self.open.get_mut(block)?.fetch.as_mut()
     }
 
     pub fn on_chunk(
@@ -117,7 +141,7 @@ impl Rebuilds {
         block: BlockId,
         chunk: &Chunk,
     ) {
-        let Some(rebuild) = self.0.get_mut(&block) else { return };
+        let Some(rebuild) = self.open.get_mut(&block) else { return };
         let Some(fetch) = &mut rebuild.fetch else { return };
         let (before, enough) = (fetch.gathered(), fetch.on_chunk(desk, from, chunk));
         if fetch.gathered() > before {
@@ -129,41 +153,41 @@ impl Rebuilds {
         }
     }
 
-    pub fn finish(&mut self, block: &BlockId, answer: Result<Bytes, Missing>) {
-        let waiters = self.0.remove(block).into_iter().flat_map(|rebuild| rebuild.waiters);
-        waiters.for_each(|one| drop(one.reply.send(answer.clone())));
+    pub fn finish(&mut self, block: &BlockId, result: Result<Bytes, Failure>) {
+        let Some(Rebuild { owner, joined, .. }) = self.open.remove(block) else { return };
+        // Those who joined later must ask again: it may have been saved since its holders answered.
+        let later = result.clone().map_err(|failure| match failure {
+            Failure::NotOwed => Failure::Scarce,
+            other => other,
+        });
+        self.answer(*block, owner, result);
+        joined.into_iter().for_each(|waiter| self.answer(*block, waiter, later.clone()));
     }
 
-    /// Tells the client who began it that there is no such saved block, if that is certain. Those who
-    /// joined later must ask again, as it may have been saved since its holders answered.
-    fn fail(&mut self, desk: &Desk, block: &BlockId, missing: Missing) {
-        if let Some(Rebuild { owner: Asker::Client(_), fetch, waiters, began_at, .. }) =
-            self.0.get_mut(block)
-            && fetch.as_ref().is_some_and(|fetch| fetch.not_owed(desk))
-        {
-            let first = |one: &mut Waiter| one.since == *began_at && one.asker.is_client();
-            waiters
-                .extract_if(.., first)
-                .for_each(|one| drop(one.reply.send(Err(Missing::Unknown))));
+    fn answer(&mut self, block: BlockId, waiter: Waiter, result: Result<Bytes, Failure>) {
+        match waiter {
+            Waiter::Client(_, reply) => _ = reply.send(result),
+            Waiter::Repair => self.for_repair.push((block, result)),
         }
-        self.finish(block, Err(missing));
     }
 
     pub fn on_tick(&mut self, desk: &mut Desk) {
         let mut failed = Vec::new();
-        for (&block, rebuild) in &mut self.0 {
+        for (&block, rebuild) in &mut self.open {
             let Some(fetch) = &mut rebuild.fetch else { continue };
-            let scarce = fetch.doubtful(desk);
-            let stall_ms = if scarce { DOUBTFUL_STALL_MS } else { REPAIR_STALL_MS };
-            let stalled = rebuild.owner == Asker::Repair && desk.now > rebuild.moved_at + stall_ms;
-            if fetch.hopeless(desk) {
-                failed.push((block, Missing::Unsaved));
-            } else if stalled || desk.now > rebuild.began_at + LIFE_MS {
-                failed.push((block, if scarce { Missing::Scarce } else { Missing::Unavailable }));
+            let failure = fetch.failure(desk);
+            let stall_ms = match (failure, rebuild.owner.asker()) {
+                (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => DOUBTFUL_STALL_MS,
+                (_, Asker::Repair) => REPAIR_STALL_MS,
+                (_, Asker::Client(_)) => LIFE_MS,
+            };
+            let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);
+            if fetch.hopeless(desk) || desk.now > ends_at {
+                failed.push((block, failure));
             } else {
                 fetch.on_tick(desk);
             }
         }
-        failed.into_iter().for_each(|(block, missing)| self.fail(desk, &block, missing));
+        failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));
     }
 }

@@ -1,15 +1,17 @@
 //! Repair: find the chunks that this validator lacks, and restore them, newest first.
 //!
 //! The log names included blocks. Peers' inventories name the rest, and everything from before a
-//! lost disk. Operators wipe the next validator once repair is done, so "done" goes without a block
-//! only if it is not on the log, and two thirds of the validators have said that too few hold it.
-//! Even then it is tried again, until so many lack it that it cannot have been saved.
+//! lost disk. Operators wipe the next validator once repair is done, so after such a loss "done" waits
+//! until it is proven that no saved block is missing. A block that can be neither rebuilt nor shown
+//! to be unsaved is put aside, and its listers' inventories stay in doubt.
 
 use super::inventories::{Depth, INVENTORY_PAGE, Inventories};
 use crate::{
-    Missing, Progress,
+    Progress,
+    absence::Failure,
     bucket::Bucket,
     desk::{Chore, Desk},
+    intact::Intact,
     recent::Recent,
 };
 use lattice_protocol::{BlockId, ValidatorIndex};
@@ -28,6 +30,18 @@ const BURST_MS: u64 = 500;
 const GRACE_MS: u64 = 5000;
 const TRIES: u32 = 6;
 const GIVEN_UP_KEPT: usize = 4096;
+
+/// How a try at restoring a chunk ended.
+#[derive(Clone, Copy, Debug)]
+pub enum Outcome {
+    /// With the size of the bundle that was rebuilt.
+    Restored(u64),
+    /// The promise to keep it is over.
+    TooOld,
+    /// It is not owed, and not even its listers gave its header.
+    Invented,
+    Failed(Failure),
+}
 
 struct Gap {
     /// Lower is newer.
@@ -48,32 +62,34 @@ pub struct Repair {
     gaps_seen: i64,
     /// Blocks that can never be rebuilt.
     given_up: Recent<BlockId, ()>,
-    /// Blocks that too few hold, so that they were probably never saved. A liar can make these at
-    /// will, so "done" waits for each only once.
-    doubtful: Recent<BlockId, ()>,
+    /// Blocks that too few hold, and whether they are proven not to be owed. A liar can make these
+    /// at will, so they get their full number of tries only once.
+    put_aside: Recent<BlockId, bool>,
+    intact: Intact,
     budget: Bucket,
     at_once: usize,
 }
 
-impl Default for Repair {
-    fn default() -> Self {
+impl Repair {
+    pub fn new(intact: Intact) -> Self {
         Self {
             inventories: Inventories::default(),
             gaps: BTreeMap::new(),
             gaps_seen: 0,
             given_up: Recent::new(GIVEN_UP_KEPT),
-            doubtful: Recent::new(GIVEN_UP_KEPT),
+            put_aside: Recent::new(GIVEN_UP_KEPT),
+            intact,
             budget: Bucket::default(),
             at_once: *RESTORING.start(),
         }
     }
-}
 
-impl Repair {
     pub fn progress(&self, desk: &Desk) -> Progress {
         let restored = desk.meters.chunks_restored.get();
         let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
-        Progress { missing: (gaps + self.inventories.unread(desk)) as u64, restored }
+        let in_doubt = if self.intact.get() { 0 } else { self.inventories.unsettled(desk) as u64 };
+        let missing = (gaps + self.inventories.unread(desk)) as u64 + in_doubt;
+        Progress { missing, in_doubt, restored }
     }
 
     /// Notes a block that has just come up, if its chunk is not here.
@@ -110,16 +126,19 @@ impl Repair {
         &mut self,
         desk: &mut Desk,
         from: ValidatorIndex,
+        before: Option<u64>,
         mut blocks: Vec<BlockId>,
         next: Option<u64>,
     ) {
         let Some(awaited) = self.inventories.owed_by(from).map(Depth::is_awaited) else { return };
         blocks.truncate(INVENTORY_PAGE);
         blocks.retain(|block| self.lacks(desk, block));
-        self.inventories.on_page(from, next, !blocks.is_empty());
+        self.inventories.on_page(from, before, next, !blocks.is_empty());
         for block in blocks {
-            if awaited && self.doubtful.contains(&block) {
-                self.inventories.doubt(&[from]);
+            if let Some(&is_settled) = self.put_aside.get(&block).filter(|_| awaited) {
+                if !is_settled {
+                    self.inventories.doubt(&[from]);
+                }
                 continue;
             }
             let gap = self.note(desk, block, self.gaps_seen, awaited);
@@ -129,43 +148,63 @@ impl Repair {
         }
     }
 
-    /// `result` is the size of the bundle that was rebuilt.
-    pub fn on_restored(&mut self, desk: &mut Desk, block: BlockId, result: Result<u64, Missing>) {
-        let Some(mut gap) = self.gaps.remove(&block) else { return };
-        tracing::debug!(?block, ?result, ?gap.listers, gap.tries, "a repair has ended");
-        self.budget.charge(desk.now, result.unwrap_or(0) / BYTES_PER_MS);
-        let at_once = match result {
-            Err(Missing::Scarce | Missing::Unsaved) => self.at_once + 1,
-            Err(Missing::Busy | Missing::Unavailable) => self.at_once / 2,
+    /// Each of a block's listers in turn, as the first may be a liar.
+    pub fn next_lister(&mut self, block: &BlockId) -> Option<ValidatorIndex> {
+        let listers = &mut self.gaps.get_mut(block)?.listers;
+        let next = *listers.first()?;
+        listers.rotate_left(1);
+        Some(next)
+    }
+
+    /// Adapts the pace to what a try has shown.
+    fn learn(&mut self, desk: &Desk, gap: &Gap, outcome: Outcome) {
+        use Outcome::{Failed, Invented, Restored};
+        if let Restored(bytes) = outcome {
+            self.budget.charge(desk.now, bytes / BYTES_PER_MS);
+        }
+        let at_once = match outcome {
+            Failed(Failure::Scarce | Failure::NotOwed) => self.at_once + 1,
+            Failed(Failure::Busy | Failure::Silence) => self.at_once / 2,
             _ => self.at_once,
         };
         self.at_once = at_once.clamp(*RESTORING.start(), *RESTORING.end());
-        match result {
-            Ok(_) | Err(Missing::Unavailable) if !gap.own => self.inventories.keep_waiting(desk),
-            Err(Missing::Unknown | Missing::Scarce | Missing::Unsaved) => {
+        match outcome {
+            Restored(_) | Failed(Failure::Silence) if !gap.own => {
+                self.inventories.keep_waiting(desk);
+            }
+            Invented | Failed(Failure::Scarce | Failure::NotOwed) => {
                 self.inventories.blame(&gap.listers);
             }
             _ => {}
         }
-        match result {
-            Ok(_) => _ = desk.meters.chunks_restored.inc(),
-            Err(Missing::BadEncoding | Missing::Expired) => self.given_up.insert(block, (), 1),
-            Err(Missing::Unsaved) => self.doubtful.insert(block, (), 1),
-            Err(Missing::Unknown) if gap.tries > 0 && !self.doubtful.contains(&block) => {
-                self.doubtful.insert(block, (), 1);
+    }
+
+    pub fn on_outcome(&mut self, desk: &mut Desk, block: BlockId, outcome: Outcome) {
+        use Outcome::{Failed, Invented, Restored, TooOld};
+        let Some(mut gap) = self.gaps.remove(&block) else { return };
+        tracing::debug!(?block, ?outcome, ?gap.listers, gap.tries, "a repair has ended");
+        self.learn(desk, &gap, outcome);
+        match outcome {
+            Restored(_) => _ = desk.meters.chunks_restored.inc(),
+            TooOld | Failed(Failure::BadEncoding) => self.given_up.insert(block, (), 1),
+            Invented if gap.tries > 0 && !self.put_aside.contains(&block) => {
+                self.put_aside.insert(block, true, 1);
                 self.disbelieve(&gap.listers);
             }
-            Err(Missing::Unknown | Missing::Scarce) if gap.tries + 1 >= TRIES => {
-                self.doubtful.insert(block, (), 1);
+            Invented if gap.tries > 0 => self.put_aside.insert(block, true, 1),
+            Failed(Failure::NotOwed) => self.put_aside.insert(block, true, 1),
+            // No inventory would bring back a gap that this validator found by itself.
+            Failed(Failure::Scarce) if gap.tries + 1 >= TRIES && !gap.own => {
+                self.put_aside.insert(block, false, 1);
                 self.inventories.doubt(&gap.listers);
             }
             // A liar can cause this with large blocks, so it must not make one count as missing.
-            Err(Missing::Busy) if gap.tries == TRIES => {
+            Failed(Failure::Busy) if gap.tries == TRIES => {
                 self.gaps
                     .insert(block, Gap { due_at: desk.now + GRACE_MS, restoring: false, ..gap });
             }
             // Any other failure says nothing about the block, however often it comes.
-            Err(_) => {
+            Invented | Failed(_) => {
                 gap.due_at = desk.now + (500 << gap.tries.min(TRIES - 2));
                 (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
                 self.gaps.insert(block, gap);
@@ -200,10 +239,7 @@ impl Repair {
             } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
                 gap.restoring = true;
                 restoring += 1;
-                // Each lister in turn, as the first may be a liar.
-                let first = gap.listers.len().min(1);
-                gap.listers.rotate_left(first);
-                desk.chore(Chore::Restore(block, gap.listers.last().copied()));
+                desk.chore(Chore::Recall(block));
             } else {
                 return;
             }
@@ -220,6 +256,12 @@ impl Repair {
         let mut listed = BTreeMap::new();
         for &lister in self.gaps.values().flat_map(|gap| &gap.listers) {
             *listed.entry(lister).or_default() += 1;
+        }
+        if !self.intact.get() {
+            self.inventories.read_more(desk);
+            if self.inventories.unsettled(desk) == 0 {
+                desk.chore(Chore::MarkIntact);
+            }
         }
         if self.inventories.on_tick(desk, &listed) {
             self.gaps.values_mut().filter(|gap| !gap.own).for_each(|gap| gap.tries = TRIES);

@@ -1,8 +1,11 @@
 //! Serving: answer peers who want a chunk, a small bundle, a record or an inventory.
 //!
 //! Each peer has a budget for each purpose, so that one kind of request cannot use up another's.
+//! Disk reads go to whoever asks first, but each peer has a few that nobody else can take.
 
 use crate::{
+    absence::Nonce,
+    bucket::Bucket,
     desk::{Chore, Desk, Effect},
     peers::Budget,
     recent::Recent,
@@ -24,23 +27,58 @@ const LEAST_PRICE_US: u64 = 1000;
 /// A whole bundle comes from us alone, so its bytes cost more.
 const WHOLE_BYTES_PER_US: usize = 10;
 const INVENTORY_PRICE_US: u64 = 20_000;
+const LOOKUP_BURST_US: u64 = 4_000_000;
+
+/// Disk reads under way, by the peer that caused them.
+#[derive(Default)]
+struct Reads {
+    by_peer: BTreeMap<ValidatorIndex, usize>,
+    count: usize,
+}
+
+impl Reads {
+    /// Takes one of `most` places that all share, or else one of the peer's own.
+    fn begin(&mut self, desk: &Desk, peer: ValidatorIndex, most: usize) -> bool {
+        let own = self.by_peer.entry(peer).or_default();
+        let has_room = self.count < most || *own < most.div_ceil(desk.committee().size());
+        if has_room {
+            *own += 1;
+            self.count += 1;
+        }
+        has_room
+    }
+
+    fn end(&mut self, peer: ValidatorIndex) {
+        self.by_peer.entry(peer).and_modify(|own| *own -= 1);
+        self.count -= 1;
+    }
+}
 
 pub struct Server {
     answers: Recent<BlockId, Bytes>,
-    /// Who waits for each chunk that is being read.
-    reading: BTreeMap<BlockId, Signers>,
-    other_reads: usize,
+    /// Who caused each read of a chunk, and who waits for it.
+    reading: BTreeMap<BlockId, (ValidatorIndex, Signers)>,
+    chunk_reads: Reads,
+    other_reads: Reads,
+    /// Apart from the budgets for chunks, so that a flood of lookups stops no rebuild.
+    lookups: BTreeMap<ValidatorIndex, Bucket>,
 }
 
 impl Default for Server {
     fn default() -> Self {
-        Self { answers: Recent::new(CACHE_BYTES), reading: BTreeMap::new(), other_reads: 0 }
+        Self {
+            answers: Recent::new(CACHE_BYTES),
+            reading: BTreeMap::new(),
+            chunk_reads: Reads::default(),
+            other_reads: Reads::default(),
+            lookups: BTreeMap::new(),
+        }
     }
 }
 
 impl Server {
     pub fn count(&self) -> usize {
-        self.reading.len() + self.other_reads
+        self.chunk_reads.count + self.other_reads.count
     }
 
     pub fn cache(&mut self, block: BlockId, chunk: Chunk) -> Bytes {
@@ -61,12 +99,12 @@ impl Server {
             Purpose::Approval => Budget::Approval,
             Purpose::Dispute => Budget::Dispute,
             Purpose::Client(_) => Budget::Client,
-            Purpose::Repair => Budget::Repair,
+            Purpose::Repair(_) => Budget::Repair,
         };
         if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
             return desk.meters.dropped("peer_over_budget");
         }
-        if let Purpose::Client(rebuild) = purpose
+        if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
             && (!desk.chunks.contains(&block) || desk.chunks.has_lapsed(&block, &desk.state))
         {
             desk.send(To::One(from), &Message::Released { block, rebuild });
@@ -84,7 +122,7 @@ impl Server {
             desk.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
         } else if !desk.chunks.contains(&block) {
             desk.send(To::One(from), &Message::Lack { block, whole });
-        } else if !self.may_read(desk, &block) {
+        } else if !self.may_read(desk, from, &block) {
             // Silence, because "lack" would tell a client that the block is gone.
             desk.meters.dropped("reads_full");
         } else {
@@ -92,20 +130,23 @@ impl Server {
             desk.peers.charge(from, budget, 10 * LEAST_PRICE_US, desk.now);
             let read = || {
                 desk.chore(Chore::ReadChunk(block));
-                Signers::default()
+                (from, Signers::default())
             };
-            self.reading.entry(block).or_insert_with(read).insert(from);
+            self.reading.entry(block).or_insert_with(read).1.insert(from);
         }
     }
 
     /// The log's state says what is urgent, since a peer can name any purpose.
-    fn may_read(&self, desk: &Desk, block: &BlockId) -> bool {
+    fn may_read(&mut self, desk: &Desk, from: ValidatorIndex, block: &BlockId) -> bool {
         let pending = desk.state.pending_block(block).is_some();
-        self.reading.contains_key(block) || self.reading.len() < MOST_READS << usize::from(pending)
+        self.reading.contains_key(block)
+            || self.chunk_reads.begin(desk, from, MOST_READS << usize::from(pending))
     }
 
     pub fn on_read(&mut self, desk: &mut Desk, block: BlockId, chunk: Option<Chunk>) {
-        let to = To::Some(self.reading.remove(&block).unwrap_or_default().iter().collect());
+        let Some((cause, waiting)) = self.reading.remove(&block) else { return };
+        self.chunk_reads.end(cause);
+        let to = To::Some(waiting.iter().collect());
         match chunk {
             Some(chunk) if desk.state.pending_block(&block).is_some() => {
                 desk.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
@@ -116,32 +157,35 @@ impl Server {
         }
     }
 
-    pub fn on_lookup(&mut self, desk: &mut Desk, from: ValidatorIndex, query: Query) {
-        self.read(desk, from, (Budget::Client, LEAST_PRICE_US), Chore::ReadRecord(from, query));
+    pub fn on_lookup(&mut self, desk: &mut Desk, from: ValidatorIndex, nonce: Nonce, query: Query) {
+        // "Nothing" would say that the proof has expired, when this validator is merely behind.
+        if let Query::Final(chain, number) = &query
+            && desk.state.chain(chain).is_none_or(|chain| chain.finalized.number < *number)
+        {
+            return;
+        }
+        let budget = self.lookups.entry(from).or_default();
+        let is_paid = budget.take(desk.now * 1000, LEAST_PRICE_US, LOOKUP_BURST_US);
+        self.read(desk, from, is_paid, Chore::ReadRecord(from, nonce, query));
     }
 
     pub fn on_ask_inventory(&mut self, desk: &mut Desk, from: ValidatorIndex, before: Option<u64>) {
-        let chore = Chore::ReadInventory(from, before);
-        self.read(desk, from, (Budget::Repair, INVENTORY_PRICE_US), chore);
+        let is_paid = desk.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, desk.now);
+        self.read(desk, from, is_paid, Chore::ReadInventory(from, before));
     }
 
-    fn read(
-        &mut self,
-        desk: &mut Desk,
-        from: ValidatorIndex,
-        (budget, price_us): (Budget, u64),
-        chore: Chore,
-    ) {
-        if self.other_reads < 4 * MOST_READS && desk.peers.spend(from, budget, price_us, desk.now) {
-            self.other_reads += 1;
+    fn read(&mut self, desk: &mut Desk, from: ValidatorIndex, is_paid: bool, chore: Chore) {
+        if !is_paid {
+            desk.meters.dropped("peer_over_budget");
+        } else if self.other_reads.begin(desk, from, 4 * MOST_READS) {
             desk.chore(chore);
         } else {
-            desk.meters.dropped("peer_over_budget");
+            desk.meters.dropped("reads_full");
         }
     }
 
     pub fn on_answer(&mut self, desk: &mut Desk, to: ValidatorIndex, answer: &Message) {
-        self.other_reads -= 1;
+        self.other_reads.end(to);
         desk.send(To::One(to), answer);
     }
 }

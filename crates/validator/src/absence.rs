@@ -1,0 +1,134 @@
+//! The one place that decides between "unknown", "expired" and "try again".
+//!
+//! The stages only report a [`Failure`]. A client may act on "unknown" or "expired", so each needs a
+//! proof that holds whatever a third of the validators say, and however slow the rest are. There are
+//! two such proofs: a ruling that is older than the retention time, and enough [`Denials`].
+
+use crate::{
+    Known, Missing, Stage,
+    archive::ruled_ms,
+    chunks::{life_ms, slack_ms},
+};
+use lattice_protocol::{Committee, Params, Signers, ValidatorIndex};
+
+/// Tells one question from all others, also from those asked before a restart.
+pub type Nonce = u64;
+
+/// Why a lookup or a rebuild brought nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// When it was asked for, the block was not saved, or its time was up. Only [`Denials`] say so.
+    NotOwed,
+    /// Two thirds answered and too few hold it, but the silent ones could make up the difference.
+    Scarce,
+    /// Too few answered.
+    Silence,
+    BadEncoding,
+    Busy,
+}
+
+/// Whether any block that is owed has an honest holder among this many validators. All but
+/// `data_chunks` may be liars, or may never have had a chunk (R3).
+pub fn includes_a_holder(committee: Committee, validators: usize) -> bool {
+    validators > committee.size() - committee.data_chunks()
+}
+
+/// Those who have answered one question with "I lack my chunk, or its time is up".
+pub struct Denials {
+    nonce: Nonce,
+    deniers: Signers,
+}
+
+impl Denials {
+    pub fn new(nonce: Nonce) -> Self {
+        Self { nonce, deniers: Signers::default() }
+    }
+
+    /// An answer to an earlier question does not count: it may be from before the block was saved.
+    pub fn add(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        if nonce == self.nonce {
+            self.deniers.insert(from);
+        }
+    }
+
+    pub fn suffice(&self, committee: Committee) -> bool {
+        includes_a_holder(committee, self.deniers.len())
+    }
+
+    /// What a search that has brought nothing shows, when `answers` validators have answered it.
+    pub fn failure(&self, committee: Committee, answers: usize) -> Failure {
+        if self.suffice(committee) {
+            Failure::NotOwed
+        } else if answers >= committee.two_thirds() {
+            Failure::Scarce
+        } else {
+            Failure::Silence
+        }
+    }
+}
+
+/// The answer when a block was looked up by its id, and not found.
+pub fn of_block(failure: Failure) -> Missing {
+    match failure {
+        Failure::NotOwed => Missing::Unknown,
+        Failure::Scarce | Failure::Silence => Missing::Unavailable,
+        Failure::BadEncoding => Missing::BadEncoding,
+        Failure::Busy => Missing::Busy,
+    }
+}
+
+/// The answer for a number at which the chain has no final block. Numbers start at one.
+pub fn of_number(number: u64) -> Missing {
+    if number == 0 { Missing::Unknown } else { Missing::Unavailable }
+}
+
+/// The answer when the proof of a final block was not found. It was filed once.
+pub fn of_final_block(failure: Failure) -> Missing {
+    if failure == Failure::NotOwed { Missing::Expired } else { of_block(failure) }
+}
+
+/// How far a known block is through its retention time.
+pub struct Retention<'a> {
+    pub known: &'a Known,
+    pub params: &'a Params,
+    /// No later than log time, so that a fast clock ends nothing.
+    pub now_ms: u64,
+}
+
+impl Retention<'_> {
+    fn was_ruled_before(&self, age_ms: u64) -> bool {
+        self.known.proof.as_ref().is_some_and(|proof| ruled_ms(proof) + age_ms < self.now_ms)
+    }
+
+    fn is_over(&self) -> bool {
+        self.was_ruled_before(self.params.retention_ms)
+    }
+
+    /// Refuses a block whose chunks are due for deletion everywhere, so that nobody is asked.
+    pub fn check(&self) -> Result<(), Missing> {
+        if self.was_ruled_before(life_ms(self.params)) { Err(Missing::Expired) } else { Ok(()) }
+    }
+
+    /// Whether the promise to keep the block may still hold.
+    pub fn is_worth_restoring(&self) -> bool {
+        let due_to_go = |until_ms| until_ms < self.now_ms + slack_ms(self.params);
+        !self.is_over() && !self.known.kept_until_ms.is_some_and(due_to_go)
+    }
+
+    /// Whether the log holds its saved certificate, so that enough holders will answer in the end.
+    pub fn is_certainly_owed(&self) -> bool {
+        self.known.stage >= Stage::Included && !self.is_over()
+    }
+
+    /// The answer when its rebuild has failed. That this validator's own chunk has `lapsed` proves
+    /// nothing alone, as the others may have been sent the block again.
+    pub fn of_bundle(&self, failure: Failure, lapsed: bool) -> Missing {
+        match failure {
+            Failure::BadEncoding | Failure::Busy => of_block(failure),
+            _ if self.is_over() => Missing::Expired,
+            _ if self.is_certainly_owed() => Missing::Unavailable,
+            Failure::NotOwed if lapsed => Missing::Expired,
+            _ => of_block(failure),
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Whether this disk still has every chunk that the validator signed a receipt for.
+//!
+//! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear for
+//! every restart. So a mark on the disk says that it is not needed. An empty disk has no mark, and a
+//! restart in the middle of repair finds none.
+
+use crate::{Error, chunks::read};
+use lattice_protocol::encode;
+use lattice_store::{Key, Shelf};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+const KEY: Key = [0; 32];
+
+#[derive(Clone)]
+pub struct Intact {
+    shelf: Shelf,
+    is_set: Arc<AtomicBool>,
+}
+
+impl Intact {
+    pub async fn load(shelf: Shelf) -> Self {
+        let is_set = shelf.damage_at_open() == 0 && read(&shelf, KEY).await == Some(true);
+        Self { shelf, is_set: Arc::new(is_set.into()) }
+    }
+
+    pub fn get(&self) -> bool {
+        self.is_set.load(Ordering::Relaxed)
+    }
+
+    pub async fn set(&self, intact: bool) -> Result<(), Error> {
+        if self.is_set.swap(intact, Ordering::Relaxed) != intact {
+            self.shelf.put(KEY, encode(&intact).into(), 0).await?;
+        }
+        Ok(())
+    }
+}
