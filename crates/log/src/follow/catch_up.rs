@@ -195,8 +195,10 @@ impl<E: Runtime> Follower<E> {
             if height > self.tree.tip.height() {
                 self.tree.insert(block).seal = Some(seal);
             } else if !archive.has_seal(height) || !archive.has_block(block.digest) {
-                let sealed = SealedBlock { seal, block: block.bytes };
+                let (digest, sealed) = (block.digest, SealedBlock { seal, block: block.bytes });
                 self.jobs.push(Box::pin(async move {
+                    // A damaged seal may hide a damaged block, and only a read finds that out.
+                    archive.block(digest).await;
                     archive.put_sealed(&sealed).await.map_or_else(Done::Failed, |()| Done::Nothing)
                 }));
             }
