@@ -65,6 +65,21 @@ fn a_drill_keeps_every_promise_and_fails_on_an_expectation_alone() {
     }
     // Of seven validators, three must approve.
     assert!(report["checks_per_block"]["mean"].as_f64() >= Some(3.0), "{report:#}");
+    let amount = |list: &str, name: &str, unit: &str| {
+        let mut flows = report["traffic"][list].as_array().unwrap().iter();
+        flows.find(|flow| flow["name"] == name).and_then(|flow| flow[unit].as_u64())
+    };
+    // The first block at least was saved in time, which takes a chunk for four other validators.
+    assert!(amount("messages", "bulk/spread", "count") >= Some(4), "{report:#}");
+    for (list, name) in [("lanes", "duty"), ("messages", "engine/vote"), ("messages", "log/block")]
+    {
+        assert!(amount(list, name, "bytes") > amount(list, name, "count"), "{report:#}");
+    }
+    assert!(amount("entries", "candidate", "count") >= Some(1), "{report:#}");
+    assert_eq!(report["traffic"]["relay_entries"]["candidate"]["count"], 6);
+    assert!(report["relay_block_bytes"]["max"].as_u64() > Some(500), "{report:#}");
+    let accepted_s = report["accepted_s"]["max"].as_f64();
+    assert!(accepted_s > Some(0.0) && accepted_s <= report["wait_s"]["max"].as_f64(), "{report:#}");
 }
 
 #[test]

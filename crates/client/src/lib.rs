@@ -24,13 +24,19 @@ pub use problem::{Code, Problem};
 pub use remote::Error;
 pub use rules::{Ran, RunError, Runner};
 
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use lattice_protocol::Roster;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer.
-const IDLE_CONNECTIONS: usize = 3;
-const IDLE_TIME: Duration = Duration::from_secs(10);
+pub const IDLE_CONNECTIONS: usize = 3;
+pub const IDLE_TIME: Duration = Duration::from_secs(10);
+
+/// A pool of connections. It sends a request, within the request's own time limit.
+pub type Carrier = Arc<
+    dyn Fn(reqwest::Request) -> BoxFuture<'static, Result<reqwest::Response, Error>> + Send + Sync,
+>;
 
 /// A connection to one network. Clones share connections, and what they have learned.
 #[derive(Clone)]
@@ -38,10 +44,12 @@ pub struct Client(Arc<Shared>, canvass::Care);
 
 struct Shared {
     roster: Arc<Roster>,
+    /// It only builds requests.
     http: reqwest::Client,
+    reads: Carrier,
     /// Hand-ins have connections of their own. One that has carried a bundle is several round trips
     /// faster than a new one, so no other request may have borrowed it.
-    uploads: reqwest::Client,
+    uploads: Carrier,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -51,33 +59,20 @@ struct Shared {
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self::with_proxy(roster, None)
+        Self::over(roster, || {
+            let pool = http();
+            Arc::new(move |request| pool.execute(request).map_err(Error::from).boxed())
+        })
     }
 
-    /// Reaches them through the HTTP proxy at `url`.
-    pub fn through(roster: Arc<Roster>, url: &str) -> Result<Self, Error> {
-        Ok(Self::with_proxy(roster, Some(reqwest::Proxy::http(url)?)))
-    }
-
-    fn with_proxy(roster: Arc<Roster>, proxy: Option<reqwest::Proxy>) -> Self {
-        let http = || {
-            let mut builder = reqwest::Client::builder().no_proxy();
-            if let Some(proxy) = &proxy {
-                builder = builder.proxy(proxy.clone());
-            }
-            builder
-                .redirect(reqwest::redirect::Policy::none())
-                .tcp_nodelay(true)
-                .pool_max_idle_per_host(IDLE_CONNECTIONS)
-                .pool_idle_timeout(IDLE_TIME)
-                .build()
-                .expect("these settings need nothing from the machine")
-        };
+    /// As [`Self::new`], over pools of connections that `pool` makes.
+    pub fn over(roster: Arc<Roster>, pool: impl Fn() -> Carrier) -> Self {
         let shared = Shared {
             peers: Mutex::new(peers::Peers::new(roster.committee())),
             roster,
             http: http(),
-            uploads: http(),
+            reads: pool(),
+            uploads: pool(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
             runner: Runner::default(),
@@ -88,6 +83,17 @@ impl Client {
     pub fn roster(&self) -> &Arc<Roster> {
         &self.0.roster
     }
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .tcp_nodelay(true)
+        .pool_max_idle_per_host(IDLE_CONNECTIONS)
+        .pool_idle_timeout(IDLE_TIME)
+        .build()
+        .expect("these settings need nothing from the machine")
 }
 
 /// Runs CPU or disk work off the async threads.

@@ -1,7 +1,7 @@
 //! Requests to one validator. Nothing that they return has been verified.
 
 use crate::{
-    Client, Code, Problem,
+    Carrier, Client, Code, Problem,
     wire::{HandInStep, NodeStatus, SIGNED_HEADER},
 };
 use bytes::{Bytes, BytesMut};
@@ -74,9 +74,8 @@ impl Client {
 
     /// Opens the connection that a hand-in to `backer` will use.
     pub(crate) async fn open_upload(&self, backer: ValidatorIndex) {
-        if let Ok(response) =
-            self.0.uploads.get(self.url(backer, "/healthz")).timeout(QUICK).send().await
-        {
+        let request = self.request(Method::GET, backer, "/healthz").timeout(QUICK);
+        if let Ok(response) = carry(&self.0.uploads, request).await {
             let _ = read(response, MAX_LINE_BYTES).await;
         }
     }
@@ -87,8 +86,17 @@ impl Client {
         to: ValidatorIndex,
         request: RequestBuilder,
     ) -> Result<Response, Error> {
+        self.send_over(&self.0.reads, to, request).await
+    }
+
+    async fn send_over(
+        &self,
+        pool: &Carrier,
+        to: ValidatorIndex,
+        request: RequestBuilder,
+    ) -> Result<Response, Error> {
         let answer = async {
-            let response = request.send().await?;
+            let response = carry(pool, request).await?;
             if response.status().is_success() {
                 return Ok(response);
             }
@@ -192,14 +200,12 @@ impl Client {
         let backers: Vec<_> = backers.iter().map(ToString::to_string).collect();
         let accepted = watch::Sender::new(false);
         let request = self
-            .0
-            .uploads
-            .post(self.url(to, &format!("/v1/hand-in?backers={}", backers.join(","))))
+            .request(Method::POST, to, &format!("/v1/hand-in?backers={}", backers.join(",")))
             .header(SIGNED_HEADER, hex::encode(encode(header)))
             .header(header::CONTENT_LENGTH, upload.bundle.len())
             .body(upload.body(accepted.subscribe()))
             .timeout(HAND_IN_TIME);
-        let mut response = unless_silent(self.send(to, request)).await??;
+        let mut response = unless_silent(self.send_over(&self.0.uploads, to, request)).await??;
         accepted.send_replace(true);
         self.0.peers.lock().handed(to);
         let mut buffer = BytesMut::new();
@@ -223,6 +229,10 @@ impl Client {
             }
         }
     }
+}
+
+async fn carry(pool: &Carrier, request: RequestBuilder) -> Result<Response, Error> {
+    pool(request.build()?).await
 }
 
 async fn unless_silent<T>(answer: impl Future<Output = T>) -> Result<T, Error> {

@@ -7,7 +7,7 @@ use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -30,6 +30,10 @@ pub struct Record {
     /// By serial, how many of this host's honest validators began to check that block.
     pub checks: Vec<u16>,
     pub costs: Vec<Cost>,
+    /// How much each counter in the metrics of this host's honest validators grew, in all.
+    pub counters: BTreeMap<String, u64>,
+    /// Requests after which a producer gave up its connection, for want of open files.
+    pub rationed_requests: u64,
     /// One sample for each second.
     pub load: Vec<Load>,
     /// Honest validators that stopped by themselves, and whatever kept the drill from its plan.
@@ -74,6 +78,8 @@ pub struct Sent {
     pub due_ms: u64,
     /// When it was encoded and signed.
     pub ready_ms: u64,
+    /// When a backer agreed to take it, and did not go back on that.
+    pub accepted_ms: Option<u64>,
     /// When the producer held its saved certificate.
     pub saved_ms: Option<u64>,
     /// When the producer had verified its finality proof.
@@ -112,6 +118,10 @@ pub struct Fetch {
 pub struct LogFacts {
     /// Of the relay headers from height 1 on.
     pub digests: Vec<Digest>,
+    /// The log time and the encoded size of each of those relay blocks.
+    pub sizes: Vec<(u64, u64)>,
+    /// What they hold, by kind of entry.
+    pub entries: BTreeMap<String, Amount>,
     /// The blocks of this host's chains, in the order of their inclusion.
     pub blocks: Vec<Included>,
     pub disabled: Vec<ValidatorIndex>,
@@ -119,6 +129,12 @@ pub struct LogFacts {
     pub losers: BTreeSet<ValidatorIndex>,
     /// Seals, signatures and commitments that did not hold.
     pub defects: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Amount {
+    pub count: u64,
+    pub bytes: u64,
 }
 
 /// One inclusion of a block, with the evidence that the log held for it when it ended.

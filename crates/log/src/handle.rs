@@ -10,7 +10,7 @@ use crate::{
 };
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{Counter, Gauge, MetricsExt},
+    telemetry::metrics::{Counter, CounterFamily, Gauge, MetricsExt},
 };
 use lattice_host::{Lane, Links, To, Workers};
 use lattice_protocol::{Entry, RelayBlock, RelayHeader, Roster, Seal, ValidatorIndex, decode};
@@ -30,6 +30,8 @@ pub struct Counters {
     pub jumps: Counter,
     pub root_mismatches: Counter,
     pub stretch: Gauge,
+    pub sent_entries: CounterFamily<[(&'static str, &'static str); 1]>,
+    pub sent_entry_bytes: CounterFamily<[(&'static str, &'static str); 1]>,
 }
 
 pub struct Shared {
@@ -64,6 +66,8 @@ impl Shared {
                 "root_mismatches",
                 "Relay blocks whose state or rulings root differs from ours",
             ),
+            sent_entries: context.family("sent_entry_messages", "Entries sent to leaders"),
+            sent_entry_bytes: context.family("sent_entry_bytes", "Their bytes"),
             stretch: context
                 .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
         };
@@ -77,6 +81,16 @@ impl Shared {
     }
 
     pub fn send_log(&self, to: To, message: &LogMessage) {
+        if let LogMessage::Entries(entries) = message {
+            for entry in entries {
+                let (kind, bytes) = ([("kind", entry.into())], borsh::object_length(entry));
+                self.counters.sent_entries.get_or_create(&kind).inc();
+                self.counters
+                    .sent_entry_bytes
+                    .get_or_create(&kind)
+                    .inc_by(bytes.unwrap_or(0) as u64);
+            }
+        }
         self.links.send(to, Lane::Log, message.encode());
     }
 }

@@ -15,7 +15,8 @@ pub type EngineVote = Vote<EngineScheme, EngineDigest>;
 pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
 
 /// A message on [`Lane::Engine`](lattice_host::Lane::Engine).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum EngineMessage {
     /// The sender's own [`EngineVote`]. With `again` it has waited in vain for the certificate.
     Vote { vote: Bytes, again: bool },
@@ -43,7 +44,8 @@ pub struct Shown {
 }
 
 /// A message on [`Lane::Log`](lattice_host::Lane::Log).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum LogMessage {
     /// For a coming leader's pool.
     Entries(Vec<Entry>),

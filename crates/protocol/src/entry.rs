@@ -19,6 +19,8 @@ pub struct Candidate {
 /// One fact on the log. Each carries its own proof, so anyone may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Entry {
     Order(Box<SignedOrder>),
     Book(Box<Signed<Book>>),

@@ -29,6 +29,7 @@ mod scheduler;
 mod stages;
 mod start;
 mod throttle;
+mod traffic;
 mod types;
 mod whole;
 pub mod wire;

@@ -94,6 +94,7 @@ pub async fn start<E: Runtime>(
     let Config { roster, keys, network, workers, judge } = config;
     let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
     let me = identify(&roster, &keys)?;
+    let links = crate::traffic::counted(&context, links, roster.committee().size());
     let params = roster.params();
     let chunks = open(&context, "chunks", format::CHUNKS, SEGMENT_BYTES, &roster).await?;
     let intact = open_intact(&context).await?;

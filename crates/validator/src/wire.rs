@@ -45,7 +45,8 @@ pub struct Spread {
     pub chunk: Chunk,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum Message {
     Spread(Box<Spread>),
     /// Asks a holder to sign again, for another period.

@@ -49,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         let state = Cell::new("with its backers");
         let delivery = client.deliver(&draft, |progress| match progress {
+            Progress::Accepted(_) => {}
             Progress::Saved(_) => state.set("saved, and waits for the log"),
             Progress::Included => state.set("included, and waits for approvals"),
         });

@@ -20,7 +20,7 @@ use lattice_protocol::{
 };
 use lineage::{Fate, Own};
 use plan::{NUDGED, Patience, Plan, Step};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
 /// How often timers are looked at: less often as a delivery ages, for an outage leaves hundreds.
@@ -35,6 +35,9 @@ const SLOW_FOR: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Progress {
+    /// When a backer that did not turn it down later first agreed to take it. That is only known
+    /// once the block is saved, so it is reported just before.
+    Accepted(Instant),
     /// Verified: the bundle can be rebuilt whatever happens to a third of the validators.
     Saved(Candidate),
     /// Two validators say so. It is not reported for a block that was not seen saved.
@@ -133,6 +136,8 @@ struct Delivery<'a> {
     /// When it was first handed in, and when it could first have been included.
     handed_at: Option<Instant>,
     includable_at: Option<Instant>,
+    /// When each backer that is still at work first answered.
+    accepted_at: BTreeMap<ValidatorIndex, Instant>,
     included: bool,
     chain_unknown: bool,
     watching: bool,
@@ -160,6 +165,7 @@ impl<'a> Delivery<'a> {
             candidate: None,
             handed_at: None,
             includable_at: None,
+            accepted_at: BTreeMap::new(),
             included: false,
             chain_unknown: false,
             watching: false,
@@ -178,7 +184,13 @@ impl<'a> Delivery<'a> {
                 biased;
                 Some(event) = this.tasks.next() => match event {
                     Event::Ended(ending) => return *ending,
-                    event => this.handle(event, &on_progress)?,
+                    event => {
+                        // What a backer said before its answer must be noted before it.
+                        while let Ok(hint) = hinted.try_recv() {
+                            this.note(hint);
+                        }
+                        this.handle(event, &on_progress)?;
+                    }
                 },
                 Some(hint) = hinted.recv() => this.note(hint),
                 _ = parent.changed() => {}
@@ -192,7 +204,10 @@ impl<'a> Delivery<'a> {
 
     fn note(&mut self, hint: Hint) {
         match hint {
-            Hint::Heard(backer) => self.plan.heard(backer, self.start.elapsed()),
+            Hint::Heard(backer) => {
+                self.accepted_at.entry(backer).or_insert_with(Instant::now);
+                self.plan.heard(backer, self.start.elapsed());
+            }
             Hint::Included(witness) => self.plan.included(witness),
         }
     }
@@ -270,6 +285,8 @@ impl<'a> Delivery<'a> {
         let took = self.handed_at.map_or(now, |at| at.elapsed()).div_f64(weight(self.draft));
         self.client.with_times(&candidate.header.body.chain, |times| times.saving.add(took));
         self.own.reach(Fate::Saved);
+        let accepted_at = self.accepted_at.values().min().copied().or(self.handed_at);
+        report(Progress::Accepted(accepted_at.unwrap_or(self.start)));
         report(Progress::Saved(candidate));
     }
 
@@ -280,6 +297,7 @@ impl<'a> Delivery<'a> {
             Error::Problem(problem) => problem.retry_after(),
             _ => None,
         };
+        self.accepted_at.remove(&backer);
         self.plan.failed(backer, error.code(), retry_after, now);
         match (error, error.code()) {
             (Error::Unreachable(_), _) => client.0.peers.lock().down(backer),

@@ -27,6 +27,7 @@ impl Gateway {
             None => self.insist(header.clone(), |disk, header| disk.load(header)).await,
         };
         let ending = self.client.deliver(&draft, |progress| match progress {
+            Progress::Accepted(_) => {}
             Progress::Saved(_) => self.reach(&header, Stage::Saved),
             Progress::Included => self.reach(&header, Stage::Included),
         });

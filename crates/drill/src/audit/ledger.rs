@@ -7,6 +7,7 @@ use crate::record::{DisputeFacts, Included, LogFacts};
 use lattice_protocol::{
     Approval, Beacon, Book, Candidate, ChainName, Claim, Digest, Entry, Level, Order, PublicKey,
     RelayBlock, RelayHeader, Roster, RulingKind, Seal, Serial, Tip, ValidatorIndex, Verdict, Votes,
+    encode,
 };
 use lattice_relay::{Rejection, Ruled, State};
 use std::{
@@ -101,6 +102,7 @@ impl Ledger {
         applied.ruled.iter().for_each(|ruled| self.rule(header, ruled));
         self.state = applied.state;
         self.facts.digests.push(header.digest());
+        self.weigh(block);
         let validators = || self.roster.committee().indices();
         self.facts.disabled = validators().filter(|&v| self.state.is_disabled(v)).collect();
         if self.booked_ms.is_none() && validators().all(|v| self.books.contains_key(&(v, 0))) {
@@ -110,6 +112,15 @@ impl Ledger {
     }
 
     /// An entry that does not hold up counts for nothing.
+    fn weigh(&mut self, block: &RelayBlock) {
+        self.facts.sizes.push((block.header.time_ms, encode(block).len() as u64));
+        for entry in &block.entries {
+            let amount = self.facts.entries.entry(<&str>::from(entry).to_owned()).or_default();
+            amount.count += 1;
+            amount.bytes += encode(entry).len() as u64;
+        }
+    }
+
     fn enter(&mut self, header: &RelayHeader, entry: &Entry) {
         let roster = &self.roster;
         match entry {

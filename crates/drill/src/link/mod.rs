@@ -6,10 +6,10 @@
 //! processes, so this works on top of real links as well. `journal/emulated-links.md` compares it
 //! with a link that the kernel shapes.
 
-mod proxy;
+mod http;
 mod stream;
 
-pub use proxy::Proxy;
+pub(crate) use http::rationed_requests;
 pub use stream::Shaped;
 
 use crate::scenario::Links;

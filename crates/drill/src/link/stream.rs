@@ -16,7 +16,7 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, SemaphorePermit, mpsc},
     task::AbortHandle,
     time::{Instant, Sleep, sleep_until},
 };
@@ -42,6 +42,8 @@ pub struct Shaped {
     /// Bounds `arrivals`, in bytes.
     window: Arc<Semaphore>,
     receiver: AbortHandle,
+    /// A producer's share of the drill's open files.
+    pub(super) file: Option<SemaphorePermit<'static>>,
 }
 
 impl Shaped {
@@ -59,6 +61,7 @@ impl Shaped {
             next: None,
             arrival: Alarm::default(),
             window,
+            file: None,
             receiver: receiver.abort_handle(),
         }
     }

@@ -13,8 +13,8 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Each validator has a connection to every other. Children inherit the limit.
-pub fn raise_file_limit() {
+/// Each validator has a connection to every other. Children inherit the limit, which is returned.
+pub fn raise_file_limit() -> usize {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: both calls touch only `limit`, which outlives them.
     unsafe {
@@ -23,6 +23,7 @@ pub fn raise_file_limit() {
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }
+    limit.rlim_cur.clamp(256, 1 << 20) as usize
 }
 
 pub fn thread_cpu_time() -> Duration {

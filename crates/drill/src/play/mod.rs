@@ -1,6 +1,7 @@
 //! Plays one host's share of a scenario on real processes, and records what happened.
 
 mod clock;
+mod counters;
 mod faults;
 mod follow;
 mod hosts;
@@ -123,8 +124,11 @@ impl Run {
             self.chores.spawn(strangers::harass(stage.clone(), strangers));
         }
         let mut inspector = Inspector::new(&stage.net);
-        let ((costs, load), ended_ms) = tokio::select! {
-            played = async { tokio::join!(measure(&stage, meter), produce(&stage)) } => played,
+        let play = async {
+            tokio::join!(measure(&stage, meter), counters::count(&stage), produce(&stage))
+        };
+        let ((costs, load), counters, ended_ms) = tokio::select! {
+            played = play => played,
             () = inspector.patrol(&stage.net) => unreachable!("a patrol has no end"),
         };
 
@@ -150,6 +154,8 @@ impl Run {
             testimony,
             checks,
             costs,
+            counters,
+            rationed_requests: crate::link::rationed_requests(),
             load,
             mishaps: self.net.mishaps.lock().clone(),
         })

@@ -52,6 +52,11 @@ impl Probe {
         Ok(self.0.get(by, &format!("/v1/checks?from={from}")).await?)
     }
 
+    pub async fn metrics(&self, of: ValidatorIndex) -> Result<String> {
+        let text = self.0.get_bytes(of, "/metrics", MAX_BUNDLE_BYTES as usize, BUNDLE_TIME).await?;
+        Ok(String::from_utf8_lossy(&text).into_owned())
+    }
+
     pub async fn bundle(&self, from: ValidatorIndex, id: BlockId) -> Result<Bytes> {
         let path = format!("/v1/blocks/{id}/bundle");
         Ok(self.0.get_bytes(from, &path, MAX_BUNDLE_BYTES as usize, BUNDLE_TIME).await?)

@@ -8,7 +8,7 @@ mod toy;
 pub use toy::Toy;
 
 use crate::{
-    link::{Link, Proxy},
+    link::Link,
     plan::{ChainPlan, Turn},
     play::{Stage, blocking},
     record::{Flaw, Sent},
@@ -30,9 +30,10 @@ struct Producer {
 /// Produces one chain's blocks. An honest producer returns once all of them are final.
 pub async fn run(stage: Arc<Stage>, index: usize) {
     let rules = stage.net.roster.genesis().chains[index].rules.hash();
-    let (client, _proxy) = match connect(&stage).await {
-        Ok(connected) => connected,
-        Err(error) => return stage.net.mishap(format!("a producer has no link: {error}")),
+    let roster = stage.net.roster.clone();
+    let client = match stage.net.plan.links.map(Link::new) {
+        Some(link) => Client::over(roster, || link.carrier()),
+        None => Client::new(roster),
     };
     let producer = Producer { stage, index, rules, client };
     if producer.plan().is_honest() {
@@ -40,14 +41,6 @@ pub async fn run(stage: Arc<Stage>, index: usize) {
     } else {
         malicious::run(producer).await;
     }
-}
-
-/// A client, and the link that it sits behind if the scenario has links.
-async fn connect(stage: &Stage) -> anyhow::Result<(Client, Option<Proxy>)> {
-    let roster = stage.net.roster.clone();
-    let Some(links) = stage.net.plan.links else { return Ok((Client::new(roster), None)) };
-    let proxy = Proxy::start(Link::new(links)).await?;
-    Ok((Client::through(roster, &proxy.url)?, Some(proxy)))
 }
 
 impl Producer {
@@ -93,6 +86,7 @@ impl Producer {
             flaw,
             due_ms,
             ready_ms: self.stage.clock.now_ms(),
+            accepted_ms: None,
             saved_ms: None,
             final_ms: None,
             fetch: None,
@@ -110,9 +104,14 @@ impl Producer {
     async fn deliver(&self, draft: &Draft) -> Result<(), Undelivered> {
         let id = draft.header.body.id();
         let progress = |progress| {
-            if let Progress::Saved(_) = progress {
-                self.update(id, |sent, now_ms| _ = sent.saved_ms.get_or_insert(now_ms));
-            }
+            self.update(id, |sent, now_ms| match progress {
+                Progress::Accepted(at) => {
+                    let ago_ms = at.elapsed().as_millis() as u64;
+                    sent.accepted_ms.get_or_insert(now_ms.saturating_sub(ago_ms));
+                }
+                Progress::Saved(_) => _ = sent.saved_ms.get_or_insert(now_ms),
+                Progress::Included => {}
+            });
         };
         let proof = self.client.deliver(draft, progress).await.inspect_err(|undelivered| {
             self.update(id, |sent, _| sent.refusal = Some(undelivered.to_string()));

@@ -4,9 +4,11 @@ mod page;
 mod plot;
 mod score;
 mod summary;
+mod traffic;
 
 pub use page::page;
 pub use plot::plot;
+pub use traffic::{Flow, Traffic};
 
 use crate::record::Settings;
 use serde::{Serialize, Serializer};
@@ -28,6 +30,8 @@ pub struct Report {
     pub scored_from_s: Figure,
     pub blocks: Blocks,
     pub wait_s: Waits,
+    /// From a block's acceptance by a backer until its proof.
+    pub accepted_s: Tail,
     /// The wait, from one stage to the next.
     pub stages_s: Vec<Stage>,
     /// The longest recovery from a fault that was undone.
@@ -39,6 +43,11 @@ pub struct Report {
     pub disputes: Disputes,
     pub punished: Punished,
     pub witnessed: Witnessed,
+    /// Of the final relay blocks that were proposed during the scenario's duration.
+    pub relay_block_bytes: Sizes,
+    /// Changes of the validator set that took effect.
+    pub epochs: usize,
+    pub traffic: Traffic,
     pub cores: Spread,
     pub rss_mb: Spread,
     pub mbit_s_out: Spread,
@@ -86,6 +95,21 @@ pub struct Stage {
     pub until: &'static str,
     #[serde(flatten)]
     pub took: Percentiles,
+    /// The mean over the slowest 1% of the final blocks. Unlike percentiles, these add up.
+    pub slowest: Figure,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Tail {
+    pub p99: Figure,
+    pub max: Figure,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Sizes {
+    pub p50: u64,
+    pub max: u64,
+    pub count: usize,
 }
 
 #[derive(Clone, Debug, Serialize)]

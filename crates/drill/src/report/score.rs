@@ -1,7 +1,8 @@
 //! How a run is scored.
 
 use super::{
-    Blocks, Disputes, Figure, Percentiles, Punished, Report, Spread, Stage, Waits, Witnessed,
+    Blocks, Disputes, Figure, Percentiles, Punished, Report, Sizes, Spread, Stage, Tail, Traffic,
+    Waits, Witnessed,
 };
 use crate::{
     audit::{Evidence, MAX_LAG_MS, Wait},
@@ -33,6 +34,7 @@ impl Report {
             scored_from_s: Figure(seconds(Some(from_ms))),
             blocks: blocks(evidence, &all),
             wait_s: waits(&all, &scored),
+            accepted_s: accepted(&all, &scored),
             stages_s: stages(evidence, &scored),
             recover_s: recovery(evidence, &all),
             fetch_s: percentiles(fetches.map(|fetch| seconds(fetch.took_ms))),
@@ -41,6 +43,10 @@ impl Report {
             disputes: disputes(evidence),
             punished: Punished { malicious, honest },
             witnessed: witnessed(evidence),
+            relay_block_bytes: relay_block_bytes(evidence),
+            // The validator set cannot change yet.
+            epochs: 0,
+            traffic: Traffic::new(evidence),
             cores: per_second(|cost| cost.cpu_s),
             rss_mb: Spread {
                 mean: spread(costs().map(|cost| cost.rss_mb_mean)).mean,
@@ -59,7 +65,12 @@ impl Report {
     fn blind_spots(&self, evidence: &Evidence, scored: &[Wait]) -> Vec<String> {
         let (expect, ended_ms) = (&evidence.first().scenario.expect, evidence.ended_ms());
         let short: usize = evidence.records.iter().map(|r| r.testimony.short_tapes).sum();
+        let rationed: u64 = evidence.records.iter().map(|r| r.rationed_requests).sum();
         let spots = [
+            (
+                rationed > 0,
+                format!("exact waits: {rationed} connections closed early for want of files"),
+            ),
             (
                 !evidence.plan.owes_bundles(ended_ms),
                 "that saved blocks come back: more than a third were faulty".into(),
@@ -142,6 +153,26 @@ fn waits(all: &[Wait], scored: &[Wait]) -> Waits {
     Waits { p50, p99, max: spread(all.iter().map(Wait::seconds)).max, worst_chain_p99: worst }
 }
 
+/// A final block whose acceptance its producer missed counts from when it was ready to hand in.
+fn accepted(all: &[Wait], scored: &[Wait]) -> Tail {
+    let took = |wait: &Wait| {
+        let sent = wait.sent?;
+        let from_ms = sent.accepted_ms.or(sent.final_ms.and(Some(sent.ready_ms)))?;
+        Some(seconds(sent.final_ms.map(|final_ms| final_ms.saturating_sub(from_ms))))
+    };
+    let p99 = percentiles(scored.iter().filter_map(took)).p99;
+    Tail { p99, max: spread(all.iter().filter_map(took)).max }
+}
+
+fn relay_block_bytes(evidence: &Evidence) -> Sizes {
+    let record = evidence.first();
+    let during = record.started_ms..record.started_ms + evidence.plan.duration_ms;
+    let blocks = record.log.sizes.iter().filter(|(time_ms, _)| during.contains(time_ms));
+    let sizes = blocks.map(|&(_, bytes)| bytes);
+    let Percentiles { p50, count, .. } = percentiles(sizes.clone().map(|bytes| bytes as f64));
+    Sizes { p50: p50.0 as u64, max: sizes.max().unwrap_or(0), count }
+}
+
 fn stages(evidence: &Evidence, scored: &[Wait]) -> Vec<Stage> {
     let on_log: BTreeMap<_, _> = evidence.blocks().map(|b| (b.header.id(), b)).collect();
     let steps = |wait: &Wait| {
@@ -159,9 +190,14 @@ fn stages(evidence: &Evidence, scored: &[Wait]) -> Vec<Stage> {
             seconds(Some(took))
         }))
     };
-    let steps: Vec<_> = scored.iter().filter_map(steps).collect();
-    let stage =
-        |(i, until)| Stage { until, took: percentiles(steps.iter().map(|s: &[_; 7]| s[i])) };
+    let mut steps: Vec<[f64; 7]> = scored.iter().filter_map(steps).collect();
+    steps.sort_by(|a, b| b.iter().sum::<f64>().total_cmp(&a.iter().sum()));
+    let slowest = &steps[..steps.len().div_ceil(100)];
+    let stage = |(i, until): (usize, _)| Stage {
+        until,
+        took: percentiles(steps.iter().map(|took| took[i])),
+        slowest: spread(slowest.iter().map(|took| took[i])).mean,
+    };
     STAGES.into_iter().enumerate().map(stage).collect()
 }
 

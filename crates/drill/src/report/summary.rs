@@ -1,7 +1,10 @@
 //! A report for the terminal.
 
-use super::{Figure, Report};
+use super::{Figure, Flow, Report};
 use std::fmt;
+
+/// The kinds of message that the summary names. The JSON has all.
+const LARGEST_FLOWS: usize = 6;
 
 impl fmt::Display for Figure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -25,7 +28,8 @@ impl fmt::Display for Report {
             settings.pace_ms,
             settings.checkers
         )?;
-        for (label, text) in self.progress_rows().into_iter().chain(self.audit_rows()) {
+        let rows = [self.progress_rows(), self.audit_rows(), self.traffic_rows()];
+        for (label, text) in rows.into_iter().flatten() {
             writeln!(f, "  {label:<10}{text}")?;
         }
         for spot in &self.unchecked {
@@ -45,6 +49,9 @@ impl Report {
         let stages: Vec<_> = stages
             .map(|stage| format!("{} {}/{}", stage.until, stage.took.p50, stage.took.p99))
             .collect();
+        let slowest =
+            self.stages_s.iter().map(|stage| format!("{} {}", stage.until, stage.slowest));
+        let accepted = format!("p99 {} s, longest {} s", self.accepted_s.p99, self.accepted_s.max);
         let waits = format!(
             "p50 {} s, p99 {} s, worst chain's p99 {} s (from {:.0} s on); longest {} s",
             wait.p50, wait.p99, wait.worst_chain_p99, self.scored_from_s, wait.max
@@ -52,11 +59,31 @@ impl Report {
         let mut rows = vec![
             ("blocks", format!("{} of {} final", blocks.r#final, blocks.due)),
             ("wait", waits),
+            ("accepted", accepted),
             ("p50/p99", stages.join(", ")),
+            ("worst 1%", slowest.collect::<Vec<_>>().join(", ")),
             ("fetch", format!("p50 {} s, p99 {} s of {}", fetch.p50, fetch.p99, fetch.count)),
         ];
         rows.extend(self.recover_s.map(|longest| ("recovery", format!("within {longest} s"))));
         rows
+    }
+
+    fn traffic_rows(&self) -> Vec<(&'static str, String)> {
+        let list = |flows: &[Flow]| {
+            let largest = flows.iter().take(LARGEST_FLOWS);
+            let flows: Vec<_> =
+                largest.map(|flow| format!("{} {}", flow.name, flow.mbit_s)).collect();
+            format!("{} (Mbit/s each)", flows.join(", "))
+        };
+        let sizes = &self.relay_block_bytes;
+        let relay =
+            format!("{} blocks: p50 {} bytes, at most {}", sizes.count, sizes.p50, sizes.max);
+        vec![
+            ("relay", relay),
+            ("lanes", list(&self.traffic.lanes)),
+            ("messages", list(&self.traffic.messages)),
+            ("entries", list(&self.traffic.entries)),
+        ]
     }
 
     fn audit_rows(&self) -> Vec<(&'static str, String)> {

@@ -129,6 +129,7 @@ pub fn record() -> Record {
         flaw: (nth == 2).then_some(Flaw::WrongHead),
         due_ms: nth * 6000,
         ready_ms: nth * 6000 + 10,
+        accepted_ms: Some(nth * 6000 + 50),
         saved_ms: Some(nth * 6000 + 100),
         final_ms: (nth < 2).then_some(nth * 7000 + 2000),
         fetch: None,
@@ -163,6 +164,8 @@ pub fn record() -> Record {
         testimony: Default::default(),
         checks: vec![6, 2, 1],
         costs: Vec::new(),
+        counters: Default::default(),
+        rationed_requests: 0,
         load: Vec::new(),
         mishaps: Vec::new(),
     }

@@ -1,0 +1,56 @@
+//! Reads what the honest validators counted themselves while the scenario ran.
+
+use super::Stage;
+use futures::future::join_all;
+use lattice_protocol::ValidatorIndex;
+use std::collections::BTreeMap;
+
+/// A process's counters die with it, so they are read this long before a fault stops it.
+const BEFORE_A_STOP_MS: u64 = 500;
+
+/// Each series, by its name and labels.
+type Counters = BTreeMap<String, u64>;
+
+/// How much each counter grew during `duration_s`, summed over this host's honest validators.
+pub async fn count(stage: &Stage) -> Counters {
+    let mut sums = Counters::new();
+    let validators = stage.net.honest().map(|validator| growth(stage, validator));
+    for (series, count) in join_all(validators).await.into_iter().flatten() {
+        *sums.entry(series).or_default() += count;
+    }
+    sums
+}
+
+async fn growth(stage: &Stage, validator: ValidatorIndex) -> Counters {
+    let plan = &stage.net.plan;
+    let stops = plan.strikes_on(validator).filter(|strike| strike.action.stops());
+    let before_stops = stops.map(|strike| strike.during.start.saturating_sub(BEFORE_A_STOP_MS));
+    let (mut last_pid, mut last) = read(stage, validator).await.unwrap_or_default();
+    let mut grown = Counters::new();
+    for at_ms in before_stops.filter(|&at_ms| at_ms < plan.duration_ms).chain([plan.duration_ms]) {
+        stage.clock.until(at_ms).await;
+        let Some((pid, now)) = read(stage, validator).await else { continue };
+        for (series, &count) in &now {
+            let before = last.get(series).filter(|_| pid == last_pid).copied().unwrap_or(0);
+            *grown.entry(series.clone()).or_default() += count.saturating_sub(before);
+        }
+        (last_pid, last) = (pid, now);
+    }
+    grown
+}
+
+async fn read(stage: &Stage, validator: ValidatorIndex) -> Option<(u32, Counters)> {
+    let pid = stage.net.fleet.pid(validator)?;
+    let text = stage.net.probe.metrics(validator).await;
+    let text = text.inspect_err(|error| {
+        tracing::warn!("validator {validator}'s counters are missing from the report: {error}");
+    });
+    Some((pid, text.ok()?.lines().filter_map(counter).collect()))
+}
+
+/// One line of Prometheus's text format, if it is a counter of ours that has counted.
+fn counter(line: &str) -> Option<(String, u64)> {
+    let (series, value) = line.strip_prefix("lattice_")?.rsplit_once(' ')?;
+    let count = value.parse().ok().filter(|&count| count > 0)?;
+    series.split('{').next()?.ends_with("_total").then(|| (series.to_owned(), count))
+}
