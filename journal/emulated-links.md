@@ -1,0 +1,66 @@
+# Emulated links
+
+Delay and thin links could only be had on many machines, so two changes of the first round were
+judged without them, and were wrong. A drill now imposes a scenario's `[network]` itself
+(`crates/drill/src/link`). It must need no privileges, and carry 180,000 connections on one machine.
+
+## Where the link sits
+
+| option | verdict |
+|---|---|
+| Delay whole messages at the `Links` seam | Not built. It lies above the mesh's queues, so it would hide lane priority, credit and framing. It would also miss HTTP. |
+| The kernel's `tc`, with a namespace for each validator | It needs root. We use it as the reference below. |
+| A TCP proxy in front of each validator | Not built. It triples the sockets and the system calls. |
+| Send each write with its time of arrival | Not built. It needs clocks that agree, and changes the bytes. |
+| **Wrap each TCP stream inside the process** | Chosen. The sender waits for its turn on its link, and the receiver for its own turn and the delay. |
+
+A link is one number for each direction: the time at which its queue will be empty. A connection
+holds one place in that queue at a time, so connections share the link evenly. The kernel's receive
+buffer is cut to 128 KiB, so that a slow receiver soon stops its sender.
+
+## Against a real link
+
+    cargo build --release --example link_check
+    crates/drill/examples/link_check.sh target/release/examples/link_check 100 50
+
+The real link is `tc tbf` with a queue of one round trip, and `wirefilter` for the delay, under
+Linux's BBR. Each figure is the milliseconds until a one-byte answer, over three rounds on the same
+connections. The round trip is 100 ms. These are from a debug build on **a very busy machine** (a load
+of 40 to 60 on 32 cores).
+
+| | real, 50 Mbit/s | emulated | real, 500 Mbit/s | emulated |
+|---|---|---|---|---|
+| 200 bytes on an idle link | 100–101 | 101–102 | 100–105 | 102 |
+| 5 MiB on a new connection | 1,451 | 982 | 988 | 186 |
+| 5 MiB on a used connection | 973 | 981 | 248–326 | 185 |
+| 5 MiB over 50 connections, the last | 971–1,106 | 979–982 | 488–821 | 185–186 |
+| 200 bytes beside those | 129–145 | 154–155 | 99–615 | 139–141 |
+
+At 50 Mbit/s the two agree within 1% on a used connection, and within 13% on fifty. **At 500 Mbit/s
+the emulation is up to five times too fast.** It has no congestion control. Real TCP starts with ten
+packets and doubles that in each round trip, so 5 MiB on a new connection take nine round trips.
+`wirefilter` is one process, and may itself have limited the real link; we did not separate the two.
+So a drill's waits are a lower bound wherever large messages cross connections that are mostly idle,
+as chunks and bundles do. Confirm any gain of that kind on real links.
+
+There are smaller differences too. No packet is lost. The mesh's handshake is not delayed. A
+validator whose event loop is late notices bytes late, and their delay only starts then. The drill's
+own questions to a validator use that validator's link.
+
+## What it costs
+
+On a quiet machine with 32 cores, the 150 validators of `wide-area` used 12.2 cores with their links,
+and 12.6 without them in a run of 24 s. The cost is below the difference between those runs. With 600
+validators and seven chains, they used 13.0 cores and 39 MB each, and every block became final.
+
+## What failed
+
+A producer's link was first an HTTP proxy in the drill, because `reqwest` does not lend out its
+sockets. That takes three open files for each connection. The 300 producers of `narrow-links` used up
+the process's limit of 20,000 within seven seconds. Now requests go to `hyper`'s own pool, over our
+sockets.
+
+We guessed that this would be enough, and it was not. A producer whose blocks are stuck asks ever more
+validators, and keeps those connections. So producers now get three quarters of the files, and stop
+keeping connections when those run low. That costs them a round trip for each request, and the report
+says under `unchecked` how often it happened. It is rare in a healthy run, and constant in a collapse.
