@@ -87,3 +87,33 @@ holders ran dry. Each then spent its next token on whichever chunk came first, a
 thirds. In a scripted test the count of saved blocks stuck at 70, where 15 other seeds reached 84. Holders
 now have one burst more. A chain that keeps different backers at the limit with different blocks can
 still do this, but only to itself.
+
+That was the only fault. On the commits around this work, 1,300 small seeds and 273 large ones passed,
+not all of them different. A small seed takes about 1.5 CPU-seconds, and a large one 5.
+
+## Figures before the pipeline is rebuilt
+
+Both runs have 150 validators, a round trip of 100 ms and a pace of 250 ms.
+
+    lattice-sim --scenario scenarios/wide-area.toml --duration-s 19      # 70 CPU-seconds, 4 GB
+    lattice-sim --scenario scenarios/narrow-links.toml --duration-s 19   # 220 CPU-seconds, 5 GB
+
+| `wide-area`, 89 blocks, ms | p50 | p99 |
+|---|---:|---:|
+| encode and upload | 55 | 322 |
+| back and save | 110 | 221 |
+| include | 538 | 642 |
+| draw, check and finalize | 796 | 1,585 |
+| the whole wait, with 50 for the proof's return | 1,511 | 2,757 |
+
+A block is checked 54 times, besides by three backers. A validator sends 1,803 kB/s of chunks and
+bundles, and 77 kB/s for relay blocks.
+
+`narrow-links` collapses: 1 of 900 blocks was final after 81 s, in which 13 relay blocks were made. Every
+block was saved within 0.3 s, so the bundles are not the cause. Relay blocks were 91% of all bytes sent, at
+about a megabyte a message, and the busiest validator sent eight times the mean. That run had slightly higher
+prices for signatures than the table above. With `--validators 60 --mbit-s 10 --duration-s 13` the same
+collapse takes 53 CPU-seconds. Over a tenth of the real time of the larger run goes to `State::pending_block`, which
+searches all pending blocks. That work has no simulated price.
+
+We have not compared these figures with a drill of the same scenario.

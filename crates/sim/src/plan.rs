@@ -176,7 +176,7 @@ fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
     let largest = largest.min(mbit_s as u32 * 30_000);
     let dearest = *[5.0, 50.0, 400.0].choose(rng).expect("costs");
     let (bundle_bytes, cost_ms) = ([largest / 8, largest], [dearest / 4.0, dearest]);
-    setup.loads = vec![Load { interval_ms: 6000, phase_ms: None, bundle_bytes, cost_ms }];
+    setup.loads = vec![Load { interval_ms: 6000, bundle_bytes, cost_ms, ..Load::TINY }];
 }
 
 /// Each behaviour with this chance. Those that bring invalid blocks onto the log come more often,

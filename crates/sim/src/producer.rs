@@ -222,14 +222,23 @@ impl Producer {
         // Honest blocks that are not known to be included yet, oldest first.
         let mut undelivered = VecDeque::new();
         let mut newest = self.chain.origin();
+        let began_ms = now_ms(&self.site.context);
         loop {
             self.site.context.sleep(self.pause()).await;
-            let (retired, tip) = (*self.retired.lock(), self.tip());
+            let (age_ms, [from_ms, until_ms]) =
+                (now_ms(&self.site.context) - began_ms, self.load.active_ms);
+            if age_ms < from_ms {
+                continue;
+            }
+            let (retired, tip) = (*self.retired.lock() || age_ms >= until_ms, self.tip());
             if self.conduct != Conduct::Honest {
                 if retired {
                     return;
                 }
-                if self.conduct == Conduct::SlowCompile {
+                let lot = |share| self.rng.lock().random::<f64>() >= share;
+                if self.load.misbehave_share.is_some_and(lot) {
+                    self.hand_in(&self.make(tip, None));
+                } else if self.conduct == Conduct::SlowCompile {
                     self.upgrade_and_flood().await;
                 } else {
                     self.misbehave(tip);

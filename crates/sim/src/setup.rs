@@ -72,9 +72,19 @@ pub struct Load {
     pub bundle_bytes: [u32; 2],
     /// How long the rules run, on [`Hardware`]. Costs are uniform.
     pub cost_ms: [f64; 2],
+    /// Blocks are made only from and until these times, counted from the producer's start.
+    pub active_ms: [u64; 2],
+    /// The share of its turns in which a malicious producer misbehaves, unless that is all.
+    pub misbehave_share: Option<f64>,
 }
 
 impl Load {
-    pub const TINY: Self =
-        Self { interval_ms: 2000, phase_ms: None, bundle_bytes: [4, 2000], cost_ms: [0.0, 0.0] };
+    pub const TINY: Self = Self {
+        interval_ms: 2000,
+        phase_ms: None,
+        bundle_bytes: [4, 2000],
+        cost_ms: [0.0, 0.0],
+        active_ms: [0, u64::MAX],
+        misbehave_share: None,
+    };
 }

@@ -16,6 +16,20 @@ fn run(round_trip_ms: u64, mbit_s: u64, bytes: u32, cost_ms: u32) -> Figures {
 }
 
 #[test]
+fn a_script_says_when_chains_work_and_how_often_they_misbehave() {
+    let chain = "[[chains]]\ncount = 1\ninterval_ms = 2000\nphase = 'aligned'
+                 bundle_bytes = [9, 9]\ncost_ms = [1, 1]";
+    let text = format!(
+        "name = 'test'\nseed = 1\nduration_s = 12\nvalidators = 4
+         {chain}\nfrom_s = 4\nuntil_s = 8
+         {chain}\nproducer = 'flood'\nmisbehave_share = 0"
+    );
+    let figures = measure(&Script::parse(&text).unwrap().plan(100, 1).unwrap()).unwrap();
+    assert_eq!((figures.journeys.len(), figures.counts.get("relay:final")), (2, 2 + 6));
+    assert!(Script::parse(&format!("{text}\nunheard_of = 1")).is_err());
+}
+
+#[test]
 fn delay_bytes_and_cost_each_lengthen_the_wait_by_at_least_what_they_must() {
     let quick = run(2, 1000, 1000, 1);
     assert!(quick.waits_ms()[1] < 500, "{quick}");

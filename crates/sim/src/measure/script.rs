@@ -56,7 +56,11 @@ struct Chains {
     phase: Phase,
     bundle_bytes: [u32; 2],
     cost_ms: [f64; 2],
+    #[serde(default)]
+    from_s: f64,
+    until_s: Option<f64>,
     producer: Option<Conduct>,
+    misbehave_share: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -116,11 +120,19 @@ impl Script {
             ..Setup::new(self.seed, self.validators)
         };
         for group in self.chains.iter().flat_map(|group| vec![group; group.count]) {
-            let &Chains { interval_ms, bundle_bytes, cost_ms, .. } = group;
+            let &Chains { interval_ms, bundle_bytes, cost_ms, misbehave_share, .. } = group;
+            let active_ms = [ms(group.from_s), group.until_s.map_or(u64::MAX, ms)];
             let spread = group.phase == Phase::Spread;
             let phase_ms = Some(if spread { rng.random_range(0..interval_ms) } else { 0 });
             setup.chains.push(group.producer.unwrap_or(Conduct::Honest));
-            setup.loads.push(Load { interval_ms, phase_ms, bundle_bytes, cost_ms });
+            setup.loads.push(Load {
+                interval_ms,
+                phase_ms,
+                bundle_bytes,
+                cost_ms,
+                active_ms,
+                misbehave_share,
+            });
         }
         let mut honest: Vec<_> = (0..self.validators).collect();
         honest.shuffle(rng);
