@@ -66,6 +66,7 @@ async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) ->
     let [engine_inbox, log_inbox, _duty, _bulk] = network.inboxes;
     let (links, workers) = (network.links, Arc::new(Threads::start(1)?));
     let config = lattice_log::Config {
+        policy: Default::default(),
         roster: roster.clone(),
         keys,
         me,

@@ -36,6 +36,7 @@ pub struct Counters {
 
 pub struct Shared {
     pub roster: Arc<Roster>,
+    pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub links: Arc<dyn Links>,
     pub workers: Arc<dyn Workers>,
@@ -50,6 +51,7 @@ impl Shared {
     pub fn new(
         context: &impl Metrics,
         roster: Arc<Roster>,
+        policy: Arc<lattice_policy::Config>,
         me: ValidatorIndex,
         links: Arc<dyn Links>,
         workers: Arc<dyn Workers>,
@@ -73,7 +75,7 @@ impl Shared {
         };
         let schedule = Mutex::new(Schedule::new(Rotation::new(&roster), me, links.clone()));
         let (timing, archived) = (Timing::new(roster.params()), AtomicU64::new(0));
-        Self { roster, me, links, workers, archive, timing, schedule, archived, counters }
+        Self { roster, policy, me, links, workers, archive, timing, schedule, archived, counters }
     }
 
     pub fn send_engine(&self, to: To, message: &EngineMessage) {

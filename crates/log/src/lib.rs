@@ -38,6 +38,7 @@ const COMMANDS: usize = 8192;
 pub struct Config {
     pub roster: Arc<Roster>,
     pub keys: ValidatorKeys,
+    pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub links: Arc<dyn Links>,
     pub workers: Arc<dyn Workers>,
@@ -112,10 +113,10 @@ pub async fn start(
     context: impl Runtime,
     config: Config,
 ) -> Result<(Log, mpsc::Receiver<Update>), Error> {
-    let Config { roster, keys, me, links, workers, engine_inbox, log_inbox } = config;
+    let Config { roster, keys, policy, me, links, workers, engine_inbox, log_inbox } = config;
     let archive = Archive::open(context.child("archive"), &roster).await?;
     let tip = archive.newest_snapshot(&roster).await?;
-    let shared = Arc::new(Shared::new(&context, roster, me, links, workers, archive));
+    let shared = Arc::new(Shared::new(&context, roster, policy, me, links, workers, archive));
 
     let (commands, commands_out) = mpsc::channel(COMMANDS);
     let (updates, updates_out) = mpsc::channel(UPDATES);

@@ -113,7 +113,8 @@ async fn serve(
     let Parts { roster, keys, .. } = parts;
     let judge = seams.judge(Arc::new(Referee::new(roster.clone(), Executor::new()).timed()));
     let genesis = roster.hash();
-    let settings = lattice_validator::Config { roster, keys, network, workers, judge };
+    let policy = Arc::new(lattice_policy::Config::default());
+    let settings = lattice_validator::Config { roster, keys, policy, network, workers, judge };
     let (validator, failure) = lattice_validator::start(context.child("lattice"), settings)
         .await
         .map_err(|error| explain(error, config))?;

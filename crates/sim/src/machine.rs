@@ -263,7 +263,8 @@ impl Life {
         let workers = Arc::new(SimWorkers::start(&context, site.setup.hardware, check_ms));
         // With a roster of its own it pays for every signature that it has not itself met before.
         let roster = site.roster.simulated(site.setup.soundness_bits);
-        let config = Config { roster, keys, network, workers, judge };
+        let policy = Arc::new(site.setup.policy.clone());
+        let config = Config { roster, keys, policy, network, workers, judge };
         let (handle, stopped) = match lattice_validator::start(context.child("node"), config).await
         {
             Ok(started) => started,

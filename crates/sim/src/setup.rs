@@ -23,6 +23,8 @@ pub struct Setup {
     /// At the real setting, a network of under about 70 validators nearly always needs `faulty` + 1
     /// approvals, whoever is drawn. A low one lets the draw (R6) decide in small networks too.
     pub soundness_bits: u32,
+    /// A test changes this to show what happens without one of the mechanisms.
+    pub policy: lattice_policy::Config,
 }
 
 impl Setup {
@@ -39,6 +41,7 @@ impl Setup {
             sync_ms: 3,
             hardware: None,
             soundness_bits: SOUNDNESS_BITS,
+            policy: lattice_policy::Config::default(),
         }
     }
 

@@ -69,6 +69,7 @@ pub struct Desk {
     pub state: Arc<State>,
     pub mode: Mode,
     pub roster: Arc<Roster>,
+    pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub code: Code,
     pub gate: Arc<Gate>,

@@ -45,6 +45,7 @@ const TIMERS_START_MS: u64 = 1 << 20;
 pub struct Config {
     pub roster: Arc<Roster>,
     pub keys: ValidatorKeys,
+    pub policy: Arc<lattice_policy::Config>,
     pub network: Network,
     pub workers: Arc<dyn Workers>,
     pub judge: Arc<dyn Judge>,
@@ -91,7 +92,7 @@ pub async fn start<E: Runtime>(
     mut context: E,
     config: Config,
 ) -> Result<(Handle, impl Future<Output = Error> + Send + use<E>), Error> {
-    let Config { roster, keys, network, workers, judge } = config;
+    let Config { roster, keys, policy, network, workers, judge } = config;
     let Network { links, inboxes: [engine_inbox, log_inbox, duty_inbox, bulk_inbox] } = network;
     let me = identify(&roster, &keys)?;
     let links = crate::traffic::counted(&context, links, roster.committee().size());
@@ -114,6 +115,7 @@ pub async fn start<E: Runtime>(
     let log = lattice_log::Config {
         roster: roster.clone(),
         keys,
+        policy: policy.clone(),
         me,
         links: links.clone(),
         workers: workers.clone(),
@@ -146,7 +148,7 @@ pub async fn start<E: Runtime>(
         requests,
     }));
     let (stages, newest) = watch::channel(newest);
-    let duties = Duties::new(desk(&handle, judge.clone(), workers.checkers()), recovery);
+    let duties = Duties::new(desk(&handle, policy, judge.clone(), workers.checkers()), recovery);
     let chores = Arc::new(Chores { handle: handle.clone(), workers, judge });
     let driver =
         Driver { duties, chores, links, newest, requests: requested, duty_inbox, bulk_inbox };
@@ -160,11 +162,17 @@ pub async fn start<E: Runtime>(
     Ok((handle, stopped))
 }
 
-fn desk(handle: &Handle, judge: Arc<dyn Judge>, checkers: usize) -> Desk {
+fn desk(
+    handle: &Handle,
+    policy: Arc<lattice_policy::Config>,
+    judge: Arc<dyn Judge>,
+    checkers: usize,
+) -> Desk {
     let shared = &handle.0;
     Desk {
         now: TIMERS_START_MS,
         starved_ms: 0,
+        policy,
         state: handle.state(),
         mode: Mode::Starting,
         roster: shared.roster.clone(),

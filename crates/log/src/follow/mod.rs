@@ -380,7 +380,7 @@ impl<E: Runtime> Follower<E> {
             Some(Check::Valid(outcome)) => &outcome.state,
             _ => &self.tree.tip.state,
         };
-        let turns = self.shared.schedule.lock().open_turns(outbox::LEADERS);
+        let turns = self.shared.schedule.lock().open_turns(self.shared.policy.entry_leaders);
         for (leader, entries) in self.outbox.flush(&self.shared.roster, head, &turns) {
             if leader == self.shared.me {
                 self.add_to_pool(leader, entries);

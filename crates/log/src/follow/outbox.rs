@@ -4,9 +4,8 @@ use lattice_protocol::{Digest, Entry, Roster, ValidatorIndex};
 use lattice_relay::{MAX_BLOCK_BYTES, MAX_ORDER_BYTES, Standing, State};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// How many coming leaders hold each entry. With two, it is in time for the next block even when
-/// it just misses this one.
-pub const LEADERS: usize = 2;
+/// Orders are sent for this many relay blocks at a time.
+const ORDER_BLOCKS: usize = 2;
 /// Entries wait this long for others to share a message with.
 const BATCH_MS: u64 = 3;
 /// Beyond either bound the oldest entries are given up.
@@ -103,7 +102,7 @@ impl Outbox {
         let mut order_bytes = 0;
         for waiting in others.into_iter().chain(orders) {
             if matches!(waiting.entry, Entry::Order(_)) && waiting.bytes > SMALL_ORDER_BYTES {
-                if order_bytes + waiting.bytes > LEADERS * MAX_ORDER_BYTES
+                if order_bytes + waiting.bytes > ORDER_BLOCKS * MAX_ORDER_BYTES
                     || matches!(head.standing(roster, &waiting.entry), Standing::Spent(_))
                 {
                     continue;
@@ -169,7 +168,7 @@ mod tests {
             }
         }
         let (_, sent) = outbox.flush(&net.roster, &net.state, &[(1, 0)]).remove(0);
-        assert!(sent[0] == block && sent.len() == 1 + LEADERS, "{}", sent.len());
+        assert!(sent[0] == block && sent.len() == 1 + ORDER_BLOCKS, "{}", sent.len());
     }
 
     #[test]

@@ -240,6 +240,7 @@ impl Net {
         self.world().runs[index] = Run { inboxes: Some([engine, log]), ..Run::default() };
         let (roster, world) = (self.roster.clone(), self.world.clone());
         let config = Config {
+            policy: Default::default(),
             links: Arc::new(Wire {
                 context: self.context.child("links"),
                 me,

@@ -3,8 +3,8 @@
 //! With time to spare it does them all. With a queue, those that will probably not be needed wait,
 //! and most of them then never run. No approval waits for ever: its rank is a time, and ages.
 
-use super::jury;
 use crate::scheduler::Share;
+use lattice_policy::{Config, participation};
 use lattice_protocol::{Level, Roster, ValidatorIndex};
 use lattice_relay::{Pending, State};
 use std::sync::Arc;
@@ -33,6 +33,7 @@ pub struct Owed {
 
 /// One validator's view of the log.
 pub struct Turns<'a> {
+    pub policy: &'a Config,
     pub roster: &'a Roster,
     pub state: &'a State,
     pub me: ValidatorIndex,
@@ -64,7 +65,7 @@ impl Turns<'_> {
     }
 
     fn wave(&self, pending: &Pending) -> u64 {
-        jury::wave(self.roster.committee(), pending, self.me)
+        participation::round(self.policy, self.roster.committee(), pending.id, self.me)
     }
 
     fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
@@ -73,7 +74,8 @@ impl Turns<'_> {
         let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
         let tier = if suspect { wave } else { WAVES + 2 * wave + u64::from(pending.approved) };
         let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
-        let called = jury::is_called(wave, dispute, self.state.time_ms());
+        let called =
+            participation::has_begun(self.policy, wave, self.state.time_ms() - dispute.opened_ms);
         Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called })
     }
 }
@@ -102,7 +104,9 @@ mod tests {
     fn owed(net: &Net, me: ValidatorIndex, serial: u64, tranche: Option<Level>) -> Owed {
         let block = net.block(serial);
         let place = block.is_disputed().then_some(0);
-        Turns { roster: &net.roster, state: &net.state, me }.owed(&block, tranche, place).unwrap()
+        Turns { policy: &Config::default(), roster: &net.roster, state: &net.state, me }
+            .owed(&block, tranche, place)
+            .unwrap()
     }
 
     #[test]
@@ -119,7 +123,9 @@ mod tests {
     fn a_spare_ticket_does_not_hold_back_a_juror_of_the_first_wave() {
         let mut net = two_blocks();
         net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
-        let wave = |v| jury::wave(net.roster.committee(), &net.block(0), v);
+        let wave = |v| {
+            participation::round(&Config::default(), net.roster.committee(), net.block(0).id, v)
+        };
         let [first, later] = [0, 1].map(|of| net.everyone().find(|&v| wave(v) == of).unwrap());
         let spare = Some(net.block(0).level);
         assert_eq!(owed(&net, first, 0, spare).share, Share::Dispute);

@@ -87,7 +87,12 @@ impl Voter {
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
                 if !part.adopt(desk, pending) {
-                    let turns = Turns { roster: &desk.roster, state: &state, me: desk.me };
+                    let turns = Turns {
+                        policy: &desk.policy,
+                        roster: &desk.roster,
+                        state: &state,
+                        me: desk.me,
+                    };
                     owed.extend(turns.owed(pending, tranche, place));
                 }
                 continue;

@@ -1,0 +1,10 @@
+//! Who works and when.
+//!
+//! The rules, R1 to R12, decide what is final, and live in `lattice-relay`. Nothing here can break
+//! them: a bad value in [`Config`] costs time, and validators need not even agree on it. Nothing
+//! here does I/O or reads a clock.
+
+mod config;
+pub mod participation;
+
+pub use config::Config;
