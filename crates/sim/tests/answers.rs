@@ -124,7 +124,10 @@ fn denials_from_before_a_restart_do_not_count() {
         world.skip(due_ms - world.now_ms()).await;
         let (answer, ()) = futures::join!(refusal(world, 3, block), async {
             world.run_for(500).await;
-            for from in 0..3 {
+            // As if there had been a rebuild in each millisecond around the first.
+            for (from, rebuild) in
+                (0..3).flat_map(|from| (rebuild - 30..rebuild + 30).map(move |one| (from, one)))
+            {
                 let bytes = encode(&Message::Released { block, rebuild }).into();
                 world.net().inject(Packet { from, to: 3, lane: Lane::Duty, bytes });
             }
@@ -136,7 +139,8 @@ fn denials_from_before_a_restart_do_not_count() {
 
 #[test]
 fn a_validator_that_restarts_in_every_period_still_prunes() {
-    const PERIOD: u64 = 20;
+    // Longer than the stretch of the log that a restart replays.
+    const PERIOD: u64 = 70;
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(34, 4) }, async |world| {
         let truth = saved_only(world, vec![0, 1, 2]).await;
         sleep(world, 26).await;
