@@ -51,3 +51,17 @@ the honest validators alone can deny them.
 After a loss those 11 GB are little beside the bundles that must be rebuilt. The mark is cleared when the
 validator is fenced, or finds damage among its chunks on starting. A rollback that nobody notices keeps
 the mark, and already counts among the faulty.
+
+## Runs, and wrong guesses
+
+The five tests of `answers.rs` fail on the code before the change. The other tests need the new messages,
+so each was seen to fail with its fix switched off. Seeds 700000 to 700239 then passed. No drill was run,
+so the cost of the second file and of the wider lookups at 600 is not measured.
+
+Two tests at first passed on the old code. A restart replays up to 64 relay blocks, which at 20 heights a
+period was enough to prune, so the period is now 70. And a rebuild could not be timed to the millisecond,
+so the old denials now cover 60 of them.
+
+The second file changed which bits the log's damage test flips, and it failed. When a relay block and its
+finality certificate were both damaged, mending restored only the certificate, and a second request was
+needed. Mending now reads the block first. The test is unchanged.
