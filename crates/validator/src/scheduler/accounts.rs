@@ -16,6 +16,12 @@ pub struct Account {
     pub lost_ms: u64,
 }
 
+impl Account {
+    pub fn is_slow(&self) -> bool {
+        self.latest_run_ms > LEAD_MS
+    }
+}
+
 #[derive(Default)]
 pub struct Accounts {
     accounts: BTreeMap<Payer, Account>,
@@ -53,16 +59,17 @@ impl Accounts {
     }
 
     /// An idle chain's use is forgiven at the rate of an equal share of the workers, so that
-    /// pausing between checks gains it nothing.
+    /// pausing between checks gains it nothing. A slow chain stays slow until a check is quick.
     pub fn forgive_idle(&mut self, now: u64, workers: usize, busy: &BTreeSet<Payer>) {
         let elapsed_ms = now - std::mem::replace(&mut self.forgiven_at, now);
-        let each_ms = (elapsed_ms * workers as u64).div_ceil(self.accounts.len().max(1) as u64);
+        let users = self.accounts.values().filter(|account| account.used_ms > 0).count();
+        let each_ms = (elapsed_ms * workers as u64).div_ceil(users.max(1) as u64);
         self.accounts.retain(|payer, account| {
             if busy.contains(payer) {
                 return true;
             }
             account.used_ms = account.used_ms.saturating_sub(each_ms);
-            account.used_ms > 0
+            account.used_ms > 0 || account.is_slow()
         });
     }
 }

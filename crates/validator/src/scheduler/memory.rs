@@ -99,17 +99,25 @@ impl Scheduler {
         true
     }
 
+    /// A quick chain may evict any slow one.
     /// Two rules make sure that slow checks still end. The run that has come furthest is spared.
     /// And a chain that lost a run evicts only runs of twice that length, so that chains which
     /// evict each other get further each time.
     fn victim_for(&self, waiting: &Slot) -> Option<Owner> {
         let runs = || self.slots.iter().filter(|(_, slot)| slot.started);
         let (furthest, _) = runs().max_by_key(|(_, slot)| slot.ran_ms)?;
-        let least_ms = LEAD_MS.max(2 * self.accounts.get(&waiting.payer()).lost_ms);
+        let account = self.accounts.get(&waiting.payer());
+        let has_had_its_time = |slot: &Slot| {
+            if account.is_slow() {
+                slot.ran_ms > LEAD_MS.max(2 * account.lost_ms)
+            } else {
+                self.accounts.get(&slot.payer()).is_slow()
+            }
+        };
         let victims = runs().filter(|(owner, slot)| {
             *owner != furthest
                 && slot.check.is_some()
-                && slot.ran_ms > least_ms
+                && has_had_its_time(slot)
                 && slot.task.chain != waiting.task.chain
         });
         victims.max_by_key(|(_, slot)| slot.task.footprint.run).map(|(&owner, _)| owner)

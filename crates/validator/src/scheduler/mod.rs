@@ -3,7 +3,8 @@
 //! Backing, approvals and disputes each get an equal share of the workers when all have work.
 //! Within a share, each chain has an account of the real time that its checks have used. The most
 //! urgent check goes first and runs to its end, since that gives the shortest waits, but a chain
-//! is passed over while it has used [`LEAD_MS`] more than another chain that is waiting.
+//! is passed over while it has used [`LEAD_MS`] more than another chain that is waiting. Within
+//! that margin, chains whose checks are quick go before chains whose checks are slow.
 
 mod accounts;
 mod memory;
@@ -126,7 +127,7 @@ impl Scheduler {
     /// Whether the chain's checks take long, or wait for its rules to be compiled. The stages do
     /// not count such a chain's bundles against the room that the other chains share.
     pub fn is_slow(&self, share: Share, chain: &ChainName) -> bool {
-        self.accounts.get(&(share, chain.clone())).latest_run_ms > LEAD_MS
+        self.accounts.get(&(share, chain.clone())).is_slow()
             || self.awaited_rules().any(|(waiting, _)| waiting == chain)
     }
 
@@ -165,9 +166,9 @@ impl Scheduler {
                 break owner;
             }
             // Later checks must not take the memory that this one is waiting for. That wait is
-            // short, unless its chain has been evicted before: then it is passed over.
+            // short, unless its chain is slow: then it is passed over.
             let payer = self.slots[&owner].payer();
-            let keeps_its_turn = self.accounts.get(&payer).lost_ms == 0;
+            let keeps_its_turn = !self.accounts.get(&payer).is_slow();
             ready.retain(|other| {
                 let may_go_on = |s: &Slot| s.started || !keeps_its_turn && s.payer() != payer;
                 self.slots.get(other).is_some_and(may_go_on)
@@ -189,7 +190,10 @@ impl Scheduler {
         let used_ms = |slot: &Slot| self.accounts.get(&slot.payer()).used_ms;
         let least_ms = rivals().map(|(_, slot)| used_ms(slot)).min()?;
         let eligible = rivals().filter(|(_, slot)| used_ms(slot) <= least_ms + LEAD_MS);
-        eligible.min_by_key(|(_, slot)| slot.task.rank).map(|(owner, _)| owner)
+        // Each slow chain could take a whole lead before a quick check got its turn. Disputes keep
+        // their order, or a slow block that is invalid would wait behind every false dispute.
+        let yields = |s: &Slot| share != Share::Dispute && self.accounts.get(&s.payer()).is_slow();
+        eligible.min_by_key(|(_, slot)| (yields(slot), slot.task.rank)).map(|(owner, _)| owner)
     }
 
     /// Takes a check back after a slice. Gives its total running time, unless it was removed.

@@ -157,6 +157,20 @@ fn endless_runs_of_the_largest_size_cannot_hold_the_memory_against_an_honest_cha
     }
 }
 
+/// They have used little time lately, since they could not run, and their checks are older.
+#[test]
+fn slow_chains_that_were_waiting_for_memory_do_not_go_before_an_honest_chain() {
+    let mut bench = Bench::new(CAPS.memory_bytes);
+    for share in [Share::Backing, Share::Approval] {
+        (0..70).for_each(|n| _ = bench.add(share, n % 7, 4000));
+    }
+    bench.run(20_000);
+    for share in [Share::Backing, Share::Approval].repeat(10) {
+        let wait_ms = bench.honest_wait(share);
+        assert!(wait_ms <= 250, "{wait_ms} ms");
+    }
+}
+
 #[test]
 fn slow_checks_that_evict_each_other_all_end() {
     let mut bench = Bench::new(CAPS.memory_bytes);
