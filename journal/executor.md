@@ -20,6 +20,8 @@ value that the function computes. Large functions recurse less deeply for it; a 
 
 ## Fuel is not time
 
+This section and the next describe the first prices. [tenants.md](tenants.md) has what replaced them.
+
 Loads and stores cost 4, calls 8, division 16, and bulk memory 1 a byte (`prices.rs`).
 
 | loop of | million fuel a ms |

@@ -13,7 +13,7 @@ use std::sync::Arc;
 const TRANCHE_MS: u64 = 100;
 /// And this much more for each one beyond the forecast. That is what a wrong forecast costs.
 const SPARE_TRANCHE_MS: u64 = 500;
-/// A place in the disputes' queue outweighs a few slices, but not a check that runs very long.
+/// What a place in the disputes' queue adds to a rank.
 const QUEUE_PLACE_MS: u64 = 1000;
 /// Blocks that look invalid go first. Then earlier waves, blocks without a certificate, and earlier
 /// places, in that order. These two are more than there can be of each.
