@@ -94,3 +94,13 @@ quick chains were put first.
 | seven hostile chains of all three kinds, one lying backer, first version | 3.7 s | 792 MB |
 | the same, last version | 2.2 s | 705 MB |
 | the same on ten validators with three lying backers, first version | **14.3 s** | 798 MB |
+| the same, last version (`scenarios/hostile-owners.toml`) | 1.6 s | 772 MB |
+
+The last version ran that scenario twice. We ended the first run during its audit, by a time limit
+of our own, and it gave no figures. The honest validators had 0.75 cores each in the run that failed
+and 1.16 in the one that passed, so the two rows differ in load as well as in code.
+
+The slow chains themselves fare badly on a starved machine. Each of the review's blocks takes 3 s of
+CPU. At a load of 80 that was over the backers' 12 s on the clock, and they were refused. At a load of
+55 none was refused, but only 5 of 32 were final after 50 s. A backer takes a chain's hand-ins in the
+order of their arrival, which need not be that of their numbers, and this may be part of the reason.
