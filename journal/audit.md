@@ -23,7 +23,7 @@ its own R6 table in floating point, which a test finds equal to the integer one 
 4 to 1,024. It shares the signature and hash code of `crates/protocol`, the coder and the executor.
 It does not check who belonged to a backing group, or the rate limits; no promise rests on them.
 
-Each check is a pure function of the records. `crates/drill/tests/audit` builds a real sealed log,
+Each check is a pure function of the records. `testing/drill/tests/audit` builds a real sealed log,
 shows that it passes, and then breaks its record in every way that a check looks for.
 
 ## Seeing what validators sign

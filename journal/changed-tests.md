@@ -27,7 +27,7 @@ the history of every test, checker and scenario up to 7559221. No scenario was e
 | **Tests of real processes reserve their ports,** after two in `cli/validator` failed once under load, with no output kept. | Yes, though we cannot show that this was that failure. Ports were drawn from 5,000 and let go at once, so two validators could get the same one (we estimate one run in 100). 96 runs on one busy core passed. With only 30 ports, four runs of five failed, one of them in two tests. | No assertion or wait changed. With 36 ports, five of five pass. A second reader agrees, by reading: validators use no UDP, so the held twin shuts out only other tests. | Nothing more. |
 
 When `Lapsed` became `Released`, its test in `sim/retention` had to change. A reader who had not written that found it
-stricter, and so too `relay/escalation`. But the test in `turns.rs` had lost three assertions about jurors. They are back.
+stricter, and so too `relay/escalation`. But the test in `priority.rs` had lost three assertions about jurors. They are back.
 
 The short outside check then failed once, on promises 17, 30 and 39, with eight wrong answers "from v7". But v7 was dead.
 The check's own impostor had its address, and a reader that was still asking there noted the lies under v7's name. This

@@ -2,7 +2,7 @@
 
 Delay and thin links could only be had on many machines, so two changes of the first round were
 judged without them, and were wrong. A drill now imposes a scenario's `[network]` itself
-(`crates/drill/src/link`). It must need no privileges, and carry 180,000 connections on one machine.
+(`testing/drill/src/link`). It must need no privileges, and carry 180,000 connections on one machine.
 
 ## Where the link sits
 
@@ -21,7 +21,7 @@ buffer is cut to 128 KiB, so that a slow receiver soon stops its sender.
 ## Against a real link
 
     cargo build --release --example link_check
-    crates/drill/examples/link_check.sh target/release/examples/link_check 100 50
+    testing/drill/examples/link_check.sh target/release/examples/link_check 100 50
 
 The real link is `tc tbf` with a queue of one round trip, and `wirefilter` for the delay, under
 Linux's BBR. Each figure is the milliseconds until a one-byte answer, over three rounds on the same

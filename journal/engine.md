@@ -15,7 +15,7 @@ to everybody, and knows nothing of our snapshots. We did not measure it. See `re
 
 ## Figures
 
-    cargo run --release -p lattice-log --example network -- --validators 600 --pace-ms 500 --seconds 14 --entries 20 --freeze 199
+    cargo run --release -p lattice-consensus --example network -- --validators 600 --pace-ms 500 --seconds 14 --entries 20 --freeze 199
 
 600 processes with one runtime thread each, on loopback and 32 virtual cores that compilers were
 also using. Single runs. CPU is user and system, for each validator and block. Our blocks held 10 to
@@ -33,7 +33,7 @@ The frozen run made 24 blocks where 28 were possible, and its median gap was 507
 
 The saving has four parts, of which only the last was measured alone: three syncs a view for eight
 and a new file (`restarts.md`); our own mesh; about 9,000 messages a view for 15,000; and cheaper
-signature checks (`cargo test -p lattice-log --lib -- --ignored --nocapture`, best of 20):
+signature checks (`cargo test -p lattice-consensus --lib -- --ignored --nocapture`, best of 20):
 
 | At 600 | Library | Ours | How |
 |---|---|---|---|
@@ -89,4 +89,4 @@ thread: 171 ms for one forgery among 401, and 814 ms for 199. It then ignores th
 and twice as long each time, but every new collector has to find them for itself.
 
 The routing reads the engine's encoding and leans on how it
-elects and skips, so its version is pinned, and the tests in `crates/log/tests` guard an upgrade.
+elects and skips, so its version is pinned, and the tests in `crates/consensus/tests` guard an upgrade.

@@ -2,7 +2,7 @@
 
 A review found four ways in which a passing fault, or one liar, did lasting harm to the relay log.
 All figures here come from the deterministic runtime with 4 to 13 validators, so they do not depend on
-the machine. None was measured at 600. Run the tests with `cargo test -p lattice-log` and
+the machine. None was measured at 600. Run the tests with `cargo test -p lattice-consensus` and
 `cargo test -p lattice-sim --test halts`.
 
 ## Blocks that are notarized and never finalized

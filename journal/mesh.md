@@ -6,12 +6,12 @@ that it allocates its queues up front, and that a peer over its quota stalls its
 So we built both behind `Links`, and ran one benchmark on them.
 
 - **p2p** (`experiments/mesh-p2p`): `lookup`, with queues just large enough for a burst of 64 chunks.
-- **Ours** (`crates/host/src/mesh`): commonware's SAKE handshake, AES-256-GCM from aws-lc, and our
+- **Ours** (`crates/net/src/mesh`): commonware's SAKE handshake, AES-256-GCM from aws-lc, and our
   own framing and queues.
 
 ## Figures
 
-    cargo run --release -p lattice-host --example mesh_bench -- --nodes 600
+    cargo run --release -p lattice-net --example mesh_bench -- --nodes 600
 
 One process and one worker thread for each validator, on loopback, on 32 virtual cores shared with
 compilers. CPU is both ends' together, with the kernel's. Ours is the range of three runs, and the

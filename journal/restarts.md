@@ -56,7 +56,7 @@ is an estimated 50 CPU-seconds, once.
 
 ## Do the tests notice?
 
-`cargo test -p lattice-log` cuts the power at each of 24 successive disk operations, everywhere at
+`cargo test -p lattice-consensus` cuts the power at each of 24 successive disk operations, everywhere at
 once at several stages of a block, wipes, rolls back and rots disks. A witness reads every vote and
 certificate. We broke the code in five ways, to see the tests fail:
 

@@ -66,7 +66,7 @@ Two first guesses were wrong.
   runs also give checks random lengths of a second or more.
 
 Two planted bugs break R6 only where the draw decides: `need` is one too low below `faulty` + 1, or every
-approval counts as being from the first tranche. Each fails both tests of `crates/sim/tests/draw.rs` in
+approval counts as being from the first tranche. Each fails both tests of `testing/sim/tests/draw.rs` in
 under a second, with "is final, but it has no approval certificate".
 
 ## Counting mechanisms

@@ -9,7 +9,7 @@ use lattice_client::{
     http::{Caller, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, UploadInfo, ValidatorStatus},
 };
-use lattice_log::{Finalized, Mode};
+use lattice_consensus::{Finalized, Mode};
 use lattice_protocol::{BlockId, ChainName, Proof, Roster, Rules, RulingKind};
 use lattice_relay::{Chain, Event, State};
 use lattice_validator::{Known, Status};

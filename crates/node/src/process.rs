@@ -7,7 +7,7 @@ use commonware_runtime::{
     tokio::{self as runtime, Context, Runner},
 };
 use lattice_executor::Executor;
-use lattice_host::{Network, Threads, mesh, sockets::Transport};
+use lattice_net::{Network, Threads, mesh, sockets::Transport};
 use lattice_validator::{Handle, Referee};
 use std::{
     panic,
@@ -97,7 +97,7 @@ async fn serve(
     mut seams: impl Seams,
 ) -> anyhow::Result<()> {
     let door = mesh::listen(config.listen)?;
-    let api = lattice_host::sockets::listen(config.api).with_context(|| {
+    let api = lattice_net::sockets::listen(config.api).with_context(|| {
         format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
     })?;
     let parts = Parts { context: context.child("seams"), roster, keys, me };

@@ -1,7 +1,7 @@
 //! Where a drill may wrap a validator's parts. The validator itself cannot tell.
 
 use commonware_runtime::tokio::Context;
-use lattice_host::{
+use lattice_net::{
     Network, Workers,
     sockets::{self, Transport},
 };

@@ -3,8 +3,8 @@
 //! It changes nothing that the validator does. Each item is a borsh `(sender, lane, message)`.
 
 use bytes::Bytes;
-use lattice_host::{Inbox, Lane, Network};
-use lattice_log::wire::{EngineMessage, LogMessage};
+use lattice_consensus::wire::{EngineMessage, LogMessage};
+use lattice_net::{Inbox, Lane, Network};
 use lattice_protocol::{ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
 use std::{

@@ -7,7 +7,7 @@ use crate::{
     wire::Query,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_log::Finalized;
+use lattice_consensus::Finalized;
 use lattice_protocol::{
     BlockId, Digest, Proof, Roster, RulingKind, SignedHeader, Timeline, encode, merkle::Tree,
 };

@@ -8,13 +8,13 @@ use crate::{
     desk::Chore,
     gate::Recorded,
     judge::code,
+    recovery::{inventories::INVENTORY_PAGE, repair::Outcome},
     scheduler::Owner,
-    stages::{inventories::INVENTORY_PAGE, repair::Outcome},
     wire::{Found, Message, Query},
 };
 use bytes::Bytes;
 use lattice_erasure::{Chunk, RebuildError};
-use lattice_host::{Urgency, Workers};
+use lattice_net::{Urgency, Workers};
 use lattice_protocol::{
     Beacon, BlockId, ChainName, RulingKind, SavedCertificate, Sifted, ValidatorIndex,
 };
@@ -49,7 +49,7 @@ impl Chores {
         urgency: Urgency,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Error> {
-        lattice_host::run(&*self.workers, urgency, work).await.ok_or(Error::Stopped)
+        lattice_net::run(&*self.workers, urgency, work).await.ok_or(Error::Stopped)
     }
 
     pub async fn run(self: Arc<Self>, chore: Chore) -> Result<Done, Error> {

@@ -8,15 +8,15 @@ use crate::{
     meters::Meters,
     peers::Peers,
     recent::Recent,
+    recovery::whole::Whole,
     scheduler::{Footprint, Owner, Scheduler, Share, Task},
     throttle::Throttle,
-    whole::Whole,
     wire::{Message, Query},
 };
 use bytes::Bytes;
+use lattice_consensus::Mode;
 use lattice_erasure::{Code, ProvenChunk};
-use lattice_host::To;
-use lattice_log::Mode;
+use lattice_net::To;
 use lattice_protocol::{
     BeaconShares, BlockId, ChainName, Committee, Entry, Header, Receipts, Roster, SavedCertificate,
     SignedHeader, ValidatorIndex, Verdict, encode,
@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 
 pub enum Effect {
-    Send(To, lattice_host::Lane, Bytes),
+    Send(To, lattice_net::Lane, Bytes),
     /// To the next leaders, until it is on the log.
     Submit(Entry),
     /// To this validator's own pool.

@@ -9,7 +9,7 @@ use crate::{
 };
 use commonware_runtime::Clock;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lattice_host::{Inbox, Links};
+use lattice_net::{Inbox, Links};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 
@@ -38,7 +38,7 @@ impl Driver {
         let sleep = || clock.sleep(Duration::from_millis(TICK_MS)).boxed();
         let (mut running, mut tick, mut ticks) = (Running::new(), sleep(), 0_u64);
         let (mut duty, mut bulk) = (Vec::new(), Vec::new());
-        let mut local_ms = lattice_host::now_ms(&clock);
+        let mut local_ms = lattice_net::now_ms(&clock);
         loop {
             let (mut request, mut done, mut ticked, mut log_moved) = (None, None, false, false);
             // The order is fixed, so that a simulated run replays.
@@ -51,7 +51,7 @@ impl Driver {
                 1.. = self.duty_inbox.recv_many(&mut duty, BATCH) => {}
                 1.. = self.bulk_inbox.recv_many(&mut bulk, BATCH) => {}
             }
-            let earlier_ms = std::mem::replace(&mut local_ms, lattice_host::now_ms(&clock));
+            let earlier_ms = std::mem::replace(&mut local_ms, lattice_net::now_ms(&clock));
             let step_ms = local_ms.saturating_sub(earlier_ms);
             self.duties.desk.now += step_ms.min(LONGEST_STEP_MS);
             self.duties.desk.starved_ms += step_ms.saturating_sub(LONGEST_STEP_MS);

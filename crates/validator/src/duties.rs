@@ -2,24 +2,18 @@
 
 use crate::{
     HandIn, Progress, Stage,
+    approval::{checking::Checker, draw::Draw, voting::Voter},
+    availability::{holding::Holder, serving::Server},
+    backing::{self, Backer},
     chores::Done,
     compiler::Compiler,
     desk::{Chore, Desk},
+    recovery::{Recovery, lookups, rebuilds},
     scheduler::Owner,
-    stages::{
-        backing::{self, Backer},
-        checking::Checker,
-        draw::Draw,
-        holding::Holder,
-        lookups, rebuilds,
-        recovery::Recovery,
-        serving::Server,
-        voting::Voter,
-    },
     wire::{Message, Query},
 };
 use bytes::Bytes;
-use lattice_log::Mode;
+use lattice_consensus::Mode;
 use lattice_protocol::{BlockId, Header, Serial, SignedHeader, ValidatorIndex, decode};
 use lattice_relay::State;
 use std::{net::IpAddr, sync::Arc};

@@ -1,7 +1,7 @@
 //! Follows the log: tells the stages, files the rulings, and frees what has expired.
 
 use crate::{Error, Handle};
-use lattice_log::{Finalized, Mode, Update};
+use lattice_consensus::{Finalized, Mode, Update};
 use lattice_protocol::RulingKind;
 use lattice_relay::State;
 use std::sync::Arc;

@@ -4,19 +4,19 @@ use crate::{
     Declined, HandIn, Known, Missing, Progress, Record, Stage, Status,
     absence::{self, Failure, Retention},
     archive::Archive,
+    backing,
     chunks::Chunks,
     duties::Request,
     follower::Newest,
     gate::Gate,
     intact::Intact,
     meters::Meters,
-    stages::backing,
     throttle::Throttle,
     wire::Query,
 };
 use bytes::Bytes;
-use lattice_host::Links;
-use lattice_log::{Finalized, Log, Mode};
+use lattice_consensus::{Finalized, Log, Mode};
+use lattice_net::Links;
 use lattice_protocol::{
     BlockId, Candidate, ChainName, Entry, Proof, Roster, Serial, SignedHeader, SignedOrder,
     ValidatorIndex, Verdict,

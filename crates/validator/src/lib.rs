@@ -1,19 +1,23 @@
 //! A validator: everything that it does besides keeping the relay log.
 //!
-//! Decisions live in `stages/`, one file for each duty. They are synchronous: events and the time
-//! go in, effects come out. `driver` and `chores` are the thin I/O around them, and everything
-//! that the validator signs passes `gate`.
+//! A block meets the stages in this order: `backing`, `availability`, `approval` and, if it is
+//! accused, `disputes`. `recovery` gets it back from peers. The stages are synchronous: events and
+//! the time go in, effects come out. `driver` and `chores` are the thin I/O around them, and
+//! everything that the validator signs passes `gate`.
 
 mod absence;
+mod approval;
 mod archive;
+mod availability;
+mod backing;
 mod bucket;
 mod chores;
 mod chunks;
 mod compiler;
 mod desk;
+mod disputes;
 mod driver;
 mod duties;
-mod fetch;
 mod follower;
 mod gate;
 #[cfg(test)]
@@ -25,13 +29,12 @@ mod meters;
 mod peers;
 mod programs;
 mod recent;
+mod recovery;
 mod scheduler;
-mod stages;
 mod start;
 mod throttle;
 mod traffic;
 mod types;
-mod whole;
 pub mod wire;
 
 pub use archive::Record;

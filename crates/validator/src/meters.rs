@@ -4,7 +4,7 @@ use commonware_runtime::{
     Metrics,
     telemetry::metrics::{Counter, CounterFamily, Gauge, GaugeFamily, Histogram, MetricsExt},
 };
-use lattice_log::Finalized;
+use lattice_consensus::Finalized;
 use lattice_protocol::{RulingKind, ValidatorIndex};
 
 type Label = [(&'static str, &'static str); 1];

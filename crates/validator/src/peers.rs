@@ -1,7 +1,7 @@
 //! Which peers are worth asking, and how much each may ask. Only speed depends on this.
 
 use crate::bucket::Bucket;
-use lattice_host::Links;
+use lattice_net::Links;
 use lattice_protocol::{Committee, Signers, ValidatorIndex};
 use std::sync::Arc;
 

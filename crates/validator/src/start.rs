@@ -16,14 +16,13 @@ use crate::{
     meters::Meters,
     peers::Peers,
     recent::Recent,
+    recovery::{Recovery, whole::Whole},
     scheduler::{Budget, Scheduler},
-    stages::recovery::Recovery,
     throttle::Throttle,
-    whole::Whole,
 };
 use futures::future::select;
-use lattice_host::{Network, Runtime, Workers};
-use lattice_log::{Mode, Update};
+use lattice_consensus::{Mode, Update};
+use lattice_net::{Network, Runtime, Workers};
 use lattice_protocol::{
     Roster, ValidatorIndex, ValidatorKeys,
     format::{self, Format},
@@ -55,10 +54,10 @@ pub struct Config {
 /// fenced, which is what one that lost its disk must do (R11).
 pub async fn found(context: impl Runtime) -> Result<(), Error> {
     open_intact(&context).await?.set(true).await?;
-    lattice_log::found(context.child("log")).await.map_err(log_error)
+    lattice_consensus::found(context.child("log")).await.map_err(log_error)
 }
 
-fn log_error(error: lattice_log::Error) -> Error {
+fn log_error(error: lattice_consensus::Error) -> Error {
     Error::Log(error.to_string())
 }
 
@@ -112,7 +111,7 @@ pub async fn start<E: Runtime>(
         open(&context, "verdicts", format::VERDICTS, VERDICT_SEGMENT_BYTES, &roster).await?;
     let gate = Arc::new(Gate::new(roster.clone(), keys.clone(), me, verdicts));
 
-    let log = lattice_log::Config {
+    let log = lattice_consensus::Config {
         roster: roster.clone(),
         keys,
         policy: policy.clone(),
@@ -123,13 +122,13 @@ pub async fn start<E: Runtime>(
         log_inbox,
     };
     let (log, mut updates) =
-        lattice_log::start(context.child("log"), log).await.map_err(log_error)?;
+        lattice_consensus::start(context.child("log"), log).await.map_err(log_error)?;
     let Some(Update::State(state)) = updates.recv().await else { return Err(Error::Stopped) };
     let newest = Newest { state, mode: Mode::Starting };
 
     let (requests, requested) = mpsc::channel(REQUESTS);
     let clock = context.child("clock");
-    let throttle = Arc::new(Mutex::new(Throttle::new(params, lattice_host::now_ms(&clock))));
+    let throttle = Arc::new(Mutex::new(Throttle::new(params, lattice_net::now_ms(&clock))));
     let handle = Handle(Arc::new(Shared {
         roster,
         me,
@@ -141,7 +140,7 @@ pub async fn start<E: Runtime>(
         intact,
         throttle,
         meters: Meters::new(&context),
-        clock: Box::new(move || lattice_host::now_ms(&clock)),
+        clock: Box::new(move || lattice_net::now_ms(&clock)),
         newest: Mutex::new(newest.clone()),
         measured: Mutex::new((0, Progress { missing: 1, ..Progress::default() })),
         finalized: broadcast::channel(FINALIZED_KEPT).0,

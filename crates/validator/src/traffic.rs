@@ -9,8 +9,8 @@ use commonware_runtime::{
     Metrics,
     telemetry::metrics::{Counter, MetricsExt},
 };
-use lattice_host::{Lane, Links, To};
-use lattice_log::wire::{EngineMessage, LogMessage};
+use lattice_consensus::wire::{EngineMessage, LogMessage};
+use lattice_net::{Lane, Links, To};
 use lattice_protocol::ValidatorIndex;
 use std::sync::Arc;
 use strum::VariantNames;

@@ -1,7 +1,7 @@
 //! What callers give a validator, and what they get back.
 
 use bytes::Bytes;
-use lattice_log::Mode;
+use lattice_consensus::Mode;
 use lattice_protocol::{BlockId, Proof, SignedHeader, Timeline, ValidatorIndex};
 use lattice_relay::{Pending, Refusal};
 use std::sync::Arc;

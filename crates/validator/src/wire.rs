@@ -4,7 +4,7 @@ use crate::Record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_erasure::Chunk;
-use lattice_host::Lane;
+use lattice_net::Lane;
 use lattice_protocol::{
     Backing, Beacon, BeaconShare, BlockId, ChainName, Receipt, Signed, SignedHeader, ValidatorIndex,
 };

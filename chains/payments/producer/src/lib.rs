@@ -1,0 +1,49 @@
+//! The producer of the payments chain, whose rules are in `chains/payments`.
+//!
+//! It is what a chain's team writes for itself, so it uses nothing of Lattice Relay but a
+//! gateway's HTTP. It keeps the whole state in a [`Ledger`], makes bundles from it, and moves it
+//! forward only over blocks that are final.
+
+#![warn(missing_docs)]
+
+mod files;
+mod gateway;
+mod ledger;
+pub mod wallet;
+
+pub use gateway::{Gateway, Status, Tip};
+pub use ledger::Ledger;
+pub use payments_rules as rules;
+
+/// The built rules.
+pub const MODULE: &[u8] = include_bytes!("../../payments.wasm");
+/// Their second version, which caps each transfer.
+pub const MODULE_V2: &[u8] = include_bytes!("../../payments-v2.wasm");
+
+/// What can go wrong for the producer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The rules do not allow it.
+    #[error(transparent)]
+    Rules(#[from] rules::Error),
+    /// A ledger or a key could not be read or written.
+    #[error("{}: {cause}", path.display())]
+    File {
+        /// Which.
+        path: std::path::PathBuf,
+        /// Why.
+        cause: std::io::Error,
+    },
+    /// The gateway could not be reached, or its answer made no sense.
+    #[error("no usable answer from the gateway")]
+    Http(#[from] reqwest::Error),
+    /// The gateway said no.
+    #[error("the gateway answered {0}")]
+    Gateway(String),
+    /// The block will never be final.
+    #[error("the block was refused: {0}")]
+    Refused(String),
+    /// No final block of the chain starts from the ledger's head.
+    #[error("this ledger is not the chain's: was the chain registered with its first head?")]
+    OtherChain,
+}

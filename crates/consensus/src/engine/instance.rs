@@ -1,0 +1,151 @@
+//! One run of Simplex, started from the record.
+
+use super::{
+    News,
+    desk::Note,
+    ports::{Channel, Inlet, Outlet, Port},
+    record::Record,
+    scheme::Voice,
+    time::EngineTime,
+};
+use crate::{Error, handle::Shared, timing::Timing, wire};
+use commonware_codec::Decode;
+use commonware_consensus::{
+    simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
+    types::{Epoch, ViewDelta},
+};
+use commonware_parallel::Sequential;
+use commonware_runtime::{
+    Handle, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+};
+use commonware_storage::journal::segmented::variable::{self, Journal};
+use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use lattice_net::{Envelope, Runtime};
+use lattice_protocol::{EngineDigest, Roster};
+use lattice_store::disk::{SimDisk, WithDisk};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const JOURNAL: &str = "engine";
+/// Messages that may wait for the engine on each channel: two votes from each of 1024 validators.
+const INLET: usize = 2048;
+
+/// Its votes leave only through `notes`. So once it is dropped, nothing that it has signed and
+/// that is not in the record can ever be seen, and another may take its place.
+pub struct Instance {
+    /// By [`Channel`].
+    pub inlets: [mpsc::Sender<Envelope>; 3],
+    pub notes: mpsc::UnboundedReceiver<Note>,
+    pub task: Handle<()>,
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub struct Launcher<E> {
+    pub context: E,
+    pub shared: Arc<Shared>,
+    pub voice: Voice,
+    pub time: EngineTime,
+    pub follower: mpsc::UnboundedSender<News>,
+    pub launched: u64,
+}
+
+impl<E: Runtime> Launcher<E> {
+    pub async fn launch(&mut self, record: &Record) -> Result<Instance, Error> {
+        self.launched += 1;
+        let context = self.context.child("run").with_attribute("instance", self.launched);
+        // Its journal is in memory, and made anew from the record.
+        let memory = WithDisk::with_dial(context, SimDisk::new(0), self.time.clone());
+        let floor = replay(memory.child("replay"), &self.shared.roster, record).await?;
+
+        let (desk, notes) = mpsc::unbounded_channel();
+        let (shared, follower) = (self.shared.clone(), self.follower.clone());
+        let port = Port { shared, voice: self.voice.clone(), desk, follower };
+        let open = |channel| {
+            let (sender, receiver) = mpsc::channel(INLET);
+            (sender, (Outlet(port.clone(), channel), Inlet(self.voice.clone(), receiver)))
+        };
+        let [(a, votes), (b, certificates), (c, resolver)] =
+            [Channel::Votes, Channel::Certificates, Channel::Resolver].map(open);
+        let engine = simplex::Engine::new(memory, config(port, floor, self.shared.timing));
+        Ok(Instance { inlets: [a, b, c], notes, task: engine.start(votes, certificates, resolver) })
+    }
+}
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(page_size(1024), NZUsize!(8))
+}
+
+/// Writes the engine's journal from the record, and says where the engine is to start.
+async fn replay(
+    memory: impl Runtime,
+    roster: &Roster,
+    record: &Record,
+) -> Result<Floor<Voice, EngineDigest>, Error> {
+    let failed = |cause: &dyn std::fmt::Display| Error::Replay(cause.to_string());
+    let size = roster.committee().size();
+    let config = variable::Config {
+        partition: JOURNAL.into(),
+        compression: None,
+        codec_config: size,
+        page_cache: page_cache(),
+        write_buffer: NZUsize!(4096),
+    };
+    let mut journal = Journal::init(memory, config).await.map_err(|e| failed(&e))?;
+    for (view, artifact) in record.artifacts(size).ok_or(failed(&"it is of another network"))? {
+        (journal, _, _) = journal.append(view, &artifact).await.map_err(|e| failed(&e))?;
+    }
+    journal.sync_all().await.map_err(|e| failed(&e))?;
+    let Some(certificate) = &record.finalization else {
+        return Ok(Floor::Genesis(roster.hash().0.into()));
+    };
+    // The engine would panic on a bad floor.
+    let finalization = wire::finalization(certificate);
+    let block = wire::About::read(certificate).and_then(|about| about.payload);
+    if !block.is_some_and(|block| finalization.finalizes(roster, &block)) {
+        return Err(failed(&"it is of another network"));
+    }
+    Decode::decode_cfg(finalization.0, &size).map(Floor::Finalized).map_err(|e| failed(&e))
+}
+
+fn config(
+    port: Port,
+    floor: Floor<Voice, EngineDigest>,
+    timing: Timing,
+) -> simplex::Config<Voice, Port, Port, EngineDigest, Port, Port, Port, Sequential> {
+    let ms = Duration::from_millis;
+    simplex::Config {
+        scheme: port.voice.clone(),
+        elector: port.clone(),
+        blocker: port.clone(),
+        automaton: port.clone(),
+        relay: port.clone(),
+        reporter: port,
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: JOURNAL.into(),
+        mailbox_size: NZUsize!(64),
+        epoch: Epoch::zero(),
+        floor,
+        replay_buffer: NZUsize!(4096),
+        write_buffer: NZUsize!(4096),
+        page_cache: page_cache(),
+        leader_timeout: ms(timing.leader_ms()),
+        certification_timeout: ms(timing.certification_ms()),
+        timeout_retry: ms(timing.patience_ms.div_ceil(2)),
+        view_retention: ViewDelta::new(4),
+        // Early time-outs must be on for the schedule to pass over leaders. See `sign_of_life`.
+        skip: SkipPolicy::Enabled {
+            timeout: Duration::from_secs(365 * 24 * 3600),
+            budget: SkipBudget::Fixed(NZU64!(64)),
+        },
+        fetch_timeout: NonZeroDuration::new_panic(ms(timing.patience_ms.div_ceil(2))),
+        fetch_retry_delay: ms(100),
+        forward: ForwardPolicy::Disabled,
+    }
+}

@@ -1,0 +1,119 @@
+//! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a gate on signing.
+
+mod desk;
+mod instance;
+mod ports;
+pub(crate) mod record;
+mod restart;
+mod router;
+mod scheme;
+mod time;
+
+use crate::{Error, handle::Shared};
+use commonware_utils::channel::oneshot;
+use desk::{Desk, Note};
+use instance::Launcher;
+use lattice_net::{Inbox, Runtime};
+use lattice_protocol::{Digest, EngineDigest, Finalization, ValidatorKeys};
+use record::{Record, RecordFile};
+use scheme::Voice;
+use std::sync::Arc;
+use time::EngineTime;
+use tokio::sync::mpsc;
+
+/// What the follower is told.
+pub enum News {
+    Question(Question),
+    Finalization {
+        view: u64,
+        block: Digest,
+        finalization: Finalization,
+    },
+    /// The view has changed.
+    Entered,
+    Nullified(u64),
+    Standing(Standing),
+    Failed(String),
+}
+
+/// What the engine wants to know. It stops listening when the view is over.
+pub enum Question {
+    Propose {
+        view: u64,
+        parent: Digest,
+        reply: oneshot::Sender<EngineDigest>,
+    },
+    Verify {
+        view: u64,
+        parent: Digest,
+        block: Digest,
+        reply: oneshot::Sender<bool>,
+    },
+    /// The block is notarized. Is it safe on our disk?
+    Certify {
+        block: Digest,
+        reply: oneshot::Sender<bool>,
+    },
+}
+
+/// Whether this validator may sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Starting,
+    Fenced,
+    /// From this view on.
+    Signing(u64),
+}
+
+/// The follower's line to the desk.
+pub struct Engine(mpsc::UnboundedSender<Note>);
+
+impl Engine {
+    /// Our fresh nonce is in a block that the finalization of `view` made final (R12).
+    pub fn unfence(&self, view: u64) {
+        let _ = self.0.send(Note::Unfence(view));
+    }
+
+    /// This validator has become fit to lead.
+    pub fn wake(&self) {
+        let _ = self.0.send(Note::Entered);
+    }
+}
+
+pub async fn found(context: impl Runtime) -> Result<(), Error> {
+    let file = RecordFile::open(context).await?;
+    if file.exists() {
+        return Err(Error::Founded);
+    }
+    file.write(&Record::first()).await
+}
+
+pub async fn start(
+    context: impl Runtime,
+    shared: Arc<Shared>,
+    keys: &ValidatorKeys,
+    inbox: Inbox,
+) -> Result<(Engine, mpsc::UnboundedReceiver<News>), Error> {
+    let voice = Voice::new(&shared.roster, shared.me, keys).ok_or(Error::Keys)?;
+    let file = RecordFile::open(context.child("record")).await?;
+    let record = file.read().await?;
+    let (follower, news) = mpsc::unbounded_channel();
+    let mut launcher = Launcher {
+        context: context.child("simplex"),
+        time: EngineTime::new(context.current()),
+        shared,
+        voice,
+        follower: follower.clone(),
+        launched: 0,
+    };
+    let instance = launcher.launch(&record).await?;
+    let (engine, orders) = mpsc::unbounded_channel();
+    context.child("desk").spawn(move |context| async move {
+        let desk = Desk::new(context, launcher, instance, record);
+        let ended = desk.run(file, orders, inbox).await;
+        let why =
+            ended.map_or_else(|error| error.to_string(), |()| "the network has closed".into());
+        let _ = follower.send(News::Failed(why));
+    });
+    Ok((Engine(engine), news))
+}

@@ -1,0 +1,189 @@
+//! The record: all that this validator has voted since its newest finalization (R10).
+//!
+//! The engine's own journal syncs eight times a view, and cannot tell a lost disk from a new one.
+//! So it is kept in memory, and rebuilt from the record at each start.
+
+use super::scheme::Voice;
+use crate::{
+    Error,
+    wire::{About, Kind},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt};
+use commonware_consensus::{
+    simplex::types::{Artifact, Certificate, Vote},
+    types::{Epoch, Round, View},
+};
+use lattice_net::Runtime;
+use lattice_protocol::{EngineDigest, decode, encode, format::VOTE_RECORD};
+use lattice_store::Register;
+use std::collections::BTreeMap;
+
+/// While nothing is finalized, the record reaches back this many notarized views.
+const NOTARIZED_VIEWS: usize = 16;
+
+/// Votes and certificates are in the engine's encoding.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The first view in which it may sign. `None` while it is fenced (R12).
+    pub signs_from: Option<u64>,
+    /// The view of `finalization`. It will never again vote in that view or an earlier one.
+    pub floor: u64,
+    pub finalization: Option<Bytes>,
+    views: BTreeMap<u64, InView>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct InView {
+    votes: BTreeMap<Kind, Bytes>,
+    certificates: BTreeMap<Kind, Bytes>,
+    /// The notarized block is on our disk.
+    certified: bool,
+}
+
+impl Record {
+    pub fn first() -> Self {
+        Self { signs_from: Some(1), ..Self::default() }
+    }
+
+    /// R12. Its old votes are of no more use: it will sign only in later views.
+    pub fn fence(&mut self) {
+        self.signs_from = None;
+        self.views.values_mut().for_each(|view| view.votes.clear());
+    }
+
+    fn at(&mut self, view: u64) -> Option<&mut InView> {
+        (view > self.floor).then(|| self.views.entry(view).or_default())
+    }
+
+    /// Whether the vote is new, and so must be synced before it leaves.
+    pub fn add_vote(&mut self, about: About, vote: &Bytes) -> bool {
+        // Below the floor the vote is not kept, but then the floor must reach the disk.
+        self.at(about.view).is_none_or(|view| view.votes.insert(about.kind, vote.clone()).is_none())
+    }
+
+    pub fn add_certificate(&mut self, about: About, certificate: &Bytes) {
+        let Some(view) = self.at(about.view) else { return };
+        if about.kind == Kind::Finalize {
+            (self.floor, self.finalization) = (about.view, Some(certificate.clone()));
+            self.views = self.views.split_off(&(about.view + 1));
+        } else {
+            view.certificates.insert(about.kind, certificate.clone());
+        }
+    }
+
+    pub fn add_certified(&mut self, view: u64) {
+        if let Some(view) = self.at(view) {
+            view.certified = true;
+        }
+    }
+
+    /// Keeps the record short while views are notarized and not finalized. The log goes on from
+    /// the newest notarized view, so it is enough never to sign in the forgotten ones again.
+    /// Returns how many they are.
+    pub fn forget_old_views(&mut self) -> usize {
+        let mut notarized = self.views.iter().rev().filter(|(_, view)| view.certified);
+        let Some((&oldest, _)) = notarized.nth(NOTARIZED_VIEWS - 1) else { return 0 };
+        let before = self.views.len();
+        self.views = self.views.split_off(&oldest);
+        self.signs_from = self.signs_from.map(|first| first.max(oldest));
+        before - self.views.len()
+    }
+
+    pub fn certificates(&self) -> Vec<Bytes> {
+        let above = self.views.values().flat_map(|view| view.certificates.values());
+        self.finalization.iter().chain(above).cloned().collect()
+    }
+
+    /// Whether a signature of ours on `about` is no news to this record (R11).
+    pub fn covers(&self, about: About) -> bool {
+        let vote = self.views.get(&about.view).and_then(|view| view.votes.get(&about.kind));
+        about.view <= self.floor
+            || self.signs_from.is_some_and(|first| about.view < first)
+            || vote.is_some_and(|vote| About::read(vote) == Some(about))
+    }
+
+    /// What the engine would have journaled above the floor, in an order that it can replay.
+    pub fn artifacts(&self, size: usize) -> Option<Vec<(u64, Artifact<Voice, EngineDigest>)>> {
+        let mut artifacts = Vec::new();
+        for (&number, view) in &self.views {
+            let mut add = |artifact| artifacts.push((number, artifact));
+            for vote in view.votes.values() {
+                add(match Vote::decode(vote.clone()).ok()? {
+                    Vote::Notarize(vote) => Artifact::Notarize(vote),
+                    Vote::Nullify(vote) => Artifact::Nullify(vote),
+                    Vote::Finalize(vote) => Artifact::Finalize(vote),
+                });
+            }
+            for certificate in view.certificates.values() {
+                add(match Certificate::decode_cfg(certificate.clone(), &size).ok()? {
+                    Certificate::Notarization(signed) => Artifact::Notarization(signed),
+                    Certificate::Nullification(signed) => Artifact::Nullification(signed),
+                    Certificate::Finalization(signed) => Artifact::Finalization(signed),
+                });
+            }
+            if view.certified {
+                add(Artifact::Certification(Round::new(Epoch::zero(), View::new(number)), true));
+            }
+        }
+        Some(artifacts)
+    }
+}
+
+/// Where the record is kept. Each write replaces the whole of it: about a kilobyte.
+#[derive(Clone)]
+pub struct RecordFile(Register);
+
+impl RecordFile {
+    pub async fn open(context: impl Runtime) -> Result<Self, Error> {
+        let (name, version) = ("log-record".into(), VOTE_RECORD.version);
+        let config =
+            lattice_store::Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
+        Ok(Self(Register::open(context, config).await?))
+    }
+
+    pub fn exists(&self) -> bool {
+        !self.0.is_empty() || self.0.is_damaged()
+    }
+
+    /// A record that is missing or damaged reads as a fenced one (R12). One that is intact but
+    /// makes no sense is an error: if a bad release fenced a third of the validators, the network
+    /// would stop for good.
+    pub async fn read(&self) -> Result<Record, Error> {
+        let stored = match self.0.read().await {
+            Err(lattice_store::Error::Damaged) => None,
+            stored => stored?,
+        };
+        let mut record: Record = match stored {
+            Some(bytes) => decode(&bytes).map_err(|_| Error::Unreadable(VOTE_RECORD))?,
+            None => Record::default(),
+        };
+        if self.0.is_damaged() {
+            record.fence();
+        }
+        Ok(record)
+    }
+
+    /// Resolves once `record` is synced. One write at a time.
+    pub fn write(&self, record: &Record) -> impl Future<Output = Result<(), Error>> + use<> {
+        let (register, bytes) = (self.0.clone(), encode(record));
+        async move { Ok(register.write(bytes.into()).await?) }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
+    let mut record = Record::first();
+    for view in 1..=100 {
+        record.add_vote(About { view, kind: Kind::Nullify, payload: None }, &Bytes::new());
+        record.add_certified(view);
+        record.forget_old_views();
+        let oldest = record.views.keys().next().copied();
+        assert!(record.views.len() <= NOTARIZED_VIEWS && record.signs_from == oldest);
+    }
+    record.fence();
+    record.add_certified(101);
+    assert_eq!((record.forget_old_views(), record.signs_from), (1, None));
+}

@@ -1,0 +1,157 @@
+//! The validator's handle on the log, and what the log's tasks share.
+
+use crate::{
+    Rotation,
+    archive::Archive,
+    follow::Command,
+    schedule::Schedule,
+    timing::Timing,
+    wire::{EngineMessage, LogMessage},
+};
+use commonware_runtime::{
+    Metrics,
+    telemetry::metrics::{Counter, CounterFamily, Gauge, MetricsExt},
+};
+use lattice_net::{Lane, Links, To, Workers};
+use lattice_protocol::{Entry, RelayBlock, RelayHeader, Roster, Seal, ValidatorIndex, decode};
+use parking_lot::Mutex;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+use tokio::sync::mpsc;
+
+pub struct Counters {
+    pub dropped: Counter,
+    pub refused: Counter,
+    pub skipped: Counter,
+    pub retries: Counter,
+    pub pulls: Counter,
+    pub jumps: Counter,
+    pub root_mismatches: Counter,
+    pub stretch: Gauge,
+    pub sent_entries: CounterFamily<[(&'static str, &'static str); 1]>,
+    pub sent_entry_bytes: CounterFamily<[(&'static str, &'static str); 1]>,
+}
+
+pub struct Shared {
+    pub roster: Arc<Roster>,
+    pub policy: Arc<lattice_policy::Config>,
+    pub me: ValidatorIndex,
+    pub links: Arc<dyn Links>,
+    pub workers: Arc<dyn Workers>,
+    pub archive: Archive,
+    pub timing: Timing,
+    pub schedule: Mutex<Schedule>,
+    pub archived: AtomicU64,
+    pub counters: Counters,
+}
+
+impl Shared {
+    pub fn new(
+        context: &impl Metrics,
+        roster: Arc<Roster>,
+        policy: Arc<lattice_policy::Config>,
+        me: ValidatorIndex,
+        links: Arc<dyn Links>,
+        workers: Arc<dyn Workers>,
+        archive: Archive,
+    ) -> Self {
+        let counters = Counters {
+            dropped: context.counter("dropped", "Messages and entries lost to a full queue"),
+            refused: context.counter("refused", "Messages over their sender's budget, or junk"),
+            skipped: context.counter("skipped", "Leaders passed over without waiting"),
+            retries: context.counter("retries", "Votes sent again, to more collectors"),
+            pulls: context.counter("pulls", "Requests for a block that nobody pushed in time"),
+            jumps: context.counter("jumps", "Snapshots taken over from a peer"),
+            root_mismatches: context.counter(
+                "root_mismatches",
+                "Relay blocks whose state or rulings root differs from ours",
+            ),
+            sent_entries: context.family("sent_entry_messages", "Entries sent to leaders"),
+            sent_entry_bytes: context.family("sent_entry_bytes", "Their bytes"),
+            stretch: context
+                .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
+        };
+        let schedule = Mutex::new(Schedule::new(Rotation::new(&roster), me, links.clone()));
+        let (timing, archived) = (Timing::new(roster.params()), AtomicU64::new(0));
+        Self { roster, policy, me, links, workers, archive, timing, schedule, archived, counters }
+    }
+
+    pub fn send_engine(&self, to: To, message: &EngineMessage) {
+        self.links.send(to, Lane::Engine, message.encode());
+    }
+
+    pub fn send_log(&self, to: To, message: &LogMessage) {
+        if let LogMessage::Entries(entries) = message {
+            for entry in entries {
+                let (kind, bytes) = ([("kind", entry.into())], borsh::object_length(entry));
+                self.counters.sent_entries.get_or_create(&kind).inc();
+                self.counters
+                    .sent_entry_bytes
+                    .get_or_create(&kind)
+                    .inc_by(bytes.unwrap_or(0) as u64);
+            }
+        }
+        self.links.send(to, Lane::Log, message.encode());
+    }
+}
+
+/// A validator's handle on its log.
+#[derive(Clone)]
+pub struct Log {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) commands: mpsc::Sender<Command>,
+}
+
+impl Log {
+    /// Sends `entry` to the next leaders, and again, until it is spent at a final height.
+    pub fn submit(&self, entry: Entry) {
+        self.command(Command::Submit(entry));
+    }
+
+    /// Puts `entry` into this validator's own pool only.
+    pub fn offer(&self, entry: Entry) {
+        self.command(Command::Offer(entry));
+    }
+
+    /// Says that the validator has durably stored all it needs up to `height`.
+    pub fn archived(&self, height: u64) {
+        self.shared.archived.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// A final block of the last hour. One that is damaged or missing is fetched for next time.
+    pub async fn block(&self, height: u64) -> Option<(RelayBlock, Seal)> {
+        let Some(sealed) = self.shared.archive.sealed(height).await else {
+            self.command(Command::Mend(height));
+            return None;
+        };
+        Some((decode(&sealed.block).ok()?, sealed.seal))
+    }
+
+    /// Like [`Self::block`], but only the header.
+    pub async fn header(&self, height: u64) -> Option<RelayHeader> {
+        let Some(seal) = self.shared.archive.seal(height).await else {
+            self.command(Command::Mend(height));
+            return None;
+        };
+        seal.headers.into_iter().next()
+    }
+
+    /// The next leaders that have yet to propose, without those that will be passed over.
+    pub fn leaders(&self, count: usize) -> Vec<ValidatorIndex> {
+        let turns = self.shared.schedule.lock().open_turns(count);
+        turns.into_iter().map(|(_, leader)| leader).collect()
+    }
+
+    /// A guess: it is connected, and has not missed its turn since it was last heard from.
+    pub fn seems_live(&self, validator: ValidatorIndex) -> bool {
+        self.shared.schedule.lock().seems_live(validator)
+    }
+
+    fn command(&self, command: Command) {
+        if self.commands.try_send(command).is_err() {
+            self.shared.counters.dropped.inc();
+        }
+    }
+}

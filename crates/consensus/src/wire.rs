@@ -1,0 +1,166 @@
+//! Everything that the log sends. It is public so that audits can read it and drills can forge it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, ReadExt};
+use commonware_consensus::{
+    simplex::types::{Certificate, Proposal, Vote},
+    types::Round,
+};
+use lattice_protocol::{
+    Digest, EngineDigest, EngineScheme, Entry, Finalization, Roster, Seal, ValidatorIndex,
+};
+
+pub type EngineVote = Vote<EngineScheme, EngineDigest>;
+pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
+
+/// A message on [`Lane::Engine`](lattice_net::Lane::Engine).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum EngineMessage {
+    /// The sender's own [`EngineVote`]. With `again` it has waited in vain for the certificate.
+    Vote { vote: Bytes, again: bool },
+    /// An [`EngineCertificate`].
+    Certificate(Bytes),
+    /// The engine's own requests for missing certificates, and their answers.
+    Resolver(Bytes),
+    /// "I am up, and will lead this view."
+    Ready { view: u64 },
+    /// "I am starting: what have you seen me sign?" (R11)
+    Hello,
+    /// The answer to `Hello`.
+    Shown(Shown),
+}
+
+/// The newest signatures of a starting validator that a peer holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shown {
+    /// At most one of each [`Kind`].
+    pub votes: Vec<Bytes>,
+    /// Certificates that name it as a signer, at most one of each [`Kind`].
+    pub certificates: Vec<Bytes>,
+    /// The peer's newest finalization, whoever signed it, as an [`EngineCertificate`].
+    pub newest: Option<Bytes>,
+}
+
+/// A message on [`Lane::Log`](lattice_net::Lane::Log).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum LogMessage {
+    /// For a coming leader's pool.
+    Entries(Vec<Entry>),
+    /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). If its leader sent it, the
+    /// receiver passes it on to `forward`.
+    Block {
+        block: Bytes,
+        forward: Vec<ValidatorIndex>,
+    },
+    /// Answered by `Block` or `NoBlock`.
+    WantBlock(Digest),
+    NoBlock(Digest),
+    /// Answered by `Finals`.
+    WantFinals {
+        from: u64,
+    },
+    /// Final blocks from this height on: as many as the sender has, and as fit.
+    Finals {
+        from: u64,
+        blocks: Vec<SealedBlock>,
+    },
+    /// Answered by `Snapshot`. For piece 0 the height is ignored, and the peer chooses.
+    WantSnapshot {
+        height: u64,
+        piece: u32,
+    },
+    /// A piece of an encoded `(Seal, State)`. With no `pieces` the sender has none to give.
+    Snapshot {
+        height: u64,
+        piece: u32,
+        pieces: u32,
+        bytes: Bytes,
+    },
+}
+
+/// An encoded relay block, and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedBlock {
+    pub seal: Seal,
+    pub block: Bytes,
+}
+
+macro_rules! codec {
+    ($($message:ty),*) => {$(
+        impl $message {
+            pub fn encode(&self) -> Bytes {
+                lattice_protocol::encode(self).into()
+            }
+
+            pub fn decode(bytes: &[u8]) -> Option<Self> {
+                lattice_protocol::decode(bytes).ok()
+            }
+        }
+    )*};
+}
+
+codec!(EngineMessage, LogMessage);
+
+/// The kind of a vote, or of the certificate made of such votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Notarize,
+    Nullify,
+    Finalize,
+}
+
+/// What a vote or a certificate is about.
+///
+/// One signer contradicts itself with two payloads for one view and kind, or with both `Nullify`
+/// and `Finalize` in one view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct About {
+    pub view: u64,
+    pub kind: Kind,
+    /// The relay header's digest. `Nullify` has none.
+    pub payload: Option<Digest>,
+}
+
+impl About {
+    /// Reads the beginning of an encoded vote or certificate. It checks no signature.
+    pub fn read(encoded: &Bytes) -> Option<Self> {
+        let mut rest = encoded.clone();
+        let kinds = [Kind::Notarize, Kind::Nullify, Kind::Finalize];
+        let kind = *kinds.get(usize::from(u8::read(&mut rest).ok()?))?;
+        let (round, payload) = if kind == Kind::Nullify {
+            (Round::read(&mut rest).ok()?, None)
+        } else {
+            let proposal = Proposal::<EngineDigest>::read(&mut rest).ok()?;
+            (proposal.round, Some(Digest(proposal.payload.0)))
+        };
+        (round.epoch().get() == 0).then_some(Self { view: round.view().get(), kind, payload })
+    }
+}
+
+/// Decodes a vote without checking its signature.
+pub fn vote(encoded: &Bytes) -> Option<EngineVote> {
+    EngineVote::decode(encoded.clone()).ok()
+}
+
+/// Decodes a certificate without checking its signature.
+pub fn certificate(roster: &Roster, encoded: &Bytes) -> Option<EngineCertificate> {
+    EngineCertificate::decode_cfg(encoded.clone(), &roster.committee().size()).ok()
+}
+
+/// Whom a certificate names as its signers.
+pub fn signers(certificate: &EngineCertificate) -> impl Iterator<Item = ValidatorIndex> + '_ {
+    let signed = match certificate {
+        Certificate::Notarization(notarization) => &notarization.certificate,
+        Certificate::Nullification(nullification) => &nullification.certificate,
+        Certificate::Finalization(finalization) => &finalization.certificate,
+    };
+    signed.signers.iter().map(|signer| signer.get() as ValidatorIndex)
+}
+
+/// An encoded certificate of the kind `Finalize`, as a seal holds it: without the kind.
+pub(crate) fn finalization(certificate: &Bytes) -> Finalization {
+    Finalization(certificate.slice(1..))
+}

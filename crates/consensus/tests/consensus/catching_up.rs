@@ -1,0 +1,167 @@
+//! Coming back from behind.
+
+use crate::net::{Net, run};
+use lattice_consensus::{Mode, wire::LogMessage};
+use lattice_net::Lane;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+async fn work(net: &Net, count: usize) {
+    for _ in 0..count {
+        net.time_an_entry(0, 5000).await;
+    }
+}
+
+/// Validator 3 spoils the last byte of every block and snapshot that it serves.
+fn serve_lies(net: &Net) {
+    net.meddle(|from, _, lane, message| match LogMessage::decode(&message) {
+        Some(LogMessage::Finals { .. } | LogMessage::Snapshot { .. })
+            if from == 3 && lane == Lane::Log =>
+        {
+            let mut bytes = message.to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            Some(bytes.into())
+        }
+        _ => Some(message),
+    });
+}
+
+#[test]
+fn an_isolated_validator_gets_every_height_within_a_second_or_two() {
+    run(4, 20, async |net| {
+        net.advance(1, 3000).await;
+        serve_lies(net);
+        net.world().frozen.insert(2);
+        work(net, 40).await;
+        net.world().frozen.clear();
+        net.advance(1, 2000).await;
+        assert_eq!(net.world().runs[2].starts, [0]);
+        assert_eq!(net.modes(2).last_chunk(), Some(&[Mode::Voting, Mode::Behind, Mode::Voting]));
+        assert_eq!(net.log(2).header(20).await, net.log(0).header(20).await);
+    });
+}
+
+#[test]
+fn far_behind_it_jumps_to_a_snapshot_and_restarts_from_its_own() {
+    run(4, 21, async |net| {
+        net.advance(1, 3000).await;
+        serve_lies(net);
+        net.crash(2);
+        // The snapshot has several pieces.
+        for name in ["a", "bb", "ccc"] {
+            net.register_a_large_chain(0, (name, 900_000), 3000).await;
+        }
+        work(net, 270).await;
+        net.disks[2].wipe();
+        net.start(2);
+        net.advance(2, 4000).await;
+        let starts = net.world().runs[2].starts.clone();
+        assert!(matches!(starts[..], [0, jump] if jump >= 270), "{starts:?}");
+
+        let top = net.top();
+        (0..4).for_each(|validator| net.crash(validator));
+        (0..4).for_each(|validator| net.start(validator));
+        net.advance(2, 10_000).await;
+        let world = net.world();
+        assert!(world.runs.iter().all(|run| run.starts.len() == 1 && run.starts[0] + 66 >= top));
+    });
+}
+
+#[test]
+fn damaged_blocks_and_snapshots_are_fetched_again() {
+    run(4, 22, async |net| {
+        net.advance(1, 3000).await;
+        work(net, 70).await;
+        net.crash(2);
+        (0..20).for_each(|_| assert!(net.disks[2].flip_bit_in("log-blocks")));
+        (0..5).for_each(|_| assert!(net.disks[2].flip_bit_in("log-snapshots")));
+        net.start(2);
+        net.advance(1, 5000).await;
+        assert!(!net.modes(2).contains(&Mode::Fenced));
+
+        // And rot that is found only when a block is read.
+        (0..20).for_each(|_| assert!(net.disks[2].flip_bit_in("log-blocks")));
+        let mut missed = 0;
+        for height in 1..70 {
+            if net.log(2).block(height).await.is_none() {
+                missed += 1;
+                net.sleep(100).await;
+            }
+            assert_eq!(
+                net.log(2).block(height).await.unwrap().0,
+                net.log(0).block(height).await.unwrap().0
+            );
+        }
+        assert!(missed > 0);
+    });
+}
+
+#[test]
+fn greedy_peers_share_one_budget_and_a_modest_one_goes_first() {
+    run(13, 26, async |net| {
+        net.advance(1, 3000).await;
+        let from = net.top() + 1;
+        net.register_a_large_chain(0, ("large", 900_000), 10_000).await;
+        let served = Arc::new(Mutex::new([0; 13]));
+        let counted = served.clone();
+        net.meddle(move |_, to, lane, message| {
+            if lane == Lane::Log && message.len() > 900_000 {
+                counted.lock()[usize::from(to)] += message.len();
+                return None;
+            }
+            Some(message)
+        });
+        let want = LogMessage::WantFinals { from }.encode();
+        for round in 0..200 {
+            (1..12).for_each(|greedy| net.inject(greedy, 0, Lane::Log, want.clone()));
+            match round {
+                150 => net.inject(12, 0, Lane::Log, want.clone()),
+                155 => assert!(served.lock()[12] > 0, "the modest peer waits"),
+                _ => {}
+            }
+            net.sleep(20).await;
+        }
+        let served = *served.lock();
+        // Four seconds and a burst of two at 32 MiB/s, and the reads that were under way.
+        assert!(served.iter().sum::<usize>() < (6 * 32 + 8) << 20, "{served:?}");
+        assert!(served[1..12].iter().all(|&bytes| bytes > 12 << 20), "{served:?}");
+    });
+}
+
+#[test]
+fn a_peer_that_drips_a_snapshot_is_given_up() {
+    run(4, 27, async |net| {
+        net.advance(1, 3000).await;
+        net.crash(2);
+        work(net, 270).await;
+        // Only the liar is asked, and it answers each request just in time.
+        let asked = Arc::new(Mutex::new(Vec::new()));
+        let heard = asked.clone();
+        net.meddle(move |_, to, lane, message| match LogMessage::decode(&message) {
+            Some(LogMessage::WantSnapshot { piece, .. }) if lane == Lane::Log => {
+                heard.lock().extend((to == 3).then_some(piece));
+                None
+            }
+            Some(LogMessage::WantFinals { .. } | LogMessage::WantBlock(_)) if lane == Lane::Log => {
+                None
+            }
+            _ => Some(message),
+        });
+        net.start(2);
+        let mut furthest = 0;
+        for _ in 0..200 {
+            net.sleep(300).await;
+            let Some(piece) = asked.lock().drain(..).next_back() else { continue };
+            if piece == 0 && furthest > 0 {
+                break;
+            }
+            furthest = piece;
+            let bytes = vec![0; 1 << 20].into();
+            let drip = LogMessage::Snapshot { height: 9999, piece, pieces: 100, bytes };
+            net.inject(3, 2, Lane::Log, drip.encode());
+        }
+        assert!((1..40).contains(&furthest), "it took {furthest} pieces");
+        net.world().meddler = None;
+        net.advance(2, 20_000).await;
+    });
+}

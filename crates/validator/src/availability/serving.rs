@@ -1,0 +1,191 @@
+//! Serving: answer peers who want a chunk, a small bundle, a record or an inventory.
+//!
+//! Each peer has a budget for each purpose, so that one kind of request cannot use up another's.
+//! Disk reads go to whoever asks first, but each peer has a few that nobody else can take.
+
+use crate::{
+    absence::Nonce,
+    bucket::Bucket,
+    desk::{Chore, Desk, Effect},
+    peers::Budget,
+    recent::Recent,
+    wire::{Message, Purpose, Query},
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_net::{Lane, To};
+use lattice_protocol::{BlockId, Signers, ValidatorIndex, encode};
+use std::collections::BTreeMap;
+
+/// Answers kept ready: nearly every request is for a block of the last few seconds.
+const CACHE_BYTES: usize = 6 << 20;
+/// Disk reads under way. Those for pending blocks may use twice as many.
+const MOST_READS: usize = 32;
+/// A budget lets a peer rebuild 100 MB of bundles, or 1,000 small ones, a second.
+const BUNDLE_BYTES_PER_US: usize = 100;
+const LEAST_PRICE_US: u64 = 1000;
+/// A whole bundle comes from us alone, so its bytes cost more.
+const WHOLE_BYTES_PER_US: usize = 10;
+const INVENTORY_PRICE_US: u64 = 20_000;
+const LOOKUP_BURST_US: u64 = 4_000_000;
+
+/// Disk reads under way, by the peer that caused them.
+#[derive(Default)]
+struct Reads {
+    by_peer: BTreeMap<ValidatorIndex, usize>,
+    count: usize,
+}
+
+impl Reads {
+    /// Takes one of `most` places that all share, or else one of the peer's own.
+    fn begin(&mut self, desk: &Desk, peer: ValidatorIndex, most: usize) -> bool {
+        let own = self.by_peer.entry(peer).or_default();
+        let has_room = self.count < most || *own < most.div_ceil(desk.committee().size());
+        if has_room {
+            *own += 1;
+            self.count += 1;
+        }
+        has_room
+    }
+
+    fn end(&mut self, peer: ValidatorIndex) {
+        self.by_peer.entry(peer).and_modify(|own| *own -= 1);
+        self.count -= 1;
+    }
+}
+
+pub struct Server {
+    answers: Recent<BlockId, Bytes>,
+    /// Who caused each read of a chunk, and who waits for it.
+    reading: BTreeMap<BlockId, (ValidatorIndex, Signers)>,
+    chunk_reads: Reads,
+    other_reads: Reads,
+    /// Apart from the budgets for chunks, so that a flood of lookups stops no rebuild.
+    lookups: BTreeMap<ValidatorIndex, Bucket>,
+}
+
+impl Default for Server {
+    fn default() -> Self {
+        Self {
+            answers: Recent::new(CACHE_BYTES),
+            reading: BTreeMap::new(),
+            chunk_reads: Reads::default(),
+            other_reads: Reads::default(),
+            lookups: BTreeMap::new(),
+        }
+    }
+}
+
+impl Server {
+    pub fn count(&self) -> usize {
+        self.chunk_reads.count + self.other_reads.count
+    }
+
+    pub fn cache(&mut self, block: BlockId, chunk: Chunk) -> Bytes {
+        let answer = Bytes::from(encode(&Message::Chunk { block, chunk }));
+        self.answers.insert(block, answer.clone(), answer.len().max(4096));
+        answer
+    }
+
+    pub fn on_want(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        purpose: Purpose,
+        whole: bool,
+    ) {
+        let budget = match purpose {
+            Purpose::Approval => Budget::Approval,
+            Purpose::Dispute => Budget::Dispute,
+            Purpose::Client(_) => Budget::Client,
+            Purpose::Repair(_) => Budget::Repair,
+        };
+        if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
+            return desk.meters.dropped("peer_over_budget");
+        }
+        if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
+            && (!desk.chunks.contains(&block) || desk.chunks.has_lapsed(&block, &desk.state))
+        {
+            desk.send(To::One(from), &Message::Released { block, rebuild });
+        }
+        let data_chunks = desk.committee().data_chunks();
+        let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
+        if whole {
+            let Some(bundle) = desk.bundles.get(&block).cloned() else {
+                return desk.send(To::One(from), &Message::Lack { block, whole });
+            };
+            desk.peers.charge(from, budget, (bundle.len() / WHOLE_BYTES_PER_US) as u64, desk.now);
+            desk.send(To::One(from), &Message::Whole { block, bundle });
+        } else if let Some(answer) = self.answers.get(&block) {
+            desk.peers.charge(from, budget, price(answer.len()), desk.now);
+            desk.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
+        } else if !desk.chunks.contains(&block) {
+            desk.send(To::One(from), &Message::Lack { block, whole });
+        } else if !self.may_read(desk, from, &block) {
+            // Silence, because "lack" would tell a client that the block is gone.
+            desk.meters.dropped("reads_full");
+        } else {
+            // Its size is not known yet, and a read from disk should cost more anyway.
+            desk.peers.charge(from, budget, 10 * LEAST_PRICE_US, desk.now);
+            let read = || {
+                desk.chore(Chore::ReadChunk(block));
+                (from, Signers::default())
+            };
+            self.reading.entry(block).or_insert_with(read).1.insert(from);
+        }
+    }
+
+    /// The log's state says what is urgent, since a peer can name any purpose.
+    fn may_read(&mut self, desk: &Desk, from: ValidatorIndex, block: &BlockId) -> bool {
+        let pending = desk.state.pending_block(block).is_some();
+        self.reading.contains_key(block)
+            || self.chunk_reads.begin(desk, from, MOST_READS << usize::from(pending))
+    }
+
+    pub fn on_read(&mut self, desk: &mut Desk, block: BlockId, chunk: Option<Chunk>) {
+        let Some((cause, waiting)) = self.reading.remove(&block) else { return };
+        self.chunk_reads.end(cause);
+        let to = To::Some(waiting.iter().collect());
+        match chunk {
+            Some(chunk) if desk.state.pending_block(&block).is_some() => {
+                desk.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
+            }
+            // Requests for old chunks must not push out those that checkers are about to want.
+            Some(chunk) => desk.send(to, &Message::Chunk { block, chunk }),
+            None => desk.send(to, &Message::Lack { block, whole: false }),
+        }
+    }
+
+    pub fn on_lookup(&mut self, desk: &mut Desk, from: ValidatorIndex, nonce: Nonce, query: Query) {
+        // "Nothing" would say that the proof has expired, when this validator is merely behind.
+        if let Query::Final(chain, number) = &query
+            && desk.state.chain(chain).is_none_or(|chain| chain.finalized.number < *number)
+        {
+            return;
+        }
+        let budget = self.lookups.entry(from).or_default();
+        let is_paid = budget.take(desk.now * 1000, LEAST_PRICE_US, LOOKUP_BURST_US);
+        self.read(desk, from, is_paid, Chore::ReadRecord(from, nonce, query));
+    }
+
+    pub fn on_ask_inventory(&mut self, desk: &mut Desk, from: ValidatorIndex, before: Option<u64>) {
+        let is_paid = desk.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, desk.now);
+        self.read(desk, from, is_paid, Chore::ReadInventory(from, before));
+    }
+
+    fn read(&mut self, desk: &mut Desk, from: ValidatorIndex, is_paid: bool, chore: Chore) {
+        if !is_paid {
+            desk.meters.dropped("peer_over_budget");
+        } else if self.other_reads.begin(desk, from, 4 * MOST_READS) {
+            desk.chore(chore);
+        } else {
+            desk.meters.dropped("reads_full");
+        }
+    }
+
+    pub fn on_answer(&mut self, desk: &mut Desk, to: ValidatorIndex, answer: &Message) {
+        self.other_reads.end(to);
+        desk.send(To::One(to), answer);
+    }
+}

@@ -1,0 +1,122 @@
+//! Recovery: getting blocks back from peers, for clients and for repair.
+//!
+//! It takes each block that repair wants through four steps: look in the archive, look it up among
+//! peers if it is not there, rebuild it, and store this validator's chunk.
+
+pub mod fetch;
+pub mod inventories;
+pub mod lookups;
+pub mod rebuilds;
+pub mod repair;
+pub mod whole;
+
+use crate::{
+    Known, Record,
+    absence::{Failure, Nonce, Retention},
+    desk::{Chore, Desk},
+    intact::Intact,
+    recovery::{
+        lookups::Lookups,
+        rebuilds::Rebuilds,
+        repair::{Outcome, Repair},
+    },
+    wire::Query,
+};
+use bytes::Bytes;
+use lattice_protocol::{BlockId, Header};
+use std::{collections::BTreeMap, net::IpAddr};
+
+pub struct Recovery {
+    pub lookups: Lookups,
+    pub rebuilds: Rebuilds,
+    pub repair: Repair,
+    /// The blocks that are being rebuilt for repair.
+    rebuilding: BTreeMap<BlockId, Known>,
+    nonce: Nonce,
+}
+
+fn retention<'a>(desk: &'a Desk, known: &'a Known) -> Retention<'a> {
+    Retention { known, params: desk.roster.params(), now_ms: desk.state.time_ms() }
+}
+
+impl Recovery {
+    /// `nonce` must be random, so that no answer to an earlier run of this validator fits.
+    pub fn new(nonce: Nonce, intact: Intact) -> Self {
+        Self {
+            lookups: Lookups::default(),
+            rebuilds: Rebuilds::default(),
+            repair: Repair::new(intact),
+            rebuilding: BTreeMap::new(),
+            nonce,
+        }
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        self.nonce = self.nonce.wrapping_add(1);
+        self.nonce
+    }
+
+    pub fn look_up(&mut self, desk: &mut Desk, query: Query, reply: lookups::Reply) {
+        let nonce = self.next_nonce();
+        self.lookups.start(desk, nonce, query, None, lookups::Waiter::Client(reply));
+    }
+
+    pub fn rebuild(&mut self, desk: &mut Desk, header: Header, by: IpAddr, reply: rebuilds::Reply) {
+        let nonce = self.next_nonce();
+        self.rebuilds.start(desk, nonce, header, rebuilds::Waiter::Client(by, reply));
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        self.lookups.on_tick(desk);
+        self.rebuilds.on_tick(desk);
+        self.advance(desk);
+        self.repair.on_tick(desk);
+    }
+
+    /// `record` is what the archive has on a block that repair wants.
+    pub fn on_recalled(&mut self, desk: &mut Desk, block: BlockId, record: Option<Box<Record>>) {
+        let pending = || desk.state.pending_block(&block).cloned().map(Known::pending);
+        if let Some(known) = record.map(|record| record.known(None)).or_else(pending) {
+            return self.on_known(desk, block, known);
+        }
+        let (nonce, hint) = (self.next_nonce(), self.repair.next_lister(&block));
+        self.lookups.start(desk, nonce, Query::Block(block), hint, lookups::Waiter::Repair(block));
+    }
+
+    /// Takes on to its next step each of repair's blocks whose lookup or rebuild has ended.
+    pub fn advance(&mut self, desk: &mut Desk) {
+        for (block, result) in std::mem::take(&mut self.lookups.for_repair) {
+            match result {
+                Ok(record) => self.on_known(desk, block, record.known(None)),
+                Err(Failure::NotOwed) => self.repair.on_outcome(desk, block, Outcome::Invented),
+                Err(failure) => self.repair.on_outcome(desk, block, Outcome::Failed(failure)),
+            }
+        }
+        for (block, result) in std::mem::take(&mut self.rebuilds.for_repair) {
+            self.on_rebuilt(desk, block, result);
+        }
+    }
+
+    fn on_known(&mut self, desk: &mut Desk, block: BlockId, known: Known) {
+        if !retention(desk, &known).is_worth_restoring() {
+            return self.repair.on_outcome(desk, block, Outcome::TooOld);
+        }
+        let nonce = self.next_nonce();
+        self.rebuilds.start(desk, nonce, known.header.body.clone(), rebuilds::Waiter::Repair);
+        self.rebuilding.insert(block, known);
+    }
+
+    fn on_rebuilt(&mut self, desk: &mut Desk, block: BlockId, result: Result<Bytes, Failure>) {
+        let Some(known) = self.rebuilding.remove(&block) else { return };
+        let failure = match result {
+            Ok(bundle) => return desk.chore(Chore::Restore(Box::new(known), bundle)),
+            Err(Failure::NotOwed | Failure::Scarce)
+                if retention(desk, &known).is_certainly_owed() =>
+            {
+                Failure::Silence
+            }
+            Err(failure) => failure,
+        };
+        self.repair.on_outcome(desk, block, Outcome::Failed(failure));
+    }
+}

@@ -1,0 +1,193 @@
+//! Rebuilds: a bundle put together from its chunks, for a client or for repair.
+//!
+//! One client may use all the places while nobody else wants one. It then gives them up one by one,
+//! until it has no more than the newcomer.
+
+use crate::{
+    absence::{Failure, Nonce},
+    desk::{Chore, Desk},
+    recovery::fetch::Fetch,
+    wire::Purpose,
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, ValidatorIndex};
+use std::{collections::BTreeMap, net::IpAddr};
+use tokio::sync::oneshot;
+
+/// For clients and for repair each. A small bundle counts as the least.
+const MOST_BYTES: u32 = 8 * MAX_BUNDLE_BYTES;
+const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
+/// For each block and asker. The HTTP server bounds them all together.
+const MOST_WAITERS: usize = 16;
+const LIFE_MS: u64 = 20_000;
+/// Repair tries again by itself, so it does not wait long for holders who keep silent.
+const REPAIR_STALL_MS: u64 = 5000;
+/// Still less once those could all be liars, for then the block was probably never saved.
+const DOUBTFUL_STALL_MS: u64 = 1000;
+
+pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Repair,
+    Client(IpAddr),
+}
+
+impl Asker {
+    fn is_client(self) -> bool {
+        self != Self::Repair
+    }
+}
+
+pub enum Waiter {
+    Repair,
+    Client(IpAddr, Reply),
+}
+
+impl Waiter {
+    fn asker(&self) -> Asker {
+        match self {
+            Self::Repair => Asker::Repair,
+            Self::Client(address, _) => Asker::Client(*address),
+        }
+    }
+
+    fn has_left(&self) -> bool {
+        matches!(self, Self::Client(_, reply) if reply.is_closed())
+    }
+}
+
+struct Rebuild {
+    header: Header,
+    /// Who began it, and whose share it takes.
+    owner: Waiter,
+    /// `None` while a worker decodes.
+    fetch: Option<Fetch>,
+    began_at: u64,
+    /// When it began, or last got a chunk.
+    moved_at: u64,
+    joined: Vec<Waiter>,
+}
+
+#[derive(Default)]
+pub struct Rebuilds {
+    open: BTreeMap<BlockId, Rebuild>,
+    /// The results that repair has yet to take.
+    pub for_repair: Vec<(BlockId, Result<Bytes, Failure>)>,
+}
+
+impl Rebuilds {
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn start(&mut self, desk: &mut Desk, nonce: Nonce, header: Header, waiter: Waiter) {
+        let (block, asker) = (header.id(), waiter.asker());
+        if let Some(Rebuild { owner, joined, .. }) = self.open.get_mut(&block) {
+            joined.retain(|one| !one.has_left());
+            let same = joined.iter().chain([&*owner]).filter(|one| one.asker() == asker);
+            if same.count() < MOST_WAITERS {
+                return joined.push(waiter);
+            }
+        } else if self.make_room(desk, asker) {
+            let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
+            let rebuild = Rebuild {
+                fetch: Some(Fetch::start(desk, header.clone(), purpose(nonce), Vec::new())),
+                header,
+                owner: waiter,
+                began_at: desk.now,
+                moved_at: desk.now,
+                joined: Vec::new(),
+            };
+            self.open.insert(block, rebuild);
+            return;
+        }
+        desk.meters.dropped("rebuilds_full");
+        self.answer(block, waiter, Err(Failure::Busy));
+    }
+
+    /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
+    fn make_room(&mut self, desk: &Desk, asker: Asker) -> bool {
+        let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
+        loop {
+            let is_rival = |one: &Rebuild| one.owner.asker().is_client() == asker.is_client();
+            let rivals = || self.open.iter().filter(|(_, one)| is_rival(one));
+            let mut shares = BTreeMap::from([(asker, 0)]);
+            for (_, one) in rivals() {
+                *shares.entry(one.owner.asker()).or_default() += bytes(one);
+            }
+            if shares.values().sum::<u32>() < MOST_BYTES {
+                return true;
+            }
+            let share = |one: &Rebuild| shares[&one.owner.asker()];
+            let spare = rivals()
+                .filter(|(_, one)| one.fetch.is_some() && share(one) > shares[&asker] + bytes(one));
+            let newest = spare.max_by_key(|(_, one)| (share(one), one.began_at));
+            let Some((&block, _)) = newest else { return false };
+            desk.meters.dropped("rebuild_evicted");
+            self.finish(&block, Err(Failure::Busy));
+        }
+    }
+
+    pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
+        self.open.get_mut(block)?.fetch.as_mut()
+    }
+
+    pub fn on_chunk(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        block: BlockId,
+        chunk: &Chunk,
+    ) {
+        let Some(rebuild) = self.open.get_mut(&block) else { return };
+        let Some(fetch) = &mut rebuild.fetch else { return };
+        let (before, enough) = (fetch.gathered(), fetch.on_chunk(desk, from, chunk));
+        if fetch.gathered() > before {
+            rebuild.moved_at = desk.now;
+        }
+        if let Some(chunks) = enough {
+            rebuild.fetch = None;
+            desk.chore(Chore::Rebuild(Box::new(rebuild.header.clone()), chunks));
+        }
+    }
+
+    pub fn finish(&mut self, block: &BlockId, result: Result<Bytes, Failure>) {
+        let Some(Rebuild { owner, joined, .. }) = self.open.remove(block) else { return };
+        // Those who joined later must ask again: it may have been saved since its holders answered.
+        let later = result.clone().map_err(|failure| match failure {
+            Failure::NotOwed => Failure::Scarce,
+            other => other,
+        });
+        self.answer(*block, owner, result);
+        joined.into_iter().for_each(|waiter| self.answer(*block, waiter, later.clone()));
+    }
+
+    fn answer(&mut self, block: BlockId, waiter: Waiter, result: Result<Bytes, Failure>) {
+        match waiter {
+            Waiter::Client(_, reply) => _ = reply.send(result),
+            Waiter::Repair => self.for_repair.push((block, result)),
+        }
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        let mut failed = Vec::new();
+        for (&block, rebuild) in &mut self.open {
+            let Some(fetch) = &mut rebuild.fetch else { continue };
+            let failure = fetch.failure(desk);
+            let stall_ms = match (failure, rebuild.owner.asker()) {
+                (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => DOUBTFUL_STALL_MS,
+                (_, Asker::Repair) => REPAIR_STALL_MS,
+                (_, Asker::Client(_)) => LIFE_MS,
+            };
+            let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);
+            if fetch.hopeless(desk) || desk.now > ends_at {
+                failed.push((block, failure));
+            } else {
+                fetch.on_tick(desk);
+            }
+        }
+        failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));
+    }
+}

@@ -1,0 +1,271 @@
+//! Repair: find the chunks that this validator lacks, and restore them, newest first.
+//!
+//! The log names included blocks. Peers' inventories name the rest, and everything from before a
+//! lost disk. Operators wipe the next validator once repair is done, so after such a loss "done" waits
+//! until it is proven that no saved block is missing. A block that can be neither rebuilt nor shown
+//! to be unsaved is put aside, and its listers' inventories stay in doubt.
+
+use crate::{
+    Progress,
+    absence::Failure,
+    bucket::Bucket,
+    desk::{Chore, Desk},
+    intact::Intact,
+    recent::Recent,
+    recovery::inventories::{Depth, INVENTORY_PAGE, Inventories},
+};
+use lattice_protocol::{BlockId, ValidatorIndex};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+/// Besides two pages for each inventory that is being read.
+const MOST_MISSING: usize = 4096;
+/// Blocks restored at once. One that was never saved costs only waiting, so each of those makes room
+/// for one more, or a producer could hold repair up for as long as it had been flooding.
+const RESTORING: RangeInclusive<usize> = 6..=32;
+/// The repair budget: 20 MB of bundles, or 100 small ones, a second.
+const BYTES_PER_MS: u64 = 20_000;
+const LEAST_PRICE_MS: u64 = 10;
+const BURST_MS: u64 = 500;
+/// The chunk may simply be on its way.
+const GRACE_MS: u64 = 5000;
+const TRIES: u32 = 6;
+const GIVEN_UP_KEPT: usize = 4096;
+
+/// How a try at restoring a chunk ended.
+#[derive(Clone, Copy, Debug)]
+pub enum Outcome {
+    /// With the size of the bundle that was rebuilt.
+    Restored(u64),
+    /// The promise to keep it is over.
+    TooOld,
+    /// It is not owed, and not even its listers gave its header.
+    Invented,
+    Failed(Failure),
+}
+
+struct Gap {
+    /// Lower is newer.
+    age: i64,
+    /// The peers whose inventories name it.
+    listers: Vec<ValidatorIndex>,
+    /// This validator found it by itself, so it stands whatever its listers do.
+    own: bool,
+    due_at: u64,
+    /// At `TRIES` it comes last, gets one try, and does not count as missing.
+    tries: u32,
+    restoring: bool,
+}
+
+pub struct Repair {
+    inventories: Inventories,
+    gaps: BTreeMap<BlockId, Gap>,
+    gaps_seen: i64,
+    /// Blocks that can never be rebuilt.
+    given_up: Recent<BlockId, ()>,
+    /// Blocks that too few hold, and whether they are proven not to be owed. A liar can make these
+    /// at will, so they get their full number of tries only once.
+    put_aside: Recent<BlockId, bool>,
+    intact: Intact,
+    budget: Bucket,
+    at_once: usize,
+}
+
+impl Repair {
+    pub fn new(intact: Intact) -> Self {
+        Self {
+            inventories: Inventories::default(),
+            gaps: BTreeMap::new(),
+            gaps_seen: 0,
+            given_up: Recent::new(GIVEN_UP_KEPT),
+            put_aside: Recent::new(GIVEN_UP_KEPT),
+            intact,
+            budget: Bucket::default(),
+            at_once: *RESTORING.start(),
+        }
+    }
+
+    pub fn progress(&self, desk: &Desk) -> Progress {
+        let restored = desk.meters.chunks_restored.get();
+        let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
+        let in_doubt = if self.intact.get() { 0 } else { self.inventories.unsettled(desk) as u64 };
+        let missing = (gaps + self.inventories.unread(desk)) as u64 + in_doubt;
+        Progress { missing, in_doubt, restored }
+    }
+
+    /// Notes a block that has just come up, if its chunk is not here.
+    pub fn expect(&mut self, desk: &Desk, block: BlockId) {
+        if !self.lacks(desk, &block) {
+            return;
+        }
+        if self.gaps.len() >= MOST_MISSING + self.inventories.open() * 2 * INVENTORY_PAGE {
+            return desk.meters.dropped("repair_full");
+        }
+        self.note(desk, block, -self.gaps_seen, true).own = true;
+    }
+
+    fn lacks(&self, desk: &Desk, block: &BlockId) -> bool {
+        !desk.chunks.contains(block) && !self.given_up.contains(block)
+    }
+
+    fn note(&mut self, desk: &Desk, block: BlockId, age: i64, awaited: bool) -> &mut Gap {
+        self.gaps_seen += 1;
+        let (listers, due_at) = (Vec::new(), desk.now + GRACE_MS);
+        let gap = Gap { age, listers, own: false, due_at, tries: TRIES, restoring: false };
+        let gap = self.gaps.entry(block).or_insert(gap);
+        if awaited && gap.tries == TRIES {
+            gap.tries = 0;
+        }
+        gap
+    }
+
+    pub fn on_synced(&mut self, desk: &Desk) {
+        self.inventories.on_synced(desk);
+    }
+
+    pub fn on_inventory(
+        &mut self,
+        desk: &mut Desk,
+        from: ValidatorIndex,
+        before: Option<u64>,
+        mut blocks: Vec<BlockId>,
+        next: Option<u64>,
+    ) {
+        let Some(awaited) = self.inventories.owed_by(from).map(Depth::is_awaited) else { return };
+        blocks.truncate(INVENTORY_PAGE);
+        blocks.retain(|block| self.lacks(desk, block));
+        self.inventories.on_page(from, before, next, !blocks.is_empty());
+        for block in blocks {
+            if let Some(&is_settled) = self.put_aside.get(&block).filter(|_| awaited) {
+                if !is_settled {
+                    self.inventories.doubt(&[from]);
+                }
+                continue;
+            }
+            let gap = self.note(desk, block, self.gaps_seen, awaited);
+            if !gap.listers.contains(&from) {
+                gap.listers.push(from);
+            }
+        }
+    }
+
+    /// Each of a block's listers in turn, as the first may be a liar.
+    pub fn next_lister(&mut self, block: &BlockId) -> Option<ValidatorIndex> {
+        let listers = &mut self.gaps.get_mut(block)?.listers;
+        let next = *listers.first()?;
+        listers.rotate_left(1);
+        Some(next)
+    }
+
+    /// Adapts the pace to what a try has shown.
+    fn learn(&mut self, desk: &Desk, gap: &Gap, outcome: Outcome) {
+        use Outcome::{Failed, Invented, Restored};
+        if let Restored(bytes) = outcome {
+            self.budget.charge(desk.now, bytes / BYTES_PER_MS);
+        }
+        let at_once = match outcome {
+            Failed(Failure::Scarce | Failure::NotOwed) => self.at_once + 1,
+            Failed(Failure::Busy | Failure::Silence) => self.at_once / 2,
+            _ => self.at_once,
+        };
+        self.at_once = at_once.clamp(*RESTORING.start(), *RESTORING.end());
+        match outcome {
+            Restored(_) | Failed(Failure::Silence) if !gap.own => {
+                self.inventories.keep_waiting(desk);
+            }
+            Invented | Failed(Failure::Scarce | Failure::NotOwed) => {
+                self.inventories.blame(&gap.listers);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_outcome(&mut self, desk: &mut Desk, block: BlockId, outcome: Outcome) {
+        use Outcome::{Failed, Invented, Restored, TooOld};
+        let Some(mut gap) = self.gaps.remove(&block) else { return };
+        tracing::debug!(?block, ?outcome, ?gap.listers, gap.tries, "a repair has ended");
+        self.learn(desk, &gap, outcome);
+        match outcome {
+            Restored(_) => _ = desk.meters.chunks_restored.inc(),
+            TooOld | Failed(Failure::BadEncoding) => self.given_up.insert(block, (), 1),
+            Invented if gap.tries > 0 && !self.put_aside.contains(&block) => {
+                self.put_aside.insert(block, true, 1);
+                self.disbelieve(&gap.listers);
+            }
+            Invented if gap.tries > 0 => self.put_aside.insert(block, true, 1),
+            Failed(Failure::NotOwed) => self.put_aside.insert(block, true, 1),
+            // No inventory would bring back a gap that this validator found by itself.
+            Failed(Failure::Scarce) if gap.tries + 1 >= TRIES && !gap.own => {
+                self.put_aside.insert(block, false, 1);
+                self.inventories.doubt(&gap.listers);
+            }
+            // A liar can cause this with large blocks, so it must not make one count as missing.
+            Failed(Failure::Busy) if gap.tries == TRIES => {
+                self.gaps
+                    .insert(block, Gap { due_at: desk.now + GRACE_MS, restoring: false, ..gap });
+            }
+            // Any other failure says nothing about the block, however often it comes.
+            Invented | Failed(_) => {
+                gap.due_at = desk.now + (500 << gap.tries.min(TRIES - 2));
+                (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
+                self.gaps.insert(block, gap);
+            }
+        }
+        self.restore(desk);
+    }
+
+    /// These peers listed a block that nobody knows, so for now their lists are not worth the budget.
+    fn disbelieve(&mut self, liars: &[ValidatorIndex]) {
+        self.inventories.abandon(liars);
+        self.gaps.retain(|_, gap| {
+            gap.own || gap.restoring || gap.listers.iter().any(|lister| !liars.contains(lister))
+        });
+    }
+
+    fn restore(&mut self, desk: &mut Desk) {
+        let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
+        while restoring < self.at_once && desk.synced() && !desk.is_starved() {
+            let most_tries = if restoring < *RESTORING.start() { TRIES } else { TRIES - 1 };
+            let due = self.gaps.iter_mut().filter(|(_, gap)| {
+                !gap.restoring && gap.due_at <= desk.now && gap.tries <= most_tries
+            });
+            // A second try does not wait, because it is what finds a false inventory out.
+            let next = due.min_by_key(|(_, gap)| {
+                let wasted = if gap.own { 0 } else { self.inventories.wasted(&gap.listers) };
+                (gap.tries == TRIES, wasted, gap.tries.max(1), gap.age)
+            });
+            let Some((&block, gap)) = next else { return };
+            if desk.chunks.contains(&block) {
+                self.gaps.remove(&block);
+            } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
+                gap.restoring = true;
+                restoring += 1;
+                desk.chore(Chore::Recall(block));
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn on_tick(&mut self, desk: &mut Desk) {
+        if !desk.synced() {
+            return;
+        }
+        if desk.is_starved() {
+            self.inventories.keep_waiting(desk);
+        }
+        let mut listed = BTreeMap::new();
+        for &lister in self.gaps.values().flat_map(|gap| &gap.listers) {
+            *listed.entry(lister).or_default() += 1;
+        }
+        if !self.intact.get() {
+            self.inventories.read_more(desk);
+            if self.inventories.unsettled(desk) == 0 {
+                desk.chore(Chore::MarkIntact);
+            }
+        }
+        if self.inventories.on_tick(desk, &listed) {
+            self.gaps.values_mut().filter(|gap| !gap.own).for_each(|gap| gap.tries = TRIES);
+        }
+        self.restore(desk);
+    }
+}

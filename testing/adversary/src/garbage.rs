@@ -1,0 +1,58 @@
+//! Malformed, forged, replayed and oversized messages, made from what the liar overhears.
+
+use crate::{Mutator, mouth::Mouth};
+use bytes::Bytes;
+use lattice_net::{Lane, MAX_MESSAGE_BYTES, To};
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use std::sync::LazyLock;
+
+/// Messages for each tick, and so 200 a second.
+const RATE: usize = 20;
+
+/// One in this many is as large as the mesh allows, or larger: about one a second.
+const HUGE: u32 = 200;
+
+/// Overheard messages kept for each lane, and how large each may be.
+const KEPT: usize = 64;
+const KEPT_BYTES: usize = 64 << 10;
+
+static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; MAX_MESSAGE_BYTES + 1].into());
+
+/// Real messages of each lane, both fresh and stale.
+#[derive(Default)]
+pub struct Scraps {
+    lanes: [Vec<Bytes>; 4],
+    seen: usize,
+}
+
+impl Scraps {
+    pub fn keep(&mut self, lane: Lane, message: &Bytes) {
+        let kept = &mut self.lanes[lane as usize];
+        self.seen += 1;
+        match kept.len() {
+            _ if message.len() > KEPT_BYTES => {}
+            0..KEPT => kept.push(message.clone()),
+            // The first few stay for ever, to be replayed long after.
+            _ => kept[KEPT / 8 + self.seen % (KEPT - KEPT / 8)] = message.clone(),
+        }
+    }
+}
+
+pub fn spew(mouth: &Mouth, rng: &mut impl Rng) {
+    let mind = &mouth.mind;
+    let mutator = mouth.mutator.get_or_init(|| Mutator::new(mind.roster.clone(), &mind.keys));
+    for _ in 0..RATE {
+        let lane = Lane::ALL[rng.random_range(0..4)];
+        let peer = rng.random_range(mind.roster.committee().indices());
+        let scraps = mind.scraps.lock().lanes[lane as usize].clone();
+        let message = match scraps.choose(rng) {
+            _ if rng.random_ratio(1, HUGE) => ZEROS.slice(rng.random_range(0..2)..),
+            Some(real) if rng.random_ratio(1, 4) => real.clone(),
+            Some(real) => mutator.mutate(rng, lane, real, &scraps),
+            None => (0..rng.random_range(0..200)).map(|_| rng.random::<u8>()).collect(),
+        };
+        if !mind.is_ally(peer) {
+            mouth.links.send(To::One(peer), lane, message);
+        }
+    }
+}

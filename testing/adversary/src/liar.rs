@@ -1,0 +1,159 @@
+//! A liar's hold on its validator, and what its parts share.
+
+use crate::{Behaviour, Plot, ears, garbage::Scraps, judge::Crooked, mouth::Mouth, tactics};
+use lattice_net::{Lane, Network, Runtime, now_ms};
+use lattice_protocol::{
+    Entry, Roster, Signed, SigningKey, ValidatorIndex, ValidatorKeys, Verdict, Votes,
+};
+use lattice_relay::{Pending, State};
+use lattice_validator::{Handle, Judge};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::sync::oneshot;
+
+/// How often a liar reads its clock, sends what it has delayed, and makes garbage.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(crate) struct Mind {
+    pub roster: Arc<Roster>,
+    pub keys: ValidatorKeys,
+    pub identity: SigningKey,
+    pub me: ValidatorIndex,
+    pub allies: Vec<ValidatorIndex>,
+    behaviours: Vec<Behaviour>,
+    from_ms: AtomicU64,
+    now_ms: AtomicU64,
+    /// The newest final state.
+    pub state: Mutex<Option<Arc<State>>>,
+    /// The dispute votes that it has signed on purpose.
+    pub lies: Mutex<Vec<Signed<Votes>>>,
+    pub scraps: Mutex<Scraps>,
+    /// The newest nonces on the log, oldest first.
+    pub nonces: Mutex<Vec<Entry>>,
+}
+
+impl Mind {
+    pub fn now_ms(&self) -> u64 {
+        self.now_ms.load(Relaxed)
+    }
+
+    pub fn is_lying(&self) -> bool {
+        self.now_ms() >= self.from_ms.load(Relaxed)
+    }
+
+    /// Whether it shows this behaviour now.
+    pub fn does(&self, behaviour: Behaviour) -> bool {
+        self.will(behaviour) && self.is_lying()
+    }
+
+    pub fn will(&self, behaviour: Behaviour) -> bool {
+        self.behaviours.contains(&behaviour)
+    }
+
+    pub fn is_ally(&self, validator: ValidatorIndex) -> bool {
+        self.allies.contains(&validator)
+    }
+
+    /// Whether allies alone backed this block. Every invalid block is such a one.
+    pub fn is_allied(&self, block: &Pending) -> bool {
+        block.backers.iter().all(|&backer| self.is_ally(backer))
+    }
+
+    /// Signs a dispute vote, and remembers that it meant to.
+    pub fn vote(&self, block: &Pending, verdict: Verdict) -> Entry {
+        const REMEMBERED: usize = 256;
+        let votes = Votes { validator: self.me, verdicts: vec![(block.serial, verdict)] };
+        let votes = Signed::new(&self.roster, &self.identity, votes);
+        let mut lies = self.lies.lock();
+        if lies.len() == REMEMBERED {
+            lies.remove(0);
+        }
+        lies.push(votes.clone());
+        Entry::Votes(votes)
+    }
+}
+
+/// Makes one validator lie. Call [`Self::network`], [`Self::judge`] and then [`Self::started`].
+#[derive(Clone)]
+pub struct Liar {
+    mind: Arc<Mind>,
+    started: Arc<Mutex<Option<oneshot::Sender<Handle>>>>,
+}
+
+impl Liar {
+    pub fn new(plot: Plot, roster: Arc<Roster>, keys: ValidatorKeys, me: ValidatorIndex) -> Self {
+        let mind = Mind {
+            roster,
+            identity: keys.seed.identity(),
+            keys,
+            me,
+            allies: plot.allies,
+            behaviours: plot.behaviours,
+            from_ms: plot.from_ms.into(),
+            now_ms: 0.into(),
+            state: Mutex::default(),
+            lies: Mutex::default(),
+            scraps: Mutex::default(),
+            nonces: Mutex::default(),
+        };
+        Self { mind: Arc::new(mind), started: Arc::default() }
+    }
+
+    /// The network to give the validator. The liar's tasks live as long as `context`'s maker.
+    pub fn network(&self, mut context: impl Runtime, network: Network) -> Network {
+        let mind = self.mind.clone();
+        mind.now_ms.store(now_ms(&context), Relaxed);
+        let mouth = Arc::new(Mouth::new(mind.clone(), network.links));
+        let mut lanes = Lane::ALL.into_iter();
+        let inboxes = network.inboxes.map(|inbox| {
+            let lane = lanes.next().expect("one inbox for each lane");
+            ears::wrap(context.child("ears"), mouth.clone(), lane, inbox)
+        });
+
+        let (started, handle) = oneshot::channel();
+        *self.started.lock() = Some(started);
+        let tactics = tactics::pursue(mind.clone(), handle);
+        context.child("tactics").spawn(|_| tactics);
+
+        let (links, mut rng) = (mouth.clone(), ChaCha8Rng::from_rng(&mut context));
+        context.child("ticks").spawn(|clock| async move {
+            loop {
+                clock.sleep(TICK).await;
+                mind.now_ms.store(now_ms(&clock), Relaxed);
+                mouth.send_what_is_due();
+                if mind.does(Behaviour::ReplayNonces) {
+                    crate::replay::send_nonces(&mouth);
+                }
+                if mind.does(Behaviour::Garbage) {
+                    crate::garbage::spew(&mouth, &mut rng);
+                }
+            }
+        });
+        Network { links, inboxes }
+    }
+
+    /// The judge to give the validator.
+    pub fn judge(&self, honest: Arc<dyn Judge>) -> Arc<dyn Judge> {
+        Arc::new(Crooked { mind: self.mind.clone(), honest, stories: Arc::default() })
+    }
+
+    pub fn started(&self, handle: Handle) {
+        if let Some(started) = self.started.lock().take() {
+            // The receiver is gone only if the runtime is stopping.
+            let _ = started.send(handle);
+        }
+    }
+
+    /// Changes [`Plot::from_ms`]. A time in the future makes it honest again until then.
+    pub fn set_from_ms(&self, ms: u64) {
+        self.mind.from_ms.store(ms, Relaxed);
+    }
+}

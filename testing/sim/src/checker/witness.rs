@@ -1,0 +1,211 @@
+//! Hears every message as it is sent, and remembers what each honest validator has signed.
+
+use super::{Truth, Violation, ledger::Ledger};
+use bytes::Bytes;
+use lattice_consensus::wire::{self, About, EngineMessage, Kind, LogMessage};
+use lattice_net::Lane;
+use lattice_protocol::{
+    BlockId, Digest, Entry, RelayHeader, Roster, Serial, ValidatorIndex, Verdict, decode,
+};
+use lattice_store::disk::{Image, SimDisk};
+use lattice_validator::wire::Message;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub struct Witness {
+    roster: Arc<Roster>,
+    disks: Vec<SimDisk>,
+    /// Disks as they were just before bits flipped.
+    before_rot: Vec<(ValidatorIndex, Image)>,
+    /// What each honest validator signed in each view.
+    votes: BTreeMap<(ValidatorIndex, u64, Kind), Option<Digest>>,
+    /// Who has sent a vote to finalize each view.
+    finalizers: BTreeMap<u64, BTreeSet<ValidatorIndex>>,
+    /// No view beyond this one can be final yet.
+    final_view: u64,
+    /// `final_view` when a beacon share for each height first left an honest validator.
+    shares: BTreeMap<u64, (ValidatorIndex, u64)>,
+    verdicts: BTreeSet<(Serial, ValidatorIndex, Verdict)>,
+}
+
+impl Witness {
+    pub fn new(roster: Arc<Roster>, disks: Vec<SimDisk>) -> Self {
+        let (before_rot, votes, finalizers, shares, verdicts) = Default::default();
+        Self { roster, disks, before_rot, votes, finalizers, final_view: 0, shares, verdicts }
+    }
+
+    pub fn forgive_past(&mut self, validator: ValidatorIndex) {
+        self.votes.retain(|vote, _| vote.0 != validator);
+    }
+
+    pub fn remember_disk(&mut self, validator: ValidatorIndex) {
+        self.before_rot.push((validator, self.disks[usize::from(validator)].copy()));
+    }
+
+    pub fn hear(
+        &mut self,
+        from: ValidatorIndex,
+        honest: bool,
+        lane: Lane,
+        message: &Bytes,
+        truths: &BTreeMap<BlockId, Arc<Truth>>,
+        ledger: &Ledger,
+    ) -> Result<(), Violation> {
+        match lane {
+            Lane::Engine => match EngineMessage::decode(message) {
+                Some(EngineMessage::Vote { vote, .. }) => {
+                    if honest {
+                        self.vote_on_record(from, &vote)?;
+                    }
+                    self.hear_vote(from, honest, &vote)
+                }
+                // A validator's own vote may leave it inside a certificate alone.
+                Some(EngineMessage::Certificate(bytes)) if honest => {
+                    let certificate = wire::certificate(&self.roster, &bytes);
+                    let own = certificate.is_some_and(|one| wire::signers(&one).any(|v| v == from));
+                    if own { self.hear_vote(from, honest, &bytes) } else { Ok(()) }
+                }
+                _ => Ok(()),
+            },
+            Lane::Log if honest => {
+                let Some(LogMessage::Entries(entries)) = LogMessage::decode(message) else {
+                    return Ok(());
+                };
+                let verdicts: Vec<_> =
+                    entries.iter().flat_map(|one| self.hear_entry(from, one)).collect();
+                verdicts.into_iter().try_for_each(|(serial, verdict)| {
+                    let block = ledger.blocks.get(serial as usize);
+                    block.map_or(Ok(()), |block| self.on_record(from, block.header.id(), verdict))
+                })
+            }
+            Lane::Duty if honest => {
+                decode(message).map_or(Ok(()), |m| self.hear_duty(from, m, truths))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn hear_vote(
+        &mut self,
+        from: ValidatorIndex,
+        honest: bool,
+        vote: &Bytes,
+    ) -> Result<(), Violation> {
+        let Some(About { view, kind, payload }) = About::read(vote) else { return Ok(()) };
+        if kind == Kind::Finalize {
+            let finalizers = self.finalizers.entry(view).or_default();
+            finalizers.insert(from);
+            // Whoever assembles the certificate need not have sent its own vote.
+            if finalizers.len() + 1 >= self.roster.committee().quorum() {
+                self.final_view = self.final_view.max(view);
+            }
+        }
+        if !honest {
+            return Ok(());
+        }
+        let first = *self.votes.entry((from, view, kind)).or_insert(payload);
+        let signed = |kind| self.votes.contains_key(&(from, view, kind));
+        let what = match () {
+            () if first != payload => format!("it signed {kind:?} for two blocks"),
+            () if signed(Kind::Nullify) && signed(Kind::Finalize) => {
+                "it signed both Nullify and Finalize".into()
+            }
+            () => return Ok(()),
+        };
+        Err(Violation::Contradiction(from, format!("{what} in view {view}")))
+    }
+
+    /// Notes and returns `signer`'s own verdicts in an entry.
+    pub fn hear_entry(&mut self, signer: ValidatorIndex, entry: &Entry) -> Vec<(Serial, Verdict)> {
+        let verdicts = match entry {
+            Entry::Approval(one) if one.validator == signer => vec![(one.serial, Verdict::Valid)],
+            Entry::Votes(votes) if votes.body.validator == signer => votes.body.verdicts.clone(),
+            _ => Vec::new(),
+        };
+        self.verdicts.extend(verdicts.iter().map(|&(serial, verdict)| (serial, signer, verdict)));
+        verdicts
+    }
+
+    fn hear_duty(
+        &mut self,
+        from: ValidatorIndex,
+        message: Message,
+        truths: &BTreeMap<BlockId, Arc<Truth>>,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Backing(backing) if backing.body.validator == from => {
+                let block = backing.body.block;
+                let valid = truths.get(&block).is_some_and(|one| one.verdict() == Verdict::Valid);
+                valid.then_some(()).ok_or(Violation::FalseVerdict(from, block))?;
+                self.on_record(from, block, Verdict::Valid)
+            }
+            Message::Receipt(receipt) => {
+                let held = truths.get(&receipt.block).is_some_and(|truth| self.holds(from, truth));
+                held.then_some(()).ok_or(Violation::FalseReceipt(from, receipt.block))
+            }
+            Message::Share(share) => {
+                self.shares.entry(share.height).or_insert((from, self.final_view));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
+        self.is_synced(holder, &truth.chunk_for(self.roster.committee(), holder))
+    }
+
+    /// R10, at a vote's first sending. A record may leave out the votes in views that are final.
+    fn vote_on_record(&self, signer: ValidatorIndex, vote: &Bytes) -> Result<(), Violation> {
+        let Some(About { view, kind, .. }) = About::read(vote) else { return Ok(()) };
+        let sound = view <= self.final_view
+            || self.votes.contains_key(&(signer, view, kind))
+            || self.is_synced(signer, vote);
+        sound.then_some(()).ok_or(Violation::UnsyncedVote(signer, view))
+    }
+
+    /// R10. The gate files a verdict under this hash.
+    fn on_record(
+        &self,
+        signer: ValidatorIndex,
+        block: BlockId,
+        verdict: Verdict,
+    ) -> Result<(), Violation> {
+        let synced = self.is_synced(signer, &Digest::of("verdict", &(block, verdict)).0);
+        synced.then_some(()).ok_or(Violation::UnsyncedVerdict(signer, block))
+    }
+
+    /// Whether these bytes would survive a loss of power now, but for bits that flipped after the
+    /// validator had written them.
+    fn is_synced(&self, validator: ValidatorIndex, bytes: &[u8]) -> bool {
+        let disk = &self.disks[usize::from(validator)];
+        disk.has_synced(bytes)
+            || disk.copy_without_rot().contains(bytes)
+            || self
+                .before_rot
+                .iter()
+                .any(|(owner, disk)| *owner == validator && disk.contains(bytes))
+    }
+
+    /// Checks what needed the final `log`: verdicts on serials, and the timing of shares.
+    pub fn review(
+        &self,
+        log: &[RelayHeader],
+        truth: impl Fn(Serial) -> Option<Arc<Truth>>,
+    ) -> Result<(), Violation> {
+        for &(serial, signer, verdict) in &self.verdicts {
+            if let Some(truth) = truth(serial).filter(|truth| truth.verdict() != verdict) {
+                return Err(Violation::FalseVerdict(signer, truth.id()));
+            }
+        }
+        for (&height, &(signer, final_view)) in &self.shares {
+            let header = log.iter().find(|header| header.height == height);
+            if header.is_some_and(|header| header.view > final_view) {
+                return Err(Violation::EarlyShare(signer, height));
+            }
+        }
+        Ok(())
+    }
+}

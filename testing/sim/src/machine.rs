@@ -1,0 +1,288 @@
+//! One validator's machine: a disk and a clock that outlive the process.
+
+use crate::{
+    Checker, Net, Setup, Violation,
+    counts::Scrapes,
+    process::{Death, Process},
+    workers::SimWorkers,
+};
+use commonware_runtime::{Clock, Metrics, Spawner, Supervisor, deterministic::Context};
+use futures::future::select;
+use lattice_adversary::{Liar, Plot};
+use lattice_net::now_ms;
+use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_store::disk::{SimDisk, WithDisk};
+use lattice_validator::{Config, Handle, Judge};
+use parking_lot::Mutex;
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::sync::broadcast::error::RecvError;
+
+/// How long a slice of a check takes, at most, on a healthy machine without `Hardware`.
+const CHECK_MS: u64 = 30;
+
+/// What all the machines and producers of a run share.
+pub struct Site {
+    pub context: Context,
+    pub setup: Setup,
+    pub roster: Arc<Roster>,
+    pub net: Arc<Net>,
+    pub checker: Arc<Checker>,
+    pub processes: Mutex<Vec<Option<Arc<Process>>>>,
+    pub scrapes: Mutex<Scrapes>,
+}
+
+impl Site {
+    /// A way in to `validator`, if it is up.
+    pub fn handle(&self, validator: ValidatorIndex) -> Option<Handle> {
+        self.processes.lock()[usize::from(validator)].as_ref()?.handle()
+    }
+
+    /// Reads every running validator's counters.
+    pub fn scrape(&self) {
+        let (mut scrapes, now_ms) = (self.scrapes.lock(), now_ms(&self.context));
+        if std::mem::replace(&mut scrapes.read_ms, now_ms) != now_ms {
+            scrapes.read(&self.context.encode());
+        }
+    }
+
+    /// The most that a healthy machine adds at random to a slice of a check.
+    pub fn usual_check_ms(&self) -> u64 {
+        if self.setup.hardware.is_some() { 0 } else { CHECK_MS }
+    }
+
+    pub fn honest_handles(&self) -> impl Iterator<Item = Handle> {
+        self.checker.honest().iter().filter_map(|&validator| self.handle(validator))
+    }
+}
+
+struct Run {
+    task: commonware_runtime::Handle<()>,
+    clock: WithDisk<Context>,
+    process: Arc<Process>,
+    liar: Option<Liar>,
+}
+
+pub struct Machine {
+    pub index: ValidatorIndex,
+    pub keys: ValidatorKeys,
+    pub disk: SimDisk,
+    /// Whether its disk has been made to fail or rot, so that it may stop with an error. Nothing
+    /// excuses a panic.
+    pub disk_fails: bool,
+    /// Whether it is started again when it stops by itself.
+    pub supervised: bool,
+    site: Arc<Site>,
+    judge: Arc<dyn Judge>,
+    plot: Option<Plot>,
+    skew_ms: i64,
+    check_ms: Arc<AtomicU64>,
+    starts: u32,
+    run: Option<Run>,
+}
+
+impl Machine {
+    pub(crate) async fn found(
+        site: Arc<Site>,
+        index: ValidatorIndex,
+        keys: ValidatorKeys,
+        disk: SimDisk,
+        judge: Arc<dyn Judge>,
+        plot: Option<Plot>,
+    ) -> Self {
+        let context = site.context.child("founding").with_attribute("index", index);
+        let founding = WithDisk::new(context, disk.clone()).spawn(lattice_validator::found);
+        founding.await.expect("founding ends").expect("the disk is sound");
+        disk.kill();
+        Self {
+            index,
+            keys,
+            disk,
+            judge,
+            disk_fails: false,
+            supervised: true,
+            check_ms: Arc::new(AtomicU64::new(site.usual_check_ms())),
+            site,
+            plot,
+            skew_ms: 0,
+            starts: 0,
+            run: None,
+        }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.run.is_some()
+    }
+
+    /// Starts the validator, unless it is on.
+    pub fn start(&mut self) {
+        if self.is_on() {
+            return;
+        }
+        tracing::info!(validator = self.index, "SIM start");
+        self.starts += 1;
+        let Self { index, site, keys, .. } = &*self;
+        let process = Arc::new(Process::new(*index));
+        if site.setup.hardware.is_some() {
+            process.charge_for_work(site.context.child("cpu"));
+        }
+        let context = site.context.child("validator").with_attribute("index", index);
+        let context = WithDisk::new(context.with_attribute("run", self.starts), self.disk.clone())
+            .with_skew_ms(self.skew_ms)
+            .with_overseer(process.clone());
+        let clock = context.child("clock");
+        let liar = |plot| Liar::new(plot, site.roster.clone(), keys.clone(), *index);
+        let liar = self.plot.clone().map(liar);
+        let life = Life {
+            site: site.clone(),
+            index: *index,
+            keys: keys.clone(),
+            judge: self.judge.clone(),
+            check_ms: self.check_ms.clone(),
+            process: process.clone(),
+            liar: liar.clone(),
+        };
+        site.processes.lock()[usize::from(*index)] = Some(process.clone());
+        let task = context.spawn(|context| life.live(context));
+        self.run = Some(Run { task, clock, process, liar });
+    }
+
+    /// Ends the process. Its unsynced writes stay in the machine's cache.
+    pub fn kill(&mut self) {
+        if let Some(Run { task, process, .. }) = self.run.take() {
+            tracing::info!(validator = self.index, "SIM stop");
+            self.site.scrape();
+            process.die(Death::Error("killed".into()));
+            process.set_handle(None);
+            task.abort();
+        }
+        self.site.processes.lock()[usize::from(self.index)] = None;
+        self.site.net.unplug(self.index);
+        self.disk.kill();
+    }
+
+    /// Cuts the power.
+    pub fn crash(&mut self) {
+        self.kill();
+        self.disk.crash();
+    }
+
+    pub fn pause(&self) {
+        self.run.iter().for_each(|run| run.process.freeze());
+    }
+
+    pub fn resume(&self) {
+        self.run.iter().for_each(|run| run.process.thaw());
+    }
+
+    pub fn set_skew_ms(&mut self, ms: i64) {
+        self.skew_ms = ms;
+        self.run.iter().for_each(|run| run.clock.set_skew_ms(ms));
+    }
+
+    /// Makes each slice of a check take up to `ms`.
+    pub fn set_check_ms(&self, ms: u64) {
+        self.check_ms.store(ms, Ordering::Relaxed);
+    }
+
+    /// Undoes [`Self::set_check_ms`].
+    pub fn reset_check_ms(&self) {
+        self.set_check_ms(self.site.usual_check_ms());
+    }
+
+    /// Makes every sync take `ms`.
+    pub fn set_sync_ms(&self, ms: u64) {
+        let clock = self.site.context.child("disk");
+        self.disk.set_sync_latency(move || clock.sleep(Duration::from_millis(ms)));
+    }
+
+    /// Makes every read take `ms`.
+    pub fn set_read_ms(&self, ms: u64) {
+        let clock = self.site.context.child("reads");
+        self.disk.set_read_latency(move || clock.sleep(Duration::from_millis(ms)));
+    }
+
+    /// If it is a liar, makes it honest before this time.
+    pub fn lie_from_ms(&mut self, ms: u64) {
+        self.plot.iter_mut().for_each(|plot| plot.from_ms = ms);
+        self.run.iter().flat_map(|run| &run.liar).for_each(|liar| liar.set_from_ms(ms));
+    }
+
+    /// Starts again a validator that has stopped by itself, as a service manager would.
+    pub(crate) fn supervise(&mut self) {
+        if !self.supervised {
+            return;
+        }
+        if self.disk.is_down() {
+            self.crash();
+            return self.start();
+        }
+        let Some(death) = self.run.as_ref().and_then(|run| run.process.death()) else { return };
+        tracing::info!(validator = self.index, ?death, "SIM died");
+        if !(self.disk_fails && matches!(death, Death::Error(_))) {
+            self.site.checker.report(Violation::Died(self.index, death.to_string()));
+        }
+        // A crash, since after a failed sync the cache holds what no disk does.
+        self.crash();
+        self.start();
+    }
+}
+
+impl Drop for Machine {
+    /// A handle holds its context, and that its process, so someone must break the circle.
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// What the first task of a process needs.
+struct Life {
+    site: Arc<Site>,
+    index: ValidatorIndex,
+    keys: ValidatorKeys,
+    judge: Arc<dyn Judge>,
+    check_ms: Arc<AtomicU64>,
+    process: Arc<Process>,
+    liar: Option<Liar>,
+}
+
+impl Life {
+    async fn live(self, context: WithDisk<Context>) {
+        let Self { site, index, keys, mut judge, check_ms, process, liar } = self;
+        let mut network = site.net.plug(index);
+        if let Some(liar) = &liar {
+            network = liar.network(context.child("liar"), network);
+            judge = liar.judge(judge);
+        }
+        let workers = Arc::new(SimWorkers::start(&context, site.setup.hardware, check_ms));
+        // With a roster of its own it pays for every signature that it has not itself met before.
+        let roster = site.roster.simulated(site.setup.soundness_bits);
+        let policy = Arc::new(site.setup.policy.clone());
+        let config = Config { roster, keys, policy, network, workers, judge };
+        let (handle, stopped) = match lattice_validator::start(context.child("node"), config).await
+        {
+            Ok(started) => started,
+            Err(error) => return process.die(Death::Error(error.to_string())),
+        };
+        liar.iter().for_each(|liar| liar.started(handle.clone()));
+        let mut finalized = handle.subscribe();
+        process.set_handle(Some(handle));
+        let watch = async {
+            loop {
+                match finalized.recv().await {
+                    Ok(block) => site.checker.learned(index, &block.header),
+                    Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => std::future::pending::<()>().await,
+                }
+            }
+        };
+        let (error, _) = select(pin!(stopped), pin!(watch)).await.factor_first();
+        process.die(Death::Error(error.to_string()));
+    }
+}

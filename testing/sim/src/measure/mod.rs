@@ -1,0 +1,135 @@
+//! One scripted run on simulated hardware, for its figures. They depend on the script and the code
+//! alone, so a busy machine cannot disturb them. The checker watches as in any other run.
+
+mod script;
+
+pub use script::{Script, ScriptError};
+
+use crate::{Counts, Failure, Journey, Plan, Traffic, simulate, storm};
+use lattice_net::Lane;
+use lattice_protocol::Timeline;
+use std::fmt;
+
+/// How long blocks may take after the last one was made. Later ones are reported as not final.
+const DRAIN_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Figures {
+    pub journeys: Vec<Journey>,
+    /// From the founding to the end of the run.
+    pub traffic: Traffic,
+    pub counts: Counts,
+    pub simulated_ms: u64,
+    pub heights: u64,
+    validators: u64,
+    /// The proof's way back to the producer.
+    one_way_ms: u64,
+}
+
+pub fn measure(plan: &Plan) -> Result<Figures, Failure> {
+    let mut figures = Figures::default();
+    let summary = simulate(&plan.setup, async |world| {
+        world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
+        world.run_heights(3).await;
+        storm::begin_and_play(world, plan).await;
+        world.producers.iter().for_each(|producer| producer.retire());
+        let end_ms = world.now_ms() + DRAIN_MS;
+        while world.checker().is_content()
+            && !world.checker().is_settled()
+            && world.now_ms() < end_ms
+        {
+            world.run_for(250).await;
+        }
+        // The checker learns of a relay block with the first validator. The rest need a moment.
+        world.run_for(1000).await;
+        (figures.journeys, figures.traffic) = (world.checker().journeys(), world.net().traffic());
+    })?;
+    Ok(Figures {
+        counts: summary.counts,
+        simulated_ms: summary.simulated_ms,
+        heights: summary.tally.heights,
+        validators: plan.setup.validators.into(),
+        one_way_ms: plan.setup.hardware.map_or(0, |hardware| hardware.round_trip_ms / 2),
+        ..figures
+    })
+}
+
+impl Figures {
+    /// From the start of a block's encoding to its proof at the producer, for each final block.
+    pub fn waits_ms(&self) -> Vec<u64> {
+        self.each(|one| Some(one.final_ms? + self.one_way_ms - one.made_ms))
+    }
+
+    /// In rising order.
+    fn each(&self, value: impl Fn(&Journey) -> Option<u64>) -> Vec<u64> {
+        let mut values: Vec<_> = self.journeys.iter().filter_map(value).collect();
+        values.sort_unstable();
+        values
+    }
+
+    fn write_stages(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let span = |from: Option<u64>, to: Option<u64>| Some(to?.saturating_sub(from?));
+        let logged =
+            |read: fn(&Timeline) -> u16| self.each(|j| Some(read(j.timeline.as_ref()?).into()));
+        let rows = [
+            ("the wait, ms", self.waits_ms()),
+            ("  encode and upload", self.each(|j| span(Some(j.made_ms), j.received_ms))),
+            ("  back and save", self.each(|j| span(j.received_ms, j.saved_ms))),
+            ("  include", self.each(|j| span(j.saved_ms, j.included_ms))),
+            ("  draw, check, finalize", self.each(|j| span(j.included_ms, j.final_ms))),
+            ("  return the proof", self.each(|j| j.final_ms.map(|_| self.one_way_ms))),
+            ("approvals on the log", logged(|timeline| timeline.approvals)),
+        ];
+        writeln!(f, "{:24}{:>8}{:>8}{:>8}{:>8}{:>8}", "", "mean", "p50", "p90", "p99", "max")?;
+        for (name, values) in rows.iter().filter(|row| !row.1.is_empty()) {
+            write!(f, "{name:24}{:8}", values.iter().sum::<u64>() / values.len() as u64)?;
+            for percent in [50, 90, 99, 100] {
+                write!(f, "{:8}", values[(values.len() * percent).div_ceil(100) - 1])?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn write_traffic(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = self.simulated_ms as f64 / 1000.0;
+        let each = |total: u64| total as f64 / seconds / self.validators as f64;
+        writeln!(f, "{:24}{:>12}{:>12}", "sent by a validator", "kB/s", "messages/s")?;
+        for lane in Lane::ALL {
+            let flows = self.traffic.flows.iter().filter(|(key, _)| key.0 == lane).map(|one| one.1);
+            let sum = |(b, m), flow: &crate::Flow| (b + flow.bytes, m + flow.messages);
+            let (bytes, messages) = flows.clone().fold((0, 0), sum);
+            let name = format!("{lane:?}");
+            writeln!(f, "{name:24}{:12.1}{:12.1}", each(bytes) / 1000.0, each(messages))?;
+            for flow in
+                flows.filter(|flow| flow.bytes * 100 >= bytes || flow.messages * 100 >= messages)
+            {
+                let (kb, messages) = (each(flow.bytes) / 1000.0, each(flow.messages));
+                writeln!(f, "  {:22}{kb:12.1}{messages:12.1}", flow.kind)?;
+            }
+        }
+        let most = self.traffic.bytes_by_sender.values().max().copied().unwrap_or(0);
+        writeln!(f, "{:24}{:12.1}", "the busiest, all lanes", most as f64 / seconds / 1000.0)
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (finals, made) = (self.waits_ms().len(), self.journeys.len());
+        let (heights, seconds) = (self.heights, self.simulated_ms as f64 / 1000.0);
+        writeln!(
+            f,
+            "{finals} of {made} honest blocks final, {heights} relay blocks in {seconds:.1} s\n"
+        )?;
+        self.write_stages(f)?;
+        let each =
+            |name| self.counts.get(name) as f64 / self.counts.get("relay:included").max(1) as f64;
+        let (begun, done, backed) =
+            (each("checks_begun"), each("done:checked"), each("done:backed"));
+        writeln!(
+            f,
+            "checks for each block: {begun:.1} begun, {done:.1} finished, {backed:.1} by backers\n"
+        )?;
+        self.write_traffic(f)
+    }
+}

@@ -1,0 +1,322 @@
+//! The simulated network. It delays, loses, repeats and reorders, and an attacker may steer it.
+
+use crate::{
+    Setup, Traffic, cpu,
+    links::{self, Route},
+};
+use bytes::Bytes;
+use commonware_runtime::{Clock, deterministic::Context};
+use futures::future::select;
+use lattice_net::{Envelope, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
+use lattice_protocol::{Committee, ValidatorIndex};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+/// Messages that wait in one lane of one validator. Further ones are lost.
+const INBOX: usize = 512;
+
+/// Links are looked at no more often than this, which adds half as much to each hop.
+const GRAIN: Duration = Duration::from_micros(250);
+
+/// How every link behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// Each message takes from 1 ms to this long, so messages overtake each other. On
+    /// [`Hardware`](crate::Hardware), only what exceeds fair weather is added to the links' own delay.
+    pub delay_ms: u64,
+    pub loss: f64,
+    pub repeats: f64,
+    /// The share of messages that take seconds longer.
+    pub stragglers: f64,
+}
+
+impl Weather {
+    pub const FAIR: Self = Self { delay_ms: 20, loss: 0.0, repeats: 0.0, stragglers: 0.0 };
+}
+
+/// One message on its way to one validator.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: ValidatorIndex,
+    pub to: ValidatorIndex,
+    pub lane: Lane,
+    pub bytes: Bytes,
+}
+
+/// What the master of the network does with a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Deliver,
+    Lose,
+    /// Kept until [`Net::release`].
+    Hold,
+}
+
+type Master = Box<dyn FnMut(&Packet) -> Fate + Send>;
+type Tap = Box<dyn FnMut(ValidatorIndex, Lane, &Bytes) + Send>;
+
+/// What arrives at the end of a link.
+enum Cargo {
+    Packet(Packet),
+    /// Between a producer and a validator.
+    Transfer(oneshot::Sender<()>),
+}
+
+struct Wires {
+    rng: ChaCha8Rng,
+    weather: Weather,
+    /// Links that lose everything, as (from, to).
+    cut: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
+    /// The inboxes of each validator that is up, and which of its runs they belong to.
+    sockets: BTreeMap<ValidatorIndex, (u64, [mpsc::Sender<Envelope>; 4])>,
+    /// Only on [`Hardware`](crate::Hardware). Validators come first, and then producers.
+    links: Option<links::Links<Cargo>>,
+    /// Without links: by the time of arrival, and then the order of sending.
+    flying: BTreeMap<(Duration, u64), Packet>,
+    traffic: Traffic,
+    held: Vec<Packet>,
+    master: Option<Master>,
+    taps: Vec<Tap>,
+    counter: u64,
+}
+
+/// All links between the validators of one run.
+pub struct Net {
+    clock: Context,
+    committee: Committee,
+    /// Without hardware, delays are whole milliseconds, and so is the clock.
+    exact: bool,
+    wires: Mutex<Wires>,
+    sooner: Notify,
+}
+
+impl Net {
+    pub fn new(clock: Context, setup: &Setup, seed: u64) -> Arc<Self> {
+        let committee = Committee::new(setup.validators.into());
+        let machines = committee.size() + setup.chains.len();
+        let wires = Wires {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            weather: Weather::FAIR,
+            cut: BTreeSet::new(),
+            sockets: BTreeMap::new(),
+            links: setup.hardware.map(|hardware| links::Links::new(hardware, machines)),
+            flying: BTreeMap::new(),
+            traffic: Traffic::default(),
+            held: Vec::new(),
+            master: None,
+            taps: Vec::new(),
+            counter: 0,
+        };
+        Arc::new(Self {
+            clock,
+            committee,
+            exact: setup.hardware.is_some(),
+            wires: Mutex::new(wires),
+            sooner: Notify::new(),
+        })
+    }
+
+    /// Connects a new run of `me`. Its earlier runs can no longer send.
+    pub fn plug(self: &Arc<Self>, me: ValidatorIndex) -> Network {
+        let channels = Lane::ALL.map(|_| mpsc::channel(INBOX));
+        let mut wires = self.wires.lock();
+        wires.counter += 1;
+        let run = wires.counter;
+        wires.sockets.insert(me, (run, channels.each_ref().map(|channel| channel.0.clone())));
+        let links = Arc::new(Socket { net: self.clone(), me, run });
+        Network { links, inboxes: channels.map(|channel| channel.1) }
+    }
+
+    pub fn unplug(&self, me: ValidatorIndex) {
+        self.wires.lock().sockets.remove(&me);
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.wires.lock().weather = weather;
+    }
+
+    /// Loses all that `side` sends to the rest, and unless `one_way` all that it is sent.
+    pub fn cut_off(&self, side: &[ValidatorIndex], one_way: bool) {
+        let mut wires = self.wires.lock();
+        for other in self.committee.indices().filter(|other| !side.contains(other)) {
+            wires.cut.extend(side.iter().map(|&inside| (inside, other)));
+            wires.cut.extend(side.iter().map(|&inside| (other, inside)).filter(|_| !one_way));
+        }
+    }
+
+    pub fn heal(&self) {
+        self.wires.lock().cut.clear();
+    }
+
+    /// Lets `master` decide the fate of every packet between two different validators.
+    pub fn surrender(&self, master: impl FnMut(&Packet) -> Fate + Send + 'static) {
+        self.wires.lock().master = Some(Box::new(master));
+    }
+
+    /// Dismisses the master and sends on what it held. Returns how many packets that was.
+    pub fn release(&self) -> usize {
+        let mut wires = self.wires.lock();
+        wires.master = None;
+        let held = std::mem::take(&mut wires.held);
+        let count = held.len();
+        held.into_iter().for_each(|packet| self.launch(&mut wires, packet));
+        count
+    }
+
+    /// Shows `tap` each message at the instant of its sending, whatever then becomes of it.
+    pub fn tap(&self, tap: impl FnMut(ValidatorIndex, Lane, &Bytes) + Send + 'static) {
+        self.wires.lock().taps.push(Box::new(tap));
+    }
+
+    /// Puts a packet straight into its inbox. False if that is full, or its owner is down.
+    pub fn inject(&self, packet: Packet) -> bool {
+        self.wires.lock().deliver(packet)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let wires = self.wires.lock();
+        let dropped = wires.links.as_ref().map_or(0, |links| links.dropped);
+        Traffic { dropped, ..wires.traffic.clone() }
+    }
+
+    /// Carries a bundle from a chain's producer to a validator. False if the link had no room.
+    pub(crate) async fn upload(&self, chain: usize, to: ValidatorIndex, bytes: usize) -> bool {
+        let (done, arrived) = oneshot::channel();
+        let route = Route { from: self.committee.size() + chain, to: to.into(), lane: Lane::Bulk };
+        match &mut self.wires.lock().links {
+            Some(links) => links.send(self.now(), route, bytes, Cargo::Transfer(done)),
+            None => return true,
+        }
+        self.sooner.notify_one();
+        arrived.await.is_ok()
+    }
+
+    /// Delivers packets as they fall due. It never returns.
+    pub async fn pump(self: Arc<Self>) {
+        loop {
+            let now = self.now();
+            let due = self.wires.lock().advance(now);
+            let wait = due.map_or(Duration::from_secs(1), |due| (due - now).max(GRAIN));
+            select(pin!(self.clock.sleep(wait)), pin!(self.sooner.notified())).await;
+        }
+    }
+
+    fn now(&self) -> Duration {
+        let now = self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
+        if self.exact { now } else { Duration::from_millis(now.as_millis() as u64) }
+    }
+
+    fn route(&self, wires: &mut Wires, packet: Packet) {
+        if packet.from == packet.to {
+            wires.deliver(packet);
+            return;
+        }
+        wires.traffic.count(&packet);
+        let fate = wires.master.as_mut().map_or(Fate::Deliver, |master| master(&packet));
+        let lost = wires.cut.contains(&(packet.from, packet.to))
+            || wires.rng.random_bool(wires.weather.loss);
+        match fate {
+            Fate::Hold => wires.held.push(packet),
+            Fate::Deliver if !lost => {
+                if wires.rng.random_bool(wires.weather.repeats) {
+                    self.launch(wires, packet.clone());
+                }
+                self.launch(wires, packet);
+            }
+            Fate::Deliver | Fate::Lose => {}
+        }
+    }
+
+    fn launch(&self, wires: &mut Wires, packet: Packet) {
+        let mut delay_ms = match wires.links {
+            Some(_) => {
+                let most_ms = wires.weather.delay_ms.saturating_sub(Weather::FAIR.delay_ms);
+                wires.rng.random_range(0..=most_ms)
+            }
+            None => wires.rng.random_range(1..=wires.weather.delay_ms),
+        };
+        if wires.rng.random_bool(wires.weather.stragglers) {
+            delay_ms += wires.rng.random_range(500..5000);
+        }
+        let due = self.now() + Duration::from_millis(delay_ms);
+        if wires.due().is_none_or(|first| due < first) {
+            self.sooner.notify_one();
+        }
+        if let Some(links) = &mut wires.links {
+            let route = Route { from: packet.from.into(), to: packet.to.into(), lane: packet.lane };
+            // A message leaves only after the work that its sender did before sending it.
+            return links.send(
+                due + cpu::spent(),
+                route,
+                packet.bytes.len(),
+                Cargo::Packet(packet),
+            );
+        }
+        wires.counter += 1;
+        wires.flying.insert((due, wires.counter), packet);
+    }
+}
+
+impl Wires {
+    fn due(&self) -> Option<Duration> {
+        let flying = self.flying.first_key_value().map(|(key, _)| key.0);
+        self.links.as_ref().map_or(flying, links::Links::due)
+    }
+
+    /// Delivers what has arrived by `now`, and says when to look again.
+    fn advance(&mut self, now: Duration) -> Option<Duration> {
+        while let Some(due) = self.flying.first_entry().filter(|due| due.key().0 <= now) {
+            let packet = due.remove();
+            self.deliver(packet);
+        }
+        for cargo in self.links.as_mut().map(|links| links.advance(now)).unwrap_or_default() {
+            match cargo {
+                Cargo::Packet(packet) => _ = self.deliver(packet),
+                Cargo::Transfer(done) => _ = done.send(()),
+            }
+        }
+        self.due()
+    }
+
+    fn deliver(&self, Packet { from, to, lane, bytes }: Packet) -> bool {
+        let socket = self.sockets.get(&to).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES);
+        socket.is_some_and(|(_, lanes)| lanes[lane as usize].try_send((from, bytes)).is_ok())
+    }
+}
+
+/// One run's end of the network.
+struct Socket {
+    net: Arc<Net>,
+    me: ValidatorIndex,
+    run: u64,
+}
+
+impl Links for Socket {
+    fn send(&self, to: To, lane: Lane, bytes: Bytes) {
+        let mut wires = self.net.wires.lock();
+        if wires.sockets.get(&self.me).is_none_or(|socket| socket.0 != self.run) {
+            return;
+        }
+        wires.taps.iter_mut().for_each(|tap| tap(self.me, lane, &bytes));
+        let peers = match to {
+            To::One(peer) => vec![peer],
+            To::Some(peers) => peers,
+            To::Others => self.net.committee.indices().filter(|&peer| peer != self.me).collect(),
+        };
+        for to in peers {
+            self.net.route(&mut wires, Packet { from: self.me, to, lane, bytes: bytes.clone() });
+        }
+    }
+
+    fn connected(&self, peer: ValidatorIndex) -> bool {
+        self.net.wires.lock().sockets.contains_key(&peer)
+    }
+}

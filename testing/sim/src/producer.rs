@@ -1,0 +1,323 @@
+//! Producers of toy blocks, honest and not. They call validators directly, without HTTP.
+
+use crate::{Load, Setup, Truth, cpu, machine::Site};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use futures::future::{join_all, select};
+use lattice_adversary::{Behaviour, costly, owner, producer};
+use lattice_erasure::Code;
+use lattice_executor::toy;
+use lattice_net::now_ms;
+use lattice_protocol::{
+    Digest, Head, Header, KeySigned, Limits, Order, Params, Registration, Rules, SigningKey,
+    Statement, Tip, ValidatorIndex,
+};
+use lattice_relay::{Chain, State};
+use lattice_validator::HandIn;
+use parking_lot::Mutex;
+use rand::{
+    Rng, RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+/// Two hundred slices.
+const SLOW_FUEL: u64 = 200 * lattice_executor::SLICE_FUEL;
+const PATIENCE: Duration = Duration::from_secs(4);
+/// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
+const LEAST_FUEL: u64 = 96_000;
+
+static MODULE: LazyLock<Bytes> = LazyLock::new(|| toy::module(0).into());
+
+pub(crate) fn registration(index: usize, key: &SigningKey, setup: &Setup) -> Registration {
+    let load = setup.load(index);
+    let name = format!("chain-{index}").parse().expect("a good name");
+    let bundle_bytes = load.bundle_bytes[1];
+    let fuel =
+        LEAST_FUEL + 2 * u64::from(bundle_bytes) + (load.cost_ms[1] * cpu::FUEL_PER_MS) as u64;
+    let memory_bytes = (2 * bundle_bytes).next_multiple_of(1 << 20).into();
+    let limits = Limits { fuel, memory_bytes, bundle_bytes };
+    let slow = Limits { fuel: fuel + SLOW_FUEL, ..limits };
+    let memory_bytes = Params::default().caps.memory_bytes;
+    let rules = match setup.chains[index] {
+        Conduct::SlowFuel => costly::idling(0, slow, fuel),
+        Conduct::MemoryHog => costly::idling(0, Limits { memory_bytes, ..slow }, fuel),
+        _ => Rules { module: MODULE.clone(), limits },
+    };
+    Registration { interval_ms: load.interval_ms, ..Registration::new(name, key.public(), rules) }
+}
+
+/// How a producer behaves when it works by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Conduct {
+    Honest,
+    /// Takes wrong heads and bad encodings to colluding backers, and builds on them.
+    Invalid,
+    /// Hands two blocks on one parent to different backers.
+    Equivocate,
+    Oversize,
+    /// Starts from a parent head of its own choosing.
+    ForgeParent,
+    Flood,
+    /// As its chain's owner, sends the largest orders that it can, as fast as it can.
+    OrderFlood,
+    /// As its chain's owner, stores modules that never start.
+    Hoard,
+    /// Floods with valid blocks that run for a long time.
+    SlowFuel,
+    /// The same, with all the memory that a chain may have.
+    MemoryHog,
+    /// Upgrades its rules at every turn, and floods with blocks that need them compiled.
+    SlowCompile,
+}
+
+/// What is wrong with a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    WrongHead,
+    BadEncoding,
+    OutOfFuel,
+    TooLarge,
+    /// The rules accept it (R1), so only the log can refuse it (R4).
+    ForgedParent,
+}
+
+#[derive(Clone)]
+pub struct Producer {
+    pub conduct: Conduct,
+    pub chain: Registration,
+    index: usize,
+    load: Load,
+    site: Arc<Site>,
+    key: SigningKey,
+    liars: Vec<(ValidatorIndex, Vec<Behaviour>)>,
+    rng: Arc<Mutex<ChaCha8Rng>>,
+    retired: Arc<Mutex<bool>>,
+}
+
+impl Producer {
+    pub(crate) fn new(
+        site: Arc<Site>,
+        setup: &Setup,
+        index: usize,
+        key: SigningKey,
+        seed: u64,
+    ) -> Self {
+        Self {
+            conduct: setup.chains[index],
+            chain: registration(index, &key, setup),
+            index,
+            load: setup.load(index),
+            site,
+            key,
+            liars: setup.liars.clone(),
+            rng: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))),
+            retired: Arc::default(),
+        }
+    }
+
+    /// Makes it stop making blocks. An honest one still delivers those that it has made.
+    pub fn retire(&self) {
+        *self.retired.lock() = true;
+    }
+
+    /// The chain's newest included block, as far as any honest validator that is up knows.
+    pub fn tip(&self) -> Tip {
+        let included = |state: Arc<State>| Some(state.chain(&self.chain.name)?.included);
+        self.state().and_then(included).unwrap_or(self.chain.origin())
+    }
+
+    /// Signs as the chain's producer, who is also its owner.
+    pub fn sign<T: Statement>(&self, statement: T) -> KeySigned<T> {
+        KeySigned::new(&self.site.roster, &self.key, statement)
+    }
+
+    /// Makes a block, and tells the checker the truth about it.
+    pub fn make(&self, parent: Tip, flaw: Option<Flaw>) -> Arc<Truth> {
+        let (roster, rng) = (&self.site.roster, &mut *self.rng.lock());
+        let [least, most] = self.load.bundle_bytes.map(|bytes| bytes.max(4) as usize);
+        let len = match flaw {
+            Some(Flaw::TooLarge) => most + 1,
+            _ if self.load == Load::TINY => rng.random_range(least..=most),
+            _ => (least as f64 * (most as f64 / least as f64).powf(rng.random())) as usize,
+        };
+        let [cheapest, dearest] = self.load.cost_ms;
+        let cost_ms = cheapest + (dearest - cheapest) * rng.random::<f64>();
+        let mut bundle = vec![0; len];
+        rng.fill_bytes(&mut bundle);
+        let too_many = (self.chain.rules.limits.fuel / 16) as u32;
+        toy::set_cost(&mut bundle, if flaw == Some(Flaw::OutOfFuel) { too_many } else { 10 });
+        let forged = flaw == Some(Flaw::ForgedParent);
+        let parent_head = if forged { Head(rng.random()) } else { parent.head };
+        let code = Code::new(roster.committee().size(), roster.committee().data_chunks());
+        let mut chunks = code.encode(&bundle);
+        let header = Header {
+            chain: self.chain.name.clone(),
+            number: parent.number + 1,
+            parent: parent.id,
+            parent_head,
+            head: Head(toy::head(0, parent_head.0, &bundle)),
+            rules: self.chain.rules.hash(),
+            bundle_bytes: len as u32,
+            chunk_root: Digest(chunks.root()),
+        };
+        let header = match flaw {
+            Some(Flaw::WrongHead) => producer::wrong_head(roster, &self.key, header),
+            Some(Flaw::BadEncoding) => {
+                chunks = producer::spoiled(roster, &bundle);
+                producer::bad_encoding(roster, &self.key, header, &bundle)
+            }
+            _ => self.sign(header),
+        };
+        let cost = Duration::from_secs_f64(cost_ms / 1000.0);
+        let truth = Arc::new(Truth { header, bundle: Bytes::from(bundle), chunks, flaw, cost });
+        self.site.checker.made(truth.clone());
+        truth
+    }
+
+    /// Hands a block in to up to three backers: colluding ones if it needs them and they exist.
+    pub fn hand_in(&self, truth: &Arc<Truth>) {
+        let Some(state) = self.state() else { return };
+        let mut group = state.backers(&self.site.roster, &self.chain.name);
+        group.shuffle(&mut *self.rng.lock());
+        if let Some(flaw) = truth.flaw {
+            let spoiled = flaw == Flaw::BadEncoding;
+            let needed = if spoiled { Behaviour::BadEncoding } else { Behaviour::BackInvalid };
+            let colludes = |v: &u16| self.liars.iter().any(|l| l.0 == *v && l.1.contains(&needed));
+            let colluders = group.iter().filter(|v| colludes(v)).count();
+            group.sort_by_key(|backer| !colludes(backer));
+            group.truncate(colluders.max(2));
+        }
+        group.truncate(3);
+        self.hand_in_to(truth, group);
+    }
+
+    /// Hands a block in to these backers, without waiting for their answers.
+    pub fn hand_in_to(&self, truth: &Arc<Truth>, backers: Vec<ValidatorIndex>) {
+        let (site, truth, chain) = (self.site.clone(), truth.clone(), self.index);
+        self.site.context.child("hand_in").spawn(move |context| async move {
+            let ask = async |&backer: &ValidatorIndex| {
+                let arrived = site.net.upload(chain, backer, truth.bundle.len()).await;
+                let Some(handle) = site.handle(backer).filter(|_| arrived) else { return };
+                site.checker.received(truth.id());
+                let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+                match handle.hand_in(HandIn { header, backers: backers.clone(), bundle }).await {
+                    Ok(candidate) => site.checker.confirmed(&candidate),
+                    Err(why) => tracing::debug!(backer, id = ?truth.id(), %why, "SIM declined"),
+                }
+            };
+            let asks: Vec<_> = backers.iter().map(ask).collect();
+            select(pin!(join_all(asks)), pin!(context.sleep(PATIENCE))).await;
+        });
+    }
+
+    pub(crate) async fn work(self) {
+        // Honest blocks that are not known to be included yet, oldest first.
+        let mut undelivered = VecDeque::new();
+        let mut newest = self.chain.origin();
+        let began_ms = now_ms(&self.site.context);
+        loop {
+            self.site.context.sleep(self.pause()).await;
+            let (age_ms, [from_ms, until_ms]) =
+                (now_ms(&self.site.context) - began_ms, self.load.active_ms);
+            if age_ms < from_ms {
+                continue;
+            }
+            let (retired, tip) = (*self.retired.lock() || age_ms >= until_ms, self.tip());
+            if self.conduct != Conduct::Honest {
+                if retired {
+                    return;
+                }
+                let lot = |share| self.rng.lock().random::<f64>() >= share;
+                if self.load.misbehave_share.is_some_and(lot) {
+                    self.hand_in(&self.make(tip, None));
+                } else if self.conduct == Conduct::SlowCompile {
+                    self.upgrade_and_flood().await;
+                } else {
+                    self.misbehave(tip);
+                }
+                continue;
+            }
+            undelivered.retain(|truth: &Arc<Truth>| truth.header.body.number > tip.number);
+            if !retired && undelivered.len() < 3 {
+                let truth = self.make(newest, None);
+                newest = truth.header.body.tip();
+                self.site.checker.owed(truth.id());
+                if self.site.setup.hardware.is_some() {
+                    self.site.context.sleep(cpu::coding(cpu::ENCODE_NS, truth.bundle.len())).await;
+                }
+                undelivered.push_back(truth);
+            }
+            undelivered.iter().for_each(|truth| self.hand_in(truth));
+        }
+    }
+
+    /// The time until its next block.
+    fn pause(&self) -> Duration {
+        let interval = u64::from(self.load.interval_ms);
+        Duration::from_millis(match self.load.phase_ms {
+            Some(phase) => interval - (now_ms(&self.site.context) - u64::from(phase)) % interval,
+            None => self.rng.lock().random_range(interval / 2..interval * 3 / 2),
+        })
+    }
+
+    async fn upgrade_and_flood(&self) {
+        let mut upgraded = self.clone();
+        let Some(state) = self.state() else { return };
+        let Some(chain) = state.chain(&self.chain.name) else { return };
+        // One slow function will do, since no simulated time depends on the real compiler's.
+        upgraded.chain.rules = costly::slow_to_compile(0, chain.limits, 1, chain.sequence);
+        let order = Order::Upgrade {
+            chain: chain.name.clone(),
+            sequence: chain.sequence,
+            rules: upgraded.chain.rules.clone(),
+            from_number: chain.included.number + 1,
+        };
+        if let Some(handle) = self.site.honest_handles().next() {
+            // If the order is refused, the blocks are too, and the next turn tries again.
+            let _ = handle.submit_order(self.sign(order));
+        }
+        self.site.context.sleep(self.pause()).await;
+        upgraded.misbehave(self.tip());
+    }
+
+    fn misbehave(&self, mut tip: Tip) {
+        let (flaws, count): (&[_], _) = match self.conduct {
+            Conduct::Invalid => (&[Some(Flaw::WrongHead), Some(Flaw::BadEncoding), None], 2),
+            Conduct::Oversize => (&[Some(Flaw::OutOfFuel), Some(Flaw::TooLarge), None], 1),
+            Conduct::ForgeParent => (&[Some(Flaw::ForgedParent), None], 1),
+            Conduct::Equivocate => (&[None], 2),
+            Conduct::OrderFlood => return self.order(owner::flood),
+            Conduct::Hoard => return self.order(owner::hoard),
+            Conduct::SlowFuel | Conduct::MemoryHog | Conduct::SlowCompile => (&[None], 4),
+            Conduct::Flood | Conduct::Honest => (&[None], 4),
+        };
+        for _ in 0..count {
+            let flaw = *flaws.choose(&mut *self.rng.lock()).expect("flaws");
+            let truth = self.make(tip, flaw);
+            self.hand_in(&truth);
+            if self.conduct != Conduct::Equivocate {
+                tip = truth.header.body.tip();
+            }
+        }
+    }
+
+    /// Gives its next order to every honest validator.
+    fn order(&self, next: fn(&Chain) -> Order) {
+        let Some(state) = self.state() else { return };
+        let Some(order) = state.chain(&self.chain.name).map(next) else { return };
+        let order = self.sign(order);
+        self.site.honest_handles().for_each(|handle| _ = handle.submit_order(order.clone()));
+    }
+
+    fn state(&self) -> Option<Arc<State>> {
+        self.site.honest_handles().map(|handle| handle.state()).max_by_key(|state| state.height())
+    }
+}

@@ -1,0 +1,178 @@
+//! Plays a plan: the storm, and then the calm in which the network must recover.
+
+use crate::{Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, simulate};
+use lattice_consensus::wire::{About, EngineMessage};
+use lattice_net::Lane;
+use lattice_protocol::{Digest, ValidatorIndex};
+use lattice_store::disk::Image;
+use std::collections::BTreeMap;
+
+/// How long each step of the recovery may take. Liars may go on lying all the while.
+const RECOVERY_MS: u64 = 120_000;
+
+/// A clock that was further ahead than this is put right with a restart.
+const SMALL_SKEW_MS: i64 = 60_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Copy,
+    Begin,
+    Undo,
+}
+
+pub fn play(plan: &Plan) -> Result<Summary, Failure> {
+    simulate(&plan.setup, async |world| {
+        begin_and_play(world, plan).await;
+        tracing::info!("SIM calm");
+        if plan.liars_repent {
+            world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
+        }
+        calm(world).await;
+    })
+}
+
+/// Sets the liars and the producers going, and plays the storm. Its times count from now.
+pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
+    let began_ms = world.now_ms();
+    world.machines.iter_mut().for_each(|one| one.lie_from_ms(began_ms + plan.lies_from_ms));
+    world.produce();
+    let mut steps = Vec::new();
+    for (i, episode) in plan.episodes.iter().enumerate() {
+        if let Fault::Machines(_, Mishap::Rollback { age_ms }) = episode.fault {
+            steps.push((episode.at_ms.saturating_sub(age_ms), Step::Copy, i));
+        }
+        steps.push((episode.at_ms, Step::Begin, i));
+        steps.push((episode.at_ms + episode.for_ms, Step::Undo, i));
+    }
+    steps.sort();
+    let mut images = BTreeMap::new();
+    for (at_ms, step, i) in steps {
+        world.run_for((began_ms + at_ms).saturating_sub(world.now_ms())).await;
+        let fault = &plan.episodes[i].fault;
+        match (step, fault) {
+            (Step::Copy, Fault::Machines(victims, _)) => {
+                images.insert(i, world.machine(victims[0]).disk.copy());
+            }
+            (Step::Begin, _) => begin(world, fault, images.get(&i)),
+            _ => undo(world, fault),
+        }
+    }
+    world.run_for((began_ms + plan.storm_ms).saturating_sub(world.now_ms())).await;
+}
+
+pub(crate) async fn calm(world: &mut World) {
+    let before = world.checker().tally().owed;
+    world.expect("a new block falls due", RECOVERY_MS, |w| w.checker().tally().owed > before).await;
+    world.producers.iter().for_each(|producer| producer.retire());
+    let what = "every honest block is final and every dispute has ended";
+    world.expect(what, RECOVERY_MS, |world| world.checker().is_settled()).await;
+    world.expect_health(RECOVERY_MS).await;
+    let honest = world.checker().honest().to_vec();
+    for (truth, &validator) in world.checker().saved().iter().zip(honest.iter().cycle()) {
+        if world.checker().is_content() {
+            world.expect_intact(validator, truth).await;
+        }
+    }
+}
+
+fn begin(world: &mut World, fault: &Fault, image: Option<&Image>) {
+    tracing::info!(?fault, "SIM begin");
+    match fault {
+        Fault::Machines(victims, mishap) => {
+            victims.iter().for_each(|&victim| strike(world, victim, *mishap, image));
+        }
+        Fault::Partition { side, one_way } => world.net().cut_off(side, *one_way),
+        Fault::Weather(weather) => world.net().set_weather(*weather),
+        &Fault::Deafness { lot } => world.net().surrender(move |packet| deafness(lot, packet)),
+        Fault::HoldBack { lane, to } => {
+            let (lane, to) = (Lane::ALL[*lane], to.clone());
+            world.net().surrender(move |packet| {
+                let held = packet.lane == lane && to.contains(&packet.to);
+                if held { Fate::Hold } else { Fate::Deliver }
+            });
+        }
+    }
+}
+
+fn deafness(lot: u64, packet: &Packet) -> Fate {
+    let about = match EngineMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Engine) {
+        Some(EngineMessage::Vote { vote: signed, .. } | EngineMessage::Certificate(signed)) => {
+            About::read(&signed)
+        }
+        _ => None,
+    };
+    let kind = match about {
+        Some(about) => (about.view, about.kind as u8),
+        None => (packet.lane as u64, packet.bytes.first().copied().unwrap_or(0)),
+    };
+    let deaf = Digest::of("deafness", &(lot, packet.to, kind)).number() % 10 < 3 + lot % 4;
+    if deaf { Fate::Lose } else { Fate::Deliver }
+}
+
+fn undo(world: &mut World, fault: &Fault) {
+    tracing::info!(?fault, "SIM undo");
+    match fault {
+        Fault::Machines(victims, mishap) => {
+            victims.iter().for_each(|&victim| mend(world, victim, *mishap));
+        }
+        Fault::Partition { .. } => world.net().heal(),
+        Fault::Weather(_) => world.net().set_weather(Weather::FAIR),
+        Fault::HoldBack { .. } | Fault::Deafness { .. } => drop(world.net().release()),
+    }
+}
+
+fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Option<&Image>) {
+    let checker = world.checker().clone();
+    let machine = world.machine(victim);
+    machine.disk_fails |= matches!(
+        mishap,
+        Mishap::CrashAt(_) | Mishap::FailSync(_) | Mishap::FailWrite(_) | Mishap::FullDisk
+    );
+    match mishap {
+        Mishap::Kill => machine.kill(),
+        Mishap::Crash => machine.crash(),
+        Mishap::CrashAt(n) => machine.disk.crash_at(n),
+        Mishap::Pause => machine.pause(),
+        Mishap::Wipe => {
+            machine.kill();
+            machine.disk.wipe();
+        }
+        Mishap::Rollback { .. } => {
+            machine.kill();
+            machine.disk.restore(image.expect("the copy comes first"));
+            checker.rolled_back(victim);
+        }
+        Mishap::Rot { bits, restart } => {
+            if restart {
+                machine.kill();
+            }
+            machine.disk_fails = true;
+            checker.about_to_rot(victim);
+            for _ in 0..bits {
+                machine.disk.flip_bit();
+            }
+        }
+        Mishap::FailSync(n) => machine.disk.fail_sync(n),
+        Mishap::FailWrite(n) => machine.disk.fail_write(n),
+        Mishap::FullDisk => machine.disk.set_capacity(Some(machine.disk.used_bytes() + 2000)),
+        Mishap::Skew { ms } => machine.set_skew_ms(ms),
+        Mishap::Slow { ms } => machine.set_check_ms(ms),
+    }
+}
+
+fn mend(world: &mut World, victim: ValidatorIndex, mishap: Mishap) {
+    let machine = world.machine(victim);
+    match mishap {
+        Mishap::Pause => machine.resume(),
+        Mishap::FullDisk => machine.disk.set_capacity(None),
+        Mishap::Skew { ms } => {
+            if ms > SMALL_SKEW_MS {
+                machine.kill();
+            }
+            machine.set_skew_ms(0);
+        }
+        Mishap::Slow { .. } => machine.reset_check_ms(),
+        _ => {}
+    }
+    machine.start();
+}

@@ -1,0 +1,84 @@
+//! Workers that do each job inline, and hand over its result after a simulated duration.
+
+use crate::{Hardware, cpu};
+use lattice_net::{Job, Runtime, Staged, Urgency, Workers};
+use rand::RngExt;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::sync::{Mutex, mpsc};
+
+/// Workers of each urgency, unless the hardware says otherwise. With two, jobs can end out of order.
+const WORKERS: usize = 2;
+/// How long an urgent job takes at most, without [`Hardware`].
+const PROMPT_MS: u64 = 2;
+
+pub struct SimWorkers {
+    prompt: mpsc::UnboundedSender<Staged>,
+    check: mpsc::UnboundedSender<Staged>,
+    checkers: usize,
+}
+
+impl SimWorkers {
+    /// A slice of a check takes up to `check_ms`, which may change at any time. On `hardware` every
+    /// job takes what its work costs besides.
+    pub fn start(
+        context: &impl Runtime,
+        hardware: Option<Hardware>,
+        check_ms: Arc<AtomicU64>,
+    ) -> Self {
+        let metered = hardware.is_some();
+        let checkers = hardware.map_or(WORKERS, |hardware| hardware.checkers);
+        let prompt_ms = Arc::new(AtomicU64::new(if metered { 0 } else { PROMPT_MS }));
+        let prompt = pool(context, WORKERS, prompt_ms, metered);
+        Self { prompt, check: pool(context, checkers, check_ms, metered), checkers }
+    }
+}
+
+impl Workers for SimWorkers {
+    fn submit(&self, urgency: Urgency, job: Job) {
+        self.submit_staged(urgency, Box::new(|| job));
+    }
+
+    fn submit_staged(&self, urgency: Urgency, job: Staged) {
+        let pool = if urgency == Urgency::Prompt { &self.prompt } else { &self.check };
+        // The workers end only with their validator.
+        let _ = pool.send(job);
+    }
+
+    fn checkers(&self) -> usize {
+        self.checkers
+    }
+}
+
+fn pool(
+    context: &impl Runtime,
+    workers: usize,
+    longest_ms: Arc<AtomicU64>,
+    metered: bool,
+) -> mpsc::UnboundedSender<Staged> {
+    let (sender, jobs) = mpsc::unbounded_channel::<Staged>();
+    let jobs = Arc::new(Mutex::new(jobs));
+    for _ in 0..workers {
+        let (jobs, longest_ms) = (jobs.clone(), longest_ms.clone());
+        context.child("worker").spawn(move |mut context| async move {
+            loop {
+                let Some(job) = jobs.lock().await.recv().await else { return };
+                let ms = context.random_range(0..=longest_ms.load(Ordering::Relaxed));
+                context.sleep(Duration::from_millis(ms)).await;
+                let finish = job();
+                // Taking the cost off the meter keeps it from being charged to the event loop.
+                let cost = cpu::take();
+                if metered {
+                    context.sleep(cost).await;
+                }
+                finish();
+            }
+        });
+    }
+    sender
+}

@@ -1,0 +1,349 @@
+//! A founded network with its machines, its producers and its checker.
+
+use crate::{
+    Checker, Counts, Machine, Net, Producer, Setup, Tally, Truth, Violation, cpu, judge::SimJudge,
+    machine::Site, producer,
+};
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+use futures::future::{Either, select};
+use lattice_adversary::Plot;
+use lattice_executor::Executor;
+use lattice_net::now_ms;
+use lattice_protocol::{
+    BlockId, Digest, Founded, Params, Roster, Seed, SigningKey, ValidatorIndex, deal,
+};
+use lattice_store::disk::SimDisk;
+use lattice_validator::{Handle, Judge, Missing, Referee};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
+    sync::{Arc, LazyLock},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// When every run begins: in 2027.
+pub(crate) const START_MS: u64 = 1_800_000_000_000;
+
+/// How often the world looks after its machines and lets the checker catch up.
+const TICK_MS: u64 = 50;
+
+pub(crate) static EXECUTOR: LazyLock<Executor> = LazyLock::new(Executor::new);
+
+/// A run that broke no promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub tally: Tally,
+    /// How often each mechanism acted.
+    pub counts: Counts,
+    pub simulated_ms: u64,
+    /// Fuzzing inputs, by kind.
+    pub inputs: BTreeMap<&'static str, u64>,
+    /// A hash of every message sent, with its time. Runs of one seed have the same.
+    pub fingerprint: Digest,
+}
+
+/// A run that broke some.
+#[derive(Clone)]
+pub struct Failure {
+    pub seed: u64,
+    pub violations: Vec<Violation>,
+}
+
+impl fmt::Debug for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} failed:", self.seed)?;
+        self.violations.iter().take(5).try_for_each(|violation| write!(f, "\n  {violation}"))
+    }
+}
+
+/// Founds and starts a network, runs `script` on it, and then asks the checker.
+pub fn simulate(setup: &Setup, script: impl AsyncFnOnce(&mut World)) -> Result<Summary, Failure> {
+    let config = deterministic::Config::new()
+        .with_seed(setup.seed)
+        .with_cycle(Duration::from_micros(50))
+        .with_start_time(UNIX_EPOCH + Duration::from_millis(START_MS));
+    let run = |context| async {
+        let mut world = World::found(context, setup).await;
+        script(&mut world).await;
+        world.follow_log().await;
+        let (simulated_ms, checker) = (world.elapsed_ms(), world.checker());
+        let (tally, fingerprint) = checker.close()?;
+        Ok(Summary {
+            tally,
+            counts: world.counts(),
+            simulated_ms,
+            inputs: world.inputs.clone(),
+            fingerprint,
+        })
+    };
+    let run = AssertUnwindSafe(|| deterministic::Runner::new(config).start(run));
+    let ended = cpu::metered(|| catch_unwind(run));
+    let ended = ended.unwrap_or_else(|_| Err(vec![Violation::Panicked]));
+    ended.map_err(|violations| Failure { seed: setup.seed, violations })
+}
+
+pub struct World {
+    pub machines: Vec<Machine>,
+    /// In the order of [`Setup::chains`]. They do nothing before [`Self::produce`].
+    pub producers: Vec<Producer>,
+    pub registrar: Seed,
+    site: Arc<Site>,
+    inputs: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    async fn found(context: deterministic::Context, setup: &Setup) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(!setup.seed);
+        let keys: Vec<_> =
+            setup.chains.iter().map(|_| SigningKey::new(&Seed::random(rng))).collect();
+        let chains = keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup));
+        let chains: Vec<_> = chains.collect();
+        let mut params =
+            Params { period_heights: setup.period_heights, ..Params::paced(setup.pace_ms) };
+        let quotas = chains.iter().map(|chain| chain.module_quota).sum();
+        params.total_module_bytes = params.total_module_bytes.max(quotas);
+        let Founded { genesis, validators, registrar } =
+            deal(rng, setup.validators, params, chains, |_| Default::default());
+        let roster = Roster::new(genesis).expect("a dealt genesis").simulated(setup.soundness_bits);
+
+        let allies: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();
+        let disks: Vec<_> = validators.iter().map(|_| SimDisk::new(rng.random())).collect();
+        let checker = Checker::new(context.child("checker"), &roster, setup, disks.clone());
+        let net = Net::new(context.child("net"), setup, rng.random());
+        let witness = checker.clone();
+        net.tap(move |from, lane, message| witness.sent(from, lane, message));
+        let pump = net.clone().pump();
+        context.child("pump").spawn(|_| pump);
+        let site = Arc::new(Site {
+            context,
+            setup: setup.clone(),
+            roster: roster.clone(),
+            net,
+            checker: checker.clone(),
+            processes: Mutex::new(vec![None; validators.len()]),
+            scrapes: Mutex::default(),
+        });
+        crate::stamp::follow(&site);
+
+        let judge: Arc<dyn Judge> =
+            Arc::new(SimJudge::new(Referee::new(roster, EXECUTOR.clone()), checker, setup));
+        let mut machines = Vec::new();
+        for (index, (keys, disk)) in (0..).zip(validators.into_iter().zip(disks)) {
+            let behaviours = setup.liars.iter().find(|liar| liar.0 == index).map(|l| l.1.clone());
+            let plot = behaviours.map(|behaviours| Plot {
+                behaviours,
+                allies: allies.clone(),
+                from_ms: 0,
+            });
+            let machine =
+                Machine::found(site.clone(), index, keys, disk, judge.clone(), plot).await;
+            machine.set_sync_ms(setup.sync_ms);
+            machines.push(machine);
+        }
+        machines.iter_mut().for_each(Machine::start);
+        let producer = |(i, key)| Producer::new(site.clone(), setup, i, key, rng.random());
+        let producers = keys.into_iter().enumerate().map(producer).collect();
+        Self { machines, producers, registrar, site, inputs: BTreeMap::new() }
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.site.roster
+    }
+
+    pub fn net(&self) -> &Arc<Net> {
+        &self.site.net
+    }
+
+    pub fn checker(&self) -> &Arc<Checker> {
+        &self.site.checker
+    }
+
+    pub fn machine(&mut self, validator: ValidatorIndex) -> &mut Machine {
+        &mut self.machines[usize::from(validator)]
+    }
+
+    /// A way in to `validator`, if it is up.
+    pub fn handle(&self, validator: ValidatorIndex) -> Option<Handle> {
+        self.site.handle(validator)
+    }
+
+    /// The true time, in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        now_ms(&self.site.context)
+    }
+
+    pub fn elapsed_ms(&self) -> u64 {
+        self.now_ms() - START_MS
+    }
+
+    /// How often each mechanism has acted so far, at honest validators and on the log.
+    pub fn counts(&self) -> Counts {
+        self.site.scrape();
+        let mut counts = self.site.scrapes.lock().sum(self.checker().honest());
+        counts += &self.checker().counts();
+        counts.add("link_full", self.net().traffic().dropped);
+        counts
+    }
+
+    pub(crate) fn count(&mut self, kind: &'static str, inputs: u64) {
+        *self.inputs.entry(kind).or_default() += inputs;
+    }
+
+    /// Sets every producer to work by itself.
+    pub fn produce(&self) {
+        for producer in self.producers.iter().cloned() {
+            self.site.context.child("producer").spawn(|_| producer.work());
+        }
+    }
+
+    /// Lets time pass.
+    pub async fn run_for(&mut self, ms: u64) {
+        let end_ms = self.now_ms() + ms;
+        while self.now_ms() < end_ms && self.checker().is_content() {
+            let step_ms = TICK_MS.min(end_ms - self.now_ms());
+            self.site.context.sleep(Duration::from_millis(step_ms)).await;
+            self.machines.iter_mut().for_each(Machine::supervise);
+            self.follow_log().await;
+        }
+    }
+
+    /// Lets a long time pass in one step. Only sensible while every validator is off.
+    pub async fn skip(&self, ms: u64) {
+        self.site.context.sleep(Duration::from_millis(ms)).await;
+    }
+
+    /// Lets time pass until `done`. If that takes over `limit_ms`, a promise is broken.
+    pub async fn expect(&mut self, what: &str, limit_ms: u64, mut done: impl FnMut(&Self) -> bool) {
+        let end_ms = self.now_ms() + limit_ms;
+        while self.checker().is_content() && !done(self) {
+            if self.now_ms() >= end_ms {
+                return self.checker().report(Violation::Stuck(what.into(), self.describe()));
+            }
+            self.run_for(TICK_MS).await;
+        }
+    }
+
+    /// Waits until every honest validator is caught up, votes, and has all the chunks that it can get.
+    pub async fn expect_health(&mut self, limit_ms: u64) {
+        let height = self.checker().height();
+        let healthy = |handle: Handle| {
+            let status = handle.status();
+            status.synced
+                && status.height >= height
+                && status.repair.missing == status.repair.in_doubt
+        };
+        self.expect("every honest validator is synced and repaired", limit_ms, |world| {
+            world.checker().honest().iter().all(|&one| world.handle(one).is_some_and(healthy))
+        })
+        .await;
+    }
+
+    /// Hands a block in, again and again, until it is on the log.
+    pub async fn include(&mut self, chain: usize, truth: &Arc<Truth>) {
+        let (producer, mut due_ms) = (self.producers[chain].clone(), 0);
+        self.expect("the block is included", 60_000, |world| {
+            let included = world.checker().ending(truth.id()).is_some();
+            if !included && world.now_ms() >= due_ms {
+                due_ms = world.now_ms() + 2000;
+                producer.hand_in(truth);
+            }
+            included
+        })
+        .await;
+    }
+
+    /// Makes the chain's next block, and sees it final.
+    pub async fn finalize_one(&mut self, chain: usize) -> Arc<Truth> {
+        let truth = self.producers[chain].make(self.producers[chain].tip(), None);
+        self.include(chain, &truth).await;
+        self.expect("the block is final", 60_000, |w| w.checker().is_final(truth.id())).await;
+        truth
+    }
+
+    /// Lets the log grow by this many heights.
+    pub async fn run_heights(&mut self, heights: u64) {
+        let goal = self.checker().height() + heights;
+        let limit_ms = 20_000 + heights * 5000;
+        self.expect("the log grows", limit_ms, |world| world.checker().height() >= goal).await;
+    }
+
+    /// Whether `holder`'s chunk of a block is on its disk.
+    pub fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
+        let chunk = truth.chunk_for(self.roster().committee(), holder);
+        self.machines[usize::from(holder)].disk.copy().contains(&chunk)
+    }
+
+    /// Breaks the run unless `holds`. Unlike a panic, it lets the checker speak first.
+    pub fn require(&self, holds: bool, what: &str) {
+        if !holds && self.checker().is_content() {
+            self.checker().report(Violation::Stuck(what.into(), self.describe()));
+        }
+    }
+
+    /// Has `validator` rebuild a block, trying again while it is told to.
+    pub async fn rebuild(
+        &mut self,
+        validator: ValidatorIndex,
+        block: BlockId,
+    ) -> Result<bytes::Bytes, Missing> {
+        let mut answer = Err(Missing::Unavailable);
+        for _ in 0..10 {
+            if let Some(handle) = self.handle(validator) {
+                answer = self
+                    .within(30_000, handle.bundle(block, [127, 0, 0, 1].into()))
+                    .await
+                    .unwrap_or(answer);
+            }
+            match answer {
+                Err(Missing::Unavailable | Missing::Busy | Missing::NotSynced) => {
+                    self.run_for(1000).await;
+                }
+                _ => break,
+            }
+        }
+        answer
+    }
+
+    /// Has `validator` rebuild a saved block, and compares it with what its producer made (R3).
+    pub async fn expect_intact(&mut self, validator: ValidatorIndex, truth: &Truth) {
+        match self.rebuild(validator, truth.id()).await {
+            Ok(bundle) if bundle == truth.bundle && truth.is_codeword() => {}
+            Err(Missing::BadEncoding) if !truth.is_codeword() => {}
+            other => {
+                let answer = format!("{:?}", other.map(|bundle| bundle.len()));
+                self.checker().report(Violation::Lost(truth.id(), validator, answer));
+            }
+        }
+    }
+
+    pub(crate) async fn within<T>(&self, ms: u64, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.site.context.sleep(Duration::from_millis(ms)))).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Gives the checker the relay blocks that it lacks, and each validator's present state.
+    async fn follow_log(&self) {
+        for handle in self.site.honest_handles().collect::<Vec<_>>() {
+            let state = handle.state();
+            while self.checker().height() < state.height() && self.checker().is_content() {
+                let next = handle.log().block(self.checker().height() + 1);
+                let Some(Some((block, seal))) = self.within(100, next).await else { break };
+                self.checker().extend(handle.index(), &block, &seal);
+            }
+            self.checker().stands_at(handle.index(), &state, handle.status().alarms);
+        }
+    }
+
+    fn describe(&self) -> String {
+        let status = |machine: &Machine| self.handle(machine.index).map(|handle| handle.status());
+        let line = |machine| format!("\n    {:?}", status(machine));
+        self.checker().describe() + &self.machines.iter().take(16).map(line).collect::<String>()
+    }
+}

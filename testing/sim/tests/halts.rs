@@ -1,0 +1,60 @@
+//! Liars who try to stop the relay log, or to keep a validator out of it, for good.
+
+use lattice_adversary::Behaviour::{NeverFinalize, ReplayNonces};
+use lattice_consensus::wire::LogMessage;
+use lattice_net::Lane;
+use lattice_protocol::Entry;
+use lattice_sim::{Machine, Setup, World, simulate};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+#[test]
+fn the_network_recovers_from_a_liar_who_never_finalizes() {
+    let setup = Setup { liars: vec![(0, vec![NeverFinalize])], ..Setup::new(1, 4) };
+    simulate(&setup, async |world| {
+        world.finalize_one(0).await;
+        // Now a quorum needs the liar.
+        world.machine(3).crash();
+        world.run_for(2000).await;
+        let height = world.checker().height();
+        world.run_for(90_000).await;
+        world.require(world.checker().height() == height, "the liar stops finality");
+
+        world.machines[..3].iter_mut().for_each(Machine::crash);
+        world.machines.iter_mut().for_each(Machine::start);
+        let caught_up = |world: &World| world.checker().height() > height + 32;
+        world.expect("the notarized blocks are final", 30_000, caught_up).await;
+        world.finalize_one(0).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_liar_who_replays_nonces_fences_nobody() {
+    let setup = Setup { liars: vec![(0, vec![ReplayNonces])], ..Setup::new(1, 7) };
+    simulate(&setup, async |world| {
+        let replayed = Arc::new(AtomicBool::new(false));
+        let seen = replayed.clone();
+        world.net().tap(move |from, lane, message| {
+            if (from, lane) == (0, Lane::Log)
+                && let Some(LogMessage::Entries(entries)) = LogMessage::decode(message)
+                && matches!(entries[..], [Entry::Nonce(_), Entry::Nonce(_)])
+            {
+                seen.store(true, Relaxed);
+            }
+        });
+        for _ in 0..3 {
+            world.run_heights(2).await;
+            world.machine(6).crash();
+            world.machine(6).disk.wipe();
+            world.machine(6).start();
+            world.expect_health(20_000).await;
+        }
+        world.require(replayed.load(Relaxed), "the liar replays two old nonces");
+        let number = world.handle(1).map(|handle| handle.state().nonce_number(6));
+        world.require(number == Some(3), "the newest nonce stands");
+    })
+    .unwrap();
+}

@@ -1,0 +1,249 @@
+//! R3: a saved block lasts 24 hours, and not for ever.
+
+use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
+use lattice_net::Lane;
+use lattice_protocol::{ValidatorIndex, decode, encode};
+use lattice_sim::{Fate, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
+use lattice_validator::{
+    Missing,
+    wire::{Message, Purpose},
+};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
+
+const HOUR_MS: u64 = 3_600_000;
+const PERIOD: u64 = 3;
+
+/// Chunks are pruned only after three whole periods.
+const PRUNING_HEIGHTS: u64 = 5 * PERIOD;
+
+/// Switches the network off until `until_ms`, and lets it run until it has had cause to prune.
+async fn sleep_until(world: &mut World, until_ms: u64) {
+    world.machines.iter_mut().for_each(Machine::crash);
+    world.skip(until_ms - world.now_ms()).await;
+    world.machines.iter_mut().for_each(Machine::start);
+    world.run_heights(PRUNING_HEIGHTS).await;
+}
+
+/// A block that is saved, and never included because its parent is missing.
+async fn saved_only(world: &mut World) -> Arc<Truth> {
+    world.run_heights(1).await;
+    let producer = world.producers[0].clone();
+    let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+    producer.hand_in_to(&truth, vec![2, 3, 4]);
+    world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+    truth
+}
+
+/// Why `validator` gives no bundle when it is asked once.
+fn refusal(
+    world: &World,
+    validator: ValidatorIndex,
+    truth: &Truth,
+) -> impl Future<Output = Option<Missing>> + use<> {
+    let (handle, block) = (world.handle(validator).unwrap(), truth.id());
+    async move { handle.bundle(block, [127, 0, 0, 1].into()).await.err() }
+}
+
+#[test]
+fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![CorruptChunks])];
+    let setup = Setup { liars, period_heights: PERIOD, ..Setup::new(5, 7) };
+    simulate(&setup, async |world| {
+        // Validators 5 and 6 never get a chunk, not even by repair.
+        world.net().surrender(|packet| {
+            if packet.lane == Lane::Bulk && packet.to >= 5 { Fate::Lose } else { Fate::Deliver }
+        });
+        // Nor may they be backers, who would give themselves one.
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        world.producers[0].hand_in_to(&truth, vec![2, 3, 4]);
+        world.expect("it is final", 30_000, |world| world.checker().is_final(truth.id())).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - 40_000).await;
+        world.run_for((day_over_ms - 5000).saturating_sub(world.now_ms())).await;
+        let holders = (2..7).filter(|&one| world.holds(one, &truth)).count();
+        world.require(holders == world.roster().committee().data_chunks(), "just enough hold it");
+        world.expect_intact(2, &truth).await;
+        world.require(world.now_ms() < day_over_ms, "it is rebuilt in the day's last seconds");
+
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
+        let answer = world.rebuild(2, truth.id()).await;
+        world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_clock_set_far_ahead_deletes_nothing() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(6, 4) }, async |world| {
+        let truth = world.finalize_one(0).await;
+        // No repair may hide a deletion.
+        world.net().surrender(|packet| {
+            if packet.lane == Lane::Bulk && packet.to == 0 { Fate::Lose } else { Fate::Deliver }
+        });
+        world.machine(0).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        world.run_heights(PRUNING_HEIGHTS).await;
+        world.machine(0).crash();
+        world.machine(0).start();
+        world.run_heights(PRUNING_HEIGHTS).await;
+        world.require(world.holds(0, &truth), "its chunk is still there");
+        world.net().release();
+        world.expect_intact(0, &truth).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn asking_for_receipts_keeps_no_chunk_past_its_day() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(13, 4) }, async |world| {
+        let truth = world.finalize_one(0).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+        sleep_until(world, day_over_ms - HOUR_MS).await;
+        let period = world.handle(1).unwrap().state().period();
+        let bytes = encode(&Message::AskReceipt { block: truth.id(), period }).into();
+        world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
+        world.run_for(1000).await;
+        world.require(world.holds(1, &truth), "it is held when it is asked for");
+
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!world.holds(1, &truth), "its space is freed");
+    })
+    .unwrap();
+}
+
+#[test]
+fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
+        world.run_heights(1).await;
+        let producer = world.producers[0].clone();
+        let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+        producer.hand_in(&truth);
+        world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - 12 * HOUR_MS).await;
+        for holder in [2, 3] {
+            world.machine(holder).kill();
+            world.machine(holder).disk.wipe();
+            world.machine(holder).start();
+            world.expect_health(60_000).await;
+        }
+        sleep_until(world, day_over_ms - 60_000).await;
+        world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!(0..4).any(|one| world.holds(one, &truth)), "its space is freed");
+    })
+    .unwrap();
+}
+
+/// A validator with a slow clock prunes late, so for a while it alone has a chunk. The liars' silence keeps
+/// those who lack theirs from being enough.
+#[test]
+fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
+    simulate(&Setup { liars, period_heights: 20, ..Setup::new(21, 7) }, async |world| {
+        let truth = saved_only(world).await;
+        world.run_for(1000).await;
+        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
+        world.machine(6).set_skew_ms(-2 * HOUR_MS as i64);
+        world.run_heights(80).await;
+        let holders: Vec<_> = (2..7).filter(|&one| world.holds(one, &truth)).collect();
+        assert_eq!(holders, [6]);
+        let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
+        assert_eq!(answers, (Some(Missing::Expired), Some(Missing::Unknown)));
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_day() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(22, 7) }, async |world| {
+        world.run_heights(1).await;
+        world.machine(6).set_skew_ms(23 * HOUR_MS as i64);
+        let truth = saved_only(world).await;
+        world.run_for(1000).await;
+        world.machine(6).set_skew_ms(0);
+        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
+        let holders: Vec<_> = (0..7).filter(|&one| world.holds(one, &truth)).collect();
+        assert_eq!(holders, [6]);
+        for validator in [2, 6] {
+            assert_eq!(refusal(world, validator, &truth).await, Some(Missing::Unknown));
+        }
+    })
+    .unwrap();
+}
+
+/// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders' chunks
+/// are slow. One of those, who is also asked, has a clock that is a year ahead. Another's answers to
+/// an earlier rebuild, from before it had its chunk, arrive only now.
+#[test]
+fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
+    let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
+    simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(23, 7) }, async |world| {
+        let lose_bulk_to = |first| {
+            move |packet: &Packet| match packet.lane == Lane::Bulk && packet.to >= first {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        };
+        world.net().surrender(lose_bulk_to(5));
+        let truth = saved_only(world).await;
+        sleep_until(world, world.now_ms() + 24 * HOUR_MS - 120_000).await;
+        world.net().surrender(lose_bulk_to(0));
+        world.machine(2).set_skew_ms(365 * 24 * HOUR_MS as i64);
+        let rebuilds = Arc::new(Mutex::new(BTreeSet::new()));
+        let overheard = rebuilds.clone();
+        world.net().tap(move |asker, _, bytes| {
+            if let Ok(Message::Want { purpose: Purpose::Client(rebuild), .. }) = decode(bytes) {
+                overheard.lock().insert((asker, rebuild));
+            }
+        });
+        let asked = futures::future::join(refusal(world, 2, &truth), refusal(world, 5, &truth));
+        let lying = async {
+            for _ in 0..10 {
+                world.run_for(1000).await;
+                let (block, rebuilds) = (truth.id(), rebuilds.lock().clone());
+                assert_eq!(rebuilds.len(), 2);
+                for (to, this) in rebuilds {
+                    let released = |rebuild| Message::Released { block, rebuild };
+                    let lack = Message::Lack { block, whole: false };
+                    let late = [(3, released(this - 1)), (3, lack)];
+                    for (from, message) in
+                        [[(0, released(this)), (1, released(this))], late].concat()
+                    {
+                        let bytes = encode(&message).into();
+                        world.net().inject(Packet { from, to, lane: Lane::Duty, bytes });
+                    }
+                }
+            }
+        };
+        let (answers, ()) = futures::join!(asked, lying);
+        for answer in [answers.0, answers.1] {
+            assert_eq!(answer, Some(Missing::Unavailable));
+        }
+        world.net().release();
+        world.expect_intact(5, &truth).await;
+    })
+    .unwrap();
+}
+
+/// Proofs are kept for a second day.
+#[test]
+fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(14, 4) }, async |world| {
+        let block = world.finalize_one(0).await.id();
+        let final_ms = world.now_ms();
+        sleep_until(world, final_ms + 26 * HOUR_MS).await;
+        assert_eq!(get(world, &format!("/v1/blocks/{block}/bundle")).await, Some(410));
+        assert_eq!(get(world, &format!("/v1/blocks/{block}/proof")).await, Some(200));
+
+        sleep_until(world, final_ms + 50 * HOUR_MS).await;
+        assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
+        assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
+        assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
+    })
+    .unwrap();
+}
