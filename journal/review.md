@@ -16,7 +16,7 @@ Each has a test. All but the two marked † were seen to fail without their fix.
 | bug | fix | test |
 |---|---|---|
 | **One producer could stop other chains.** Its valid blocks with missing parents were saved, and then filled their backers' 64 places in every leader's pool. In a network of up to ten, that is every backer. | A full room drops the highest block of the chain that has most. | `sim/tests/hand_ins.rs` |
-| † A producer or an owner could post endless variants of one candidate or order to any validator, and push its claims and votes out of its outbox. | One waits for each block, and one for each chain. | `consensus/src/follow/outbox.rs` |
+| † A producer or an owner could post endless variants of one candidate or order to any validator, and push its claims and votes out of its outbox. | One waits for each block, and one for each chain. | `consensus/src/import/outbox.rs` |
 | Anyone who had seen one invalid block of an honest producer could replay it, and keep that chain's token bucket empty. | Backers remember it. | `sim/tests/hand_ins.rs` |
 | An empty body under a replayed header took the room of the whole bundle, so the real one was turned away. | The length is compared first. | `sim/tests/hand_ins.rs` |
 | Asking for a receipt gave any chunk another day, so one liar could fill every disk. | Only a chunk that is sent again is prolonged, and its chain pays a token. | `sim/tests/retention.rs` |

@@ -73,7 +73,7 @@ The chunk shelf should almost never copy, as its deadlines come in order.
 
 ## Figures
 
-`shelf_bench` in `crates/store/examples`, one run each, on ext4 on a virtual disk, with about 8 of
+`store_bench` in `crates/store/examples`, one run each, on ext4 on a virtual disk, with about 8 of
 32 cores busy with other work.
 
 | 864,000 records, 23.0 GB | |

@@ -17,8 +17,8 @@ use lattice_client::{
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
 use lattice_protocol::{
-    Candidate, Entry, Order, PublicKey, Signature, SignedHeader, SignedOrder, ValidatorIndex,
-    decode,
+    Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
+    ValidatorIndex, decode,
 };
 use lattice_relay::{Refusal, Standing};
 use lattice_validator::{HandIn, Missing};
@@ -28,13 +28,13 @@ use tokio::{task::JoinHandle, time::timeout};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_CANDIDATE_BYTES: usize = 16 << 10;
-/// Room for the largest order, in hex.
-const MAX_ORDER_BYTES: usize = 2 * lattice_relay::MAX_ORDER_BYTES;
+/// Room for the largest chain update, in hex.
+const MAX_CHAIN_UPDATE_BYTES: usize = 2 * lattice_relay::MAX_CHAIN_UPDATE_BYTES;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Team {
-    /// Everyone who is being asked, separated by commas. They share the spreading of the chunks.
+    /// Everyone who is being asked, separated by commas. They share the distribution of the chunks.
     backers: String,
 }
 
@@ -45,8 +45,8 @@ fn signed_header(headers: &HeaderMap) -> Result<SignedHeader, Problem> {
 }
 
 fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
-    let committee = api.validator.roster().committee();
-    let parse = |index: &str| index.parse().ok().filter(|&index| committee.contains(index));
+    let thresholds = api.validator.validator_set().thresholds();
+    let parse = |index: &str| index.parse().ok().filter(|&index| thresholds.contains(index));
     let team: Option<Vec<_>> = list.split(',').map(parse).collect();
     let sound = |team: &Vec<_>| team.len() <= MAX_TEAM && team.contains(&api.validator.index());
     let malformed =
@@ -105,7 +105,8 @@ async fn next_line(work: Option<Work>) -> Option<(Result<Bytes, Infallible>, Opt
     Some((Ok(line.into()), work))
 }
 
-/// Whether the log has room for a block. Any validator answers, not only the chain's backers.
+/// Whether the relay chain has room for a block. Any validator answers, not only the chain's
+/// backers.
 #[utoipa::path(get, path = "/v1/admission",
     params(("lattice-header" = String, Header, description = "Hex of the signed header")),
     responses((status = 204, description = "It has")))]
@@ -114,7 +115,7 @@ pub async fn admission(
     headers: HeaderMap,
 ) -> Result<StatusCode, Problem> {
     let header = signed_header(&headers)?;
-    header.check(api.validator.roster()).map_err(|bad| Code::BadSignature.because(bad))?;
+    header.check(api.validator.validator_set()).map_err(|bad| Code::BadSignature.because(bad))?;
     let Err(refusal) = api.state()?.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
     if refusal == Refusal::Stale {
         let rival = api.validator.final_block(&header.body.chain, header.body.number).await;
@@ -143,46 +144,46 @@ async fn checked<T: DeserializeOwned + 'static>(
     work.await.map_err(|error| Code::Internal.because(error))?.map(|()| StatusCode::ACCEPTED)
 }
 
-/// Asks this validator to see a saved block onto the log, in case its backers do not.
+/// Asks this validator to see a saved block onto the relay chain, in case its backers do not.
 #[utoipa::path(post, path = "/v1/candidates",
     request_body(description = "What a hand-in ended with", content = Object),
     responses((status = 202, description = "It will")))]
 pub async fn candidate(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
     checked(api, body, MAX_CANDIDATE_BYTES, |api, candidate: Candidate| {
-        let roster = api.validator.roster();
+        let validator_set = api.validator.validator_set();
         let entry = Entry::Candidate(Box::new(candidate.clone()));
-        match api.state()?.standing(roster, &entry) {
+        match api.state()?.standing(validator_set, &entry) {
             Standing::Spent(why @ lattice_relay::Rejection::Duplicate) => {
                 return Err(Code::AlreadyIncluded.because(why));
             }
             Standing::Spent(why) => return Err(Code::Stale.because(why)),
             Standing::Ready | Standing::Early => {}
         }
-        if !is_saved(roster, candidate.header.body.id(), &candidate) {
+        if !is_saved(validator_set, candidate.header.body.id(), &candidate) {
             return Err(Code::BadSignature.because("it is not backed twice and saved"));
         }
-        api.validator.log().submit(entry);
+        api.validator.consensus().submit(entry);
         Ok(())
     })
     .await
 }
 
-/// An order with its signature.
+/// A chain update with its signature.
 #[derive(ToSchema)]
 #[schema(as = SignedOrder)]
 #[expect(dead_code, reason = "it only gives the generic `SignedOrder` a schema")]
-struct OrderSchema {
-    body: Order,
+struct ChainUpdateSchema {
+    body: ChainUpdate,
     key: PublicKey,
     signature: Signature,
 }
 
-/// Takes an order of the registrar, or of a chain's owner.
-#[utoipa::path(post, path = "/v1/orders", request_body = OrderSchema,
+/// Takes a chain update of the registrar, or of a chain's owner.
+#[utoipa::path(post, path = "/v1/orders", request_body = ChainUpdateSchema,
     responses((status = 202, description = "It is on its way to the log")))]
 pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
-    checked(api, body, MAX_ORDER_BYTES, |api, order: SignedOrder| {
-        api.validator.submit_order(order).map_err(problems::rejected_order)
+    checked(api, body, MAX_CHAIN_UPDATE_BYTES, |api, chain_update: SignedChainUpdate| {
+        api.validator.submit_chain_update(chain_update).map_err(problems::rejected_chain_update)
     })
     .await
 }

@@ -31,7 +31,7 @@ struct Api {
     metrics: Metrics,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
-    /// Anyone may send an order or a candidate, so checking them gets one core at most.
+    /// Anyone may send a chain update or a candidate, so checking them gets one core at most.
     checking: places::Turns,
     saved: parking_lot::Mutex<waiting::Saved>,
     genesis: OnceLock<bytes::Bytes>,
@@ -87,8 +87,8 @@ async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
     while heights.next().await.is_some()
         && let Some(api) = api.upgrade()
     {
-        let again = api.saved.lock().follow(api.validator.roster(), &api.validator.state());
-        again.into_iter().for_each(|entry| api.validator.log().submit(entry));
+        let again = api.saved.lock().follow(api.validator.validator_set(), &api.validator.state());
+        again.into_iter().for_each(|entry| api.validator.consensus().submit(entry));
     }
 }
 

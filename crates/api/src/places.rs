@@ -1,9 +1,9 @@
 //! Places that anonymous requests cannot take: each chain's for its hand-ins, and each address's
-//! turn at the core that checks orders and candidates.
+//! turn at the core that checks chain updates and candidates.
 
 use lattice_client::{
     Problem,
-    http::{Caller, Seat, Seats},
+    http::{Caller, Permit, Permits},
 };
 use lattice_protocol::{ChainName, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
@@ -18,16 +18,17 @@ const FAIR_TIME: Duration = Duration::from_secs(10);
 
 /// Only chains that are registered get an entry, since the header is checked first.
 #[derive(Default)]
-pub struct HandIns(Mutex<BTreeMap<ChainName, [Seats; 2]>>);
+pub struct HandIns(Mutex<BTreeMap<ChainName, [Permits; 2]>>);
 
 impl HandIns {
-    /// A seat for the request, and an empty one for its bundle. Whoever has seen a header can send
-    /// it again, so a chain's seats too are shared out by address.
-    pub fn take(&self, chain: &ChainName) -> Result<(Seat, Seat), Problem> {
+    /// A permit for the request, and an empty one for its bundle. Whoever has seen a header can
+    /// send it again, so a chain's permits too are shared out by address.
+    pub fn take(&self, chain: &ChainName) -> Result<(Permit, Permit), Problem> {
         let mut chains = self.0.lock();
         let [requests, bytes] = chains.entry(chain.clone()).or_insert_with(|| {
-            [("hand-ins", HAND_INS), ("upload_bytes", UPLOAD_BYTES)]
-                .map(|(name, most)| Seats::new(format!("{name} of chain {chain}"), most, FAIR_TIME))
+            [("hand-ins", HAND_INS), ("upload_bytes", UPLOAD_BYTES)].map(|(name, most)| {
+                Permits::new(format!("{name} of chain {chain}"), most, FAIR_TIME)
+            })
         });
         Ok((requests.take(1)?, bytes.take(0)?))
     }

@@ -27,9 +27,11 @@ pub fn refusal(refusal: &Refusal) -> Problem {
     timed(code, refusal, refusal.retry_after_ms())
 }
 
-pub fn rejected_order(why: Rejection) -> Problem {
+pub fn rejected_chain_update(why: Rejection) -> Problem {
     match why {
-        Rejection::OrderDebt { owed, credit } => Code::Busy.because(why).retry_in(owed - credit),
+        Rejection::ChainUpdateDebt { owed, credit } => {
+            Code::Busy.because(why).retry_in(owed - credit)
+        }
         _ => Code::OrderRejected.because(why),
     }
 }

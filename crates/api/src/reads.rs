@@ -10,7 +10,7 @@ use lattice_client::{
     wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, UploadInfo, ValidatorStatus},
 };
 use lattice_consensus::{Finalized, Mode};
-use lattice_protocol::{BlockId, ChainName, Proof, Roster, Rules, RulingKind};
+use lattice_protocol::{BlockId, ChainName, Proof, Rules, RulingKind, ValidatorSet};
 use lattice_relay::{Chain, Event, State};
 use lattice_validator::{Known, Status};
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -32,7 +32,7 @@ impl Api {
 
     /// A validator that is cut off cannot tell that it is behind, except by its clock.
     fn is_current(&self, status: &Status) -> bool {
-        status.synced && status.lag_ms <= self.validator.roster().params().stall_ms()
+        status.synced && status.lag_ms <= self.validator.validator_set().params().stall_ms()
     }
 
     /// How long blocks have waited for their inclusion, and for finality.
@@ -105,7 +105,7 @@ fn news(event: &Event) -> Option<(BlockId, Stage)> {
     }
 }
 
-fn status_of(roster: &Roster, known: Known) -> BlockStatus {
+fn status_of(validator_set: &ValidatorSet, known: Known) -> BlockStatus {
     let mut status = BlockStatus::new(&known.header.body, stage(&known));
     match (status.stage, &known.timeline) {
         (Stage::Included, Some(timeline)) if timeline.drawn_ms.is_none() => {
@@ -113,12 +113,12 @@ fn status_of(roster: &Roster, known: Known) -> BlockStatus {
         }
         (Stage::Included, Some(timeline)) => {
             let (have, level) = (timeline.approvals, timeline.level);
-            let need = roster.needs().at(level);
+            let need = validator_set.needs().at(level);
             status.waiting_for = Some(format!("approvals: {have} of {need} at level {level}"));
         }
         (Stage::Disputed, Some(timeline)) => {
             let (valid, invalid) = (timeline.votes_valid, timeline.votes_invalid);
-            let need = roster.committee().two_thirds();
+            let need = validator_set.thresholds().two_thirds();
             status.waiting_for =
                 Some(format!("{need} like votes: {valid} valid, {invalid} invalid"));
         }
@@ -141,7 +141,7 @@ fn registered<'a>(state: &'a State, name: &ChainName) -> Result<&'a Chain, Probl
     state.chain(name).ok_or_else(unknown)
 }
 
-pub fn chain_info(roster: &Roster, state: &State, chain: &Chain) -> ChainInfo {
+pub fn chain_info(validator_set: &ValidatorSet, state: &State, chain: &Chain) -> ChainInfo {
     let next = chain.rules_at(chain.included.number + 1);
     let schedule = chain.schedule().map(|(from_number, registered)| RulesInfo {
         from_number,
@@ -152,8 +152,8 @@ pub fn chain_info(roster: &Roster, state: &State, chain: &Chain) -> ChainInfo {
         name: chain.name.clone(),
         finalized: chain.finalized,
         included: chain.included,
-        backers: state.backers(roster, &chain.name),
-        spare_backers: state.spare_backers(roster, &chain.name),
+        backers: state.backers(validator_set, &chain.name),
+        spare_backers: state.spare_backers(validator_set, &chain.name),
         rules: next.hash,
         limits: next.rules.limits,
         schedule: schedule.collect(),
@@ -182,7 +182,7 @@ impl Reads for Api {
         until: Stage,
         wait: Duration,
     ) -> Result<BlockStatus, Problem> {
-        Ok(status_of(self.validator.roster(), self.known(id, until, wait).await?))
+        Ok(status_of(self.validator.validator_set(), self.known(id, until, wait).await?))
     }
 
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
@@ -199,7 +199,7 @@ impl Reads for Api {
 
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
         let state = self.state()?;
-        Ok(chain_info(self.validator.roster(), &state, registered(&state, name)?))
+        Ok(chain_info(self.validator.validator_set(), &state, registered(&state, name)?))
     }
 
     async fn rules(&self, name: &ChainName, number: Option<u64>) -> Result<Rules, Problem> {
@@ -256,7 +256,7 @@ impl Reads for Api {
 
     async fn status(&self) -> NodeStatus {
         let (status, state) = (self.validator.status(), self.validator.state());
-        let roster = self.validator.roster();
+        let validator_set = self.validator.validator_set();
         let validator = ValidatorStatus {
             index: self.validator.index(),
             mode: format!("{:?}", status.mode).to_lowercase(),
@@ -277,8 +277,12 @@ impl Reads for Api {
             lag_s: relay_age_s.max(waiting_s),
             relay_age_s,
             waiting_s,
-            disabled: roster.committee().indices().filter(|&v| state.is_disabled(v)).collect(),
-            genesis: Some(roster.hash()),
+            disabled: validator_set
+                .thresholds()
+                .indices()
+                .filter(|&v| state.is_disabled(v))
+                .collect(),
+            genesis: Some(validator_set.hash()),
             validator: Some(validator),
         }
     }

@@ -34,8 +34,9 @@ fn json(value: &impl Serialize) -> bytes::Bytes {
 #[utoipa::path(get, path = "/v1/chains",
     responses((status = 200, description = "By name", body = Vec<ChainInfo>)))]
 pub async fn chains(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let (roster, state) = (api.validator.roster(), api.state()?);
-    let all: Vec<_> = state.chains().map(|chain| chain_info(roster, &state, chain)).collect();
+    let (validator_set, state) = (api.validator.validator_set(), api.state()?);
+    let all: Vec<_> =
+        state.chains().map(|chain| chain_info(validator_set, &state, chain)).collect();
     large(&api, json(&all))
 }
 
@@ -44,12 +45,12 @@ pub async fn chains(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     responses((status = 200, description = "By index", body = Vec<ValidatorInfo>)))]
 pub async fn validators(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     let (validator, state) = (&api.validator, api.state()?);
-    let members = (0..).zip(&validator.roster().genesis().validators);
+    let members = (0..).zip(&validator.validator_set().genesis().validators);
     let all = members.map(|(index, member)| ValidatorInfo {
         index,
         identity: member.identity,
         api: member.api.clone(),
-        live: index == validator.index() || validator.log().seems_live(index),
+        live: index == validator.index() || validator.consensus().seems_live(index),
         quiet: state.is_quiet(index),
         disabled: state.is_disabled(index),
     });
@@ -133,12 +134,12 @@ pub struct ProvenOffence {
 #[utoipa::path(get, path = "/v1/offences",
     responses((status = 200, description = "Oldest first", body = Vec<ProvenOffence>)))]
 pub async fn offences(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let (state, seat) = (api.state()?, api.limits.streams.take(1)?);
+    let (state, permit) = (api.state()?, api.limits.streams.take(1)?);
     let mut all: Vec<ProvenOffence> = Vec::new();
     for offence in state.offences().cloned().collect::<Vec<_>>() {
         let proof = match all.last().filter(|last| last.offence.block == offence.block) {
             Some(same) => same.proof.clone(),
-            None => seat.hold(outcome(&api, offence.block)).await?,
+            None => permit.hold(outcome(&api, offence.block)).await?,
         };
         all.push(ProvenOffence { offence, proof });
     }
@@ -182,8 +183,8 @@ pub async fn checks(
     State(api): State<Arc<Api>>,
     Query(Serials { from }): Query<Serials>,
 ) -> Result<Response, Problem> {
-    let seat = api.limits.streams.take(1)?;
-    let mut serials = seat.hold(api.validator.checks_begun()).await?;
+    let permit = api.limits.streams.take(1)?;
+    let mut serials = permit.hold(api.validator.checks_begun()).await?;
     serials.retain(|&serial| serial >= from);
     large(&api, json(&serials))
 }
@@ -205,16 +206,16 @@ pub async fn relay_headers(
 ) -> Result<Response, Problem> {
     let newest = api.validator.state().height();
     let last = to.unwrap_or(newest).min(newest).min(from.saturating_add(MAX_HEADERS - 1));
-    let seat = api.limits.streams.take(1)?;
+    let permit = api.limits.streams.take(1)?;
     let mut all = Vec::new();
     for height in from..=last {
-        let header = seat.hold(api.validator.log().header(height)).await?;
+        let header = permit.hold(api.validator.consensus().header(height)).await?;
         all.extend(header.map(|header| RelayEntry { digest: header.digest(), header }));
     }
     large(&api, json(&all))
 }
 
-/// A final relay block of the last hour, and its seal, in borsh.
+/// A final relay block of the last hour, and its finality certificate, in borsh.
 #[utoipa::path(get, path = "/v1/relay/{height}", params(("height" = u64, Path)),
     responses((status = 200, description = "The block and its seal", body = Binary,
         content_type = "application/octet-stream")))]
@@ -222,7 +223,7 @@ pub async fn relay_block(
     State(api): State<Arc<Api>>,
     Path(height): Path<u64>,
 ) -> Result<Response, Problem> {
-    let block = api.limits.streams.take(1)?.hold(api.validator.log().block(height)).await?;
+    let block = api.limits.streams.take(1)?.hold(api.validator.consensus().block(height)).await?;
     let block = block.ok_or_else(|| Code::UnknownBlock.because("that relay block is not here"))?;
     send(&api.limits, encode(&block).into())
 }
@@ -231,6 +232,6 @@ pub async fn relay_block(
 #[utoipa::path(get, path = "/v1/genesis",
     responses((status = 200, description = "The genesis", body = Object)))]
 pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let file = api.genesis.get_or_init(|| api.validator.roster().genesis().to_json().into());
+    let file = api.genesis.get_or_init(|| api.validator.validator_set().genesis().to_json().into());
     large(&api, file.clone())
 }

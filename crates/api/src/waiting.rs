@@ -1,23 +1,23 @@
 //! How long blocks wait although the relay chain moves.
 //!
 //! The figure decides `/readyz`, so it counts only waits that a single chain or a single liar
-//! cannot bring about. All times are log time.
+//! cannot bring about. All times are relay time.
 
-use lattice_protocol::{BlockId, Candidate, ChainName, Entry, Roster, WINDOW};
+use lattice_protocol::{BlockId, Candidate, ChainName, Entry, ValidatorSet, WINDOW};
 use lattice_relay::{Standing, State};
 use std::collections::BTreeMap;
 
 /// A saved block whose producer has not handed it in again for this long is forgotten.
 const FORGET_MS: u64 = 120_000;
 
-/// The blocks that were saved here and are not on the log yet.
+/// The blocks that were saved here and are not on the relay chain yet.
 #[derive(Default)]
 pub struct Saved(BTreeMap<ChainName, BTreeMap<(u64, BlockId), Block>>);
 
 struct Block {
     candidate: Candidate,
     handed_in_ms: u64,
-    /// Since when nothing of its own chain's has kept it off the log.
+    /// Since when nothing of its own chain's has kept it off the relay chain.
     due_ms: Option<u64>,
     offered_again: bool,
 }
@@ -42,19 +42,20 @@ impl Saved {
         }
     }
 
-    /// Call it at each height. It returns what should be offered to the log again: a chain can
-    /// arrange that a block falls due only after its backers have given it up.
-    pub fn follow(&mut self, roster: &Roster, state: &State) -> Vec<Entry> {
+    /// Call it at each height. It returns what should be offered to the relay chain again: a chain
+    /// can arrange that a block falls due only after its backers have given it up.
+    pub fn follow(&mut self, validator_set: &ValidatorSet, state: &State) -> Vec<Entry> {
         let (now_ms, mut again) = (state.time_ms(), Vec::new());
         for blocks in self.0.values_mut() {
             blocks.retain(|_, block| {
                 let entry = Entry::Candidate(Box::new(block.candidate.clone()));
-                if matches!(state.standing(roster, &entry), Standing::Spent(_)) {
+                if matches!(state.standing(validator_set, &entry), Standing::Spent(_)) {
                     return false;
                 }
                 block.due_ms =
                     is_due(state, &block.candidate).then(|| block.due_ms.unwrap_or(now_ms));
-                let late = block.due_ms.is_some_and(|ms| ms + roster.params().stall_ms() < now_ms);
+                let late =
+                    block.due_ms.is_some_and(|ms| ms + validator_set.params().stall_ms() < now_ms);
                 if late && !block.offered_again {
                     again.push(entry);
                 }
@@ -99,15 +100,15 @@ mod tests {
         let child = net.candidate(net.child(&chain(0), parent.header.body.tip(), 0));
         let mut wait = |net: &mut Net, noted: &Candidate| {
             saved.note(&net.state, noted.clone());
-            saved.follow(&net.roster, &net.state);
+            saved.follow(&net.validator_set, &net.state);
             net.idle(40_000);
-            let again = saved.follow(&net.roster, &net.state);
+            let again = saved.follow(&net.validator_set, &net.state);
             (saved.inclusion_ms(&net.state) >= 40_000, again.len())
         };
         assert_eq!(wait(&mut net, &child), (false, 0), "its chain withholds its parent");
         assert_eq!(wait(&mut net, &parent), (true, 1));
         net.step(&[Entry::Candidate(Box::new(parent))]);
-        saved.follow(&net.roster, &net.state);
+        saved.follow(&net.validator_set, &net.state);
         assert_eq!(saved.inclusion_ms(&net.state), 0);
     }
 

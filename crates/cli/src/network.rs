@@ -3,7 +3,7 @@
 use crate::output::Output;
 use anyhow::Context;
 use lattice_client::Client;
-use lattice_protocol::Roster;
+use lattice_protocol::ValidatorSet;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -20,8 +20,8 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn roster(&self) -> anyhow::Result<Arc<Roster>> {
-        roster(&self.genesis)
+    pub fn validator_set(&self) -> anyhow::Result<Arc<ValidatorSet>> {
+        validator_set(&self.genesis)
     }
 
     pub fn output(&self) -> Output {
@@ -33,18 +33,18 @@ impl Network {
         &self,
         command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let client = Client::new(self.roster()?);
+        let client = Client::new(self.validator_set()?);
         tokio::runtime::Runtime::new()?.block_on(command(&client, self.output()))
     }
 }
 
 /// Reads a genesis, and checks its proofs of possession.
-pub fn roster(path: &Path) -> anyhow::Result<Arc<Roster>> {
-    let roster = Roster::from_json(&read(path)?).and_then(|roster| {
-        roster.genesis().check_possession()?;
-        Ok(roster)
+pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+    let validator_set = ValidatorSet::from_json(&read(path)?).and_then(|validator_set| {
+        validator_set.genesis().check_possession()?;
+        Ok(validator_set)
     });
-    roster.with_context(|| format!("cannot use {}", path.display()))
+    validator_set.with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// A file's bytes. `-` is standard input.

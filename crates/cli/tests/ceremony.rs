@@ -5,7 +5,7 @@ use lattice_node::{
     keyfile,
 };
 use lattice_protocol::{
-    BeaconShare, BeaconShares, Digest, Roster, Seed, ValidatorIndex, ValidatorKeys,
+    BeaconShare, BeaconShares, Digest, Seed, ValidatorIndex, ValidatorKeys, ValidatorSet,
 };
 use std::{
     fs,
@@ -118,7 +118,7 @@ fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
     say(me, Body::Dealing { commitment: bent, possession: proof, shares: shares.clone() });
     shares[..4].reverse();
     say(me, Body::Dealing { commitment, possession, shares });
-    say(me, Body::Acks(plan.committee().indices().map(|to| (to, vec![1; 64])).collect()));
+    say(me, Body::Acks(plan.thresholds().indices().map(|to| (to, vec![1; 64])).collect()));
     say(me, Body::Log(vec![0; 900]));
     for author in 0..9 {
         say(author, Body::Endorsement(Digest([9; 32])));
@@ -140,22 +140,22 @@ fn five_of_seven_found_a_network_despite_an_absentee_and_a_cheater() {
     hashes.push(printed(room.attend(6, 1, 120).wait_with_output()));
 
     let observed = printed(room.ceremony("verify", "").output());
-    let roster = Roster::from_json(observed.as_bytes()).unwrap();
-    roster.genesis().check_possession().unwrap();
-    assert!(hashes.iter().all(|hash| *hash == roster.hash().to_string()), "{hashes:?}");
+    let validator_set = ValidatorSet::from_json(observed.as_bytes()).unwrap();
+    validator_set.genesis().check_possession().unwrap();
+    assert!(hashes.iter().all(|hash| *hash == validator_set.hash().to_string()), "{hashes:?}");
     assert_eq!(fs::read_to_string(room.path("6/genesis.json")).unwrap().trim(), observed);
     let outcome = lattice_node::ceremony::observe(&room.plan, &room.path("shared")).unwrap();
-    let index = |n| roster.index_of(&room.seed(n).identity().public()).unwrap();
+    let index = |n| validator_set.index_of(&room.seed(n).identity().public()).unwrap();
     assert!(!outcome.dealers.contains(&cheater));
     assert_eq!(outcome.revealed, [cheater.min(index(6)), cheater.max(index(6))]);
 
     let beacon = |founders: &[usize]| {
         let mut shares = BeaconShares::new(1);
         for keys in founders.iter().map(|&n| room.keys(n)) {
-            let signer = roster.index_of(&keys.seed.identity().public()).unwrap();
-            shares.add(signer, &BeaconShare::new(&roster, &keys, 1).unwrap());
+            let signer = validator_set.index_of(&keys.seed.identity().public()).unwrap();
+            shares.add(signer, &BeaconShare::new(&validator_set, &keys, 1).unwrap());
         }
-        shares.recover(&roster).ok()
+        shares.recover(&validator_set).ok()
     };
     assert_eq!(beacon(&[0, 1, 2, 3, 4]).unwrap(), beacon(&[1, 2, 3, 4, 6]).unwrap());
     assert_eq!(beacon(&[1, 2, 3, 4]), None);

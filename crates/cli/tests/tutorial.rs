@@ -15,28 +15,28 @@ use tempfile::TempDir;
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
 
 #[derive(Default)]
-struct Step {
+struct TutorialStep {
     command: String,
     /// What it must print. `...` stands for anything.
     prints: Vec<String>,
 }
 
-impl Step {
+impl TutorialStep {
     fn must_fail(&self) -> bool {
         self.prints.iter().any(|line| line.to_lowercase().starts_with("error"))
     }
 }
 
-fn steps(tutorial: &str) -> Vec<Step> {
+fn steps(tutorial: &str) -> Vec<TutorialStep> {
     let blocks = tutorial.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let mut steps: Vec<Step> = Vec::new();
+    let mut steps: Vec<TutorialStep> = Vec::new();
     for line in blocks.flat_map(str::lines) {
         if let Some(printed) = line.strip_prefix("#> ") {
             steps.last_mut().unwrap().prints.push(printed.into());
             continue;
         }
         if !line.starts_with(' ') && !line.starts_with("done") {
-            steps.push(Step::default());
+            steps.push(TutorialStep::default());
         }
         writeln!(steps.last_mut().unwrap().command, "{line}").unwrap();
     }
@@ -44,7 +44,7 @@ fn steps(tutorial: &str) -> Vec<Step> {
 }
 
 /// A script that keeps each step's output in `$OUT`, and ends at the first surprise.
-fn script(steps: &[Step]) -> String {
+fn script(steps: &[TutorialStep]) -> String {
     let mut script = String::from("set -uo pipefail\n");
     for (n, step) in steps.iter().enumerate() {
         let (command, status) = (&step.command, u8::from(step.must_fail()));
@@ -87,7 +87,7 @@ fn the_tutorial_works_as_it_is_written() {
     let mut shell =
         Shell(bash.env_clear().env("PATH", path).env("OUT", out.path()).spawn().unwrap());
 
-    for (n, Step { command, prints }) in steps.iter().enumerate() {
+    for (n, TutorialStep { command, prints }) in steps.iter().enumerate() {
         let done = out.path().join(format!("{n}.done"));
         eventually(command, || {
             (done.exists() || shell.0.try_wait().unwrap().is_some()).then_some(())

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lattice_erasure::Code;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Head, Header, Roster, SignedHeader, SigningKey, Tip,
+    BlockId, ChainName, Digest, Head, Header, SignedHeader, SigningKey, Tip, ValidatorSet,
 };
 
 #[derive(Clone, Debug)]
@@ -15,7 +15,7 @@ pub struct Draft {
 impl Draft {
     /// Encodes the bundle and signs its header (R2). That is milliseconds of CPU for each megabyte.
     pub fn new(
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         key: &SigningKey,
         chain: ChainName,
         parent: Tip,
@@ -31,9 +31,9 @@ impl Draft {
             head,
             rules,
             bundle_bytes: bundle.len().try_into().unwrap_or(u32::MAX),
-            chunk_root: chunk_root(roster, &bundle),
+            chunk_root: chunk_root(validator_set, &bundle),
         };
-        Self { header: SignedHeader::new(roster, key, header), bundle }
+        Self { header: SignedHeader::new(validator_set, key, header), bundle }
     }
 
     pub fn id(&self) -> BlockId {
@@ -46,12 +46,13 @@ impl Draft {
     }
 }
 
-fn chunk_root(roster: &Roster, bundle: &[u8]) -> Digest {
-    let committee = roster.committee();
-    Digest(Code::new(committee.size(), committee.data_chunks()).root(bundle))
+fn chunk_root(validator_set: &ValidatorSet, bundle: &[u8]) -> Digest {
+    let thresholds = validator_set.thresholds();
+    Digest(Code::new(thresholds.size(), thresholds.data_chunks()).root(bundle))
 }
 
 /// Whether `bundle` is the one that `header` commits to. The root alone does not fix the length.
-pub(crate) fn describes(roster: &Roster, header: &Header, bundle: &[u8]) -> bool {
-    bundle.len() == header.bundle_bytes as usize && chunk_root(roster, bundle) == header.chunk_root
+pub(crate) fn describes(validator_set: &ValidatorSet, header: &Header, bundle: &[u8]) -> bool {
+    bundle.len() == header.bundle_bytes as usize
+        && chunk_root(validator_set, bundle) == header.chunk_root
 }

@@ -1,6 +1,6 @@
 //! Each chain's backing group, kept fresh and probed so that a hand-in waits for neither.
 
-use crate::{Client, Error, Shared, canvass::Care, peers::Recent};
+use crate::{Client, Error, Shared, peers::Recent, quorum_query::Care};
 use futures::future::join_all;
 use lattice_protocol::{ChainName, ValidatorIndex};
 use std::{
@@ -112,9 +112,10 @@ async fn tend(shared: Weak<Shared>, chain: ChainName) {
         let Some(client) = shared.upgrade().map(|shared| Client(shared, Care::Thorough)) else {
             return;
         };
-        let params = client.roster().params();
-        let period =
-            Duration::from_millis(params.period_heights.saturating_mul(params.pace_ms.into()));
+        let params = client.validator_set().params();
+        let period = Duration::from_millis(
+            params.period_heights.saturating_mul(params.block_time_ms.into()),
+        );
         let stale = {
             let mut groups = client.0.groups.lock();
             let Some(group) = groups.get(&chain).filter(|g| g.used.elapsed() < FORGET_AFTER) else {

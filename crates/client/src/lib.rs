@@ -4,7 +4,6 @@
 //! finality proof or with the reason why there will never be one. Up to a third of the validators
 //! may lie, so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
-mod canvass;
 mod deliver;
 mod draft;
 pub mod gateway;
@@ -12,6 +11,7 @@ mod groups;
 pub mod http;
 mod peers;
 mod problem;
+mod quorum_query;
 mod reads;
 mod remote;
 mod rules;
@@ -25,7 +25,7 @@ pub use remote::Error;
 pub use rules::{Ran, RunError, Runner};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use lattice_protocol::Roster;
+use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -40,10 +40,10 @@ pub type Carrier = Arc<
 
 /// A connection to one network. Clones share connections, and what they have learned.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, canvass::Care);
+pub struct Client(Arc<Shared>, quorum_query::Care);
 
 struct Shared {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     /// It only builds requests.
     http: reqwest::Client,
     reads: Carrier,
@@ -58,18 +58,18 @@ struct Shared {
 
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
-    pub fn new(roster: Arc<Roster>) -> Self {
-        Self::over(roster, || {
+    pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
+        Self::over(validator_set, || {
             let pool = http();
             Arc::new(move |request| pool.execute(request).map_err(Error::from).boxed())
         })
     }
 
     /// As [`Self::new`], over pools of connections that `pool` makes.
-    pub fn over(roster: Arc<Roster>, pool: impl Fn() -> Carrier) -> Self {
+    pub fn over(validator_set: Arc<ValidatorSet>, pool: impl Fn() -> Carrier) -> Self {
         let shared = Shared {
-            peers: Mutex::new(peers::Peers::new(roster.committee())),
-            roster,
+            peers: Mutex::new(peers::Peers::new(validator_set.thresholds())),
+            validator_set,
             http: http(),
             reads: pool(),
             uploads: pool(),
@@ -77,11 +77,11 @@ impl Client {
             lineage: Mutex::default(),
             runner: Runner::default(),
         };
-        Self(Arc::new(shared), canvass::Care::Thorough)
+        Self(Arc::new(shared), quorum_query::Care::Thorough)
     }
 
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.0.roster
+    pub fn validator_set(&self) -> &Arc<ValidatorSet> {
+        &self.0.validator_set
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a client has lately seen of each validator. It decides only whom to ask first.
 
-use lattice_protocol::{Committee, ValidatorIndex};
+use lattice_protocol::{Thresholds, ValidatorIndex};
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::{
     collections::VecDeque,
@@ -34,7 +34,7 @@ impl Recent {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Record {
+struct PeerRecord {
     down: Option<Instant>,
     struck: Option<Instant>,
     strikes: u8,
@@ -42,7 +42,7 @@ struct Record {
 }
 
 pub(crate) struct Peers {
-    records: Vec<Record>,
+    records: Vec<PeerRecord>,
     /// Those who were first with a proof, newest first.
     informants: VecDeque<ValidatorIndex>,
     /// How long an answer that needs no work takes.
@@ -50,12 +50,12 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(committee: Committee) -> Self {
-        let records = vec![Record::default(); committee.size()];
+    pub fn new(thresholds: Thresholds) -> Self {
+        let records = vec![PeerRecord::default(); thresholds.size()];
         Self { records, informants: VecDeque::new(), round_trips: Recent::default() }
     }
 
-    fn update(&mut self, validator: ValidatorIndex, change: impl FnOnce(&mut Record)) {
+    fn update(&mut self, validator: ValidatorIndex, change: impl FnOnce(&mut PeerRecord)) {
         if let Some(record) = self.records.get_mut(usize::from(validator)) {
             change(record);
         }

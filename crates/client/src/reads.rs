@@ -2,20 +2,20 @@
 
 use crate::{
     Client, Code, Error, blocking,
-    canvass::{Denials, MAX_ASKED},
     draft::describes,
+    quorum_query::{Denials, MAX_ASKED},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use bytes::Bytes;
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, ProofError, Rules, RulingKind,
-    SignedOrder, ValidatorIndex,
+    SignedChainUpdate, ValidatorIndex,
 };
 use std::time::Duration;
 
 /// How long one validator may take to rebuild and send a bundle, and when a second is asked too.
 const BUNDLE_TIME: Duration = Duration::from_secs(60);
-const BUNDLE_PATIENCE: Duration = Duration::from_millis(1500);
+const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
 
 impl Client {
@@ -30,8 +30,13 @@ impl Client {
             }
             (all.iter().filter(|status| status.synced).count() >= wanted).then_some(())
         };
-        self.canvass((wanted, self.some(wanted * 4)), self.silence(), |at| self.status(at), judge)
-            .await;
+        self.quorum_query(
+            (wanted, self.some(wanted * 4)),
+            self.silence(),
+            |at| self.status(at),
+            judge,
+        )
+        .await;
         let synced = all.iter().filter(|status| status.synced).count() >= self.witnesses();
         all.retain(|status| status.synced || !synced);
         all.sort_by_key(|status| status.height);
@@ -47,9 +52,9 @@ impl Client {
     /// One validator's word on a chain.
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
         let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
-        let committee = self.roster().committee();
+        let thresholds = self.validator_set().thresholds();
         let mut named = info.backers.iter().chain(&info.spare_backers);
-        let sound = info.name == *name && named.all(|&backer| committee.contains(backer));
+        let sound = info.name == *name && named.all(|&backer| thresholds.contains(backer));
         sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
     }
 
@@ -64,7 +69,7 @@ impl Client {
         if self.witnesses() == self.certain() {
             return Ok(info);
         }
-        let mut registered = self.roster().genesis().chains.iter();
+        let mut registered = self.validator_set().genesis().chains.iter();
         let proven = match info.finalized.number {
             0 => registered.any(|chain| chain.name == *name && chain.origin() == info.finalized),
             _ => self.hasty().proof(info.finalized.id).await.is_ok_and(|proof| {
@@ -87,7 +92,8 @@ impl Client {
         number: u64,
         hash: Digest,
     ) -> Result<Rules, Error> {
-        let known = self.roster().genesis().chains.iter().filter(|known| known.name == *chain);
+        let known =
+            self.validator_set().genesis().chains.iter().filter(|known| known.name == *chain);
         if let Some(rules) = known.map(|known| &known.rules).find(|rules| rules.hash() == hash) {
             return Ok(rules.clone());
         }
@@ -142,7 +148,7 @@ impl Client {
             Err(error) => denials.add(error).map(Err),
         };
         let settled = self
-            .canvass((self.witnesses(), self.some(MAX_ASKED)), self.silence(), ask, judge)
+            .quorum_query((self.witnesses(), self.some(MAX_ASKED)), self.silence(), ask, judge)
             .await;
         match (settled, open.into_iter().min_by_key(|status| status.stage)) {
             (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
@@ -166,12 +172,12 @@ impl Client {
         let ask = |at| async move { Ok((at, self.claimed_status(at, id, None).await?.header)) };
         let (awake, header) = self.first(ask).await?;
         // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
-        let mut order = self.some(MAX_ASKED);
-        order.retain(|&other| other != awake);
-        order.insert(0, awake);
+        let mut chain_update = self.some(MAX_ASKED);
+        chain_update.retain(|&other| other != awake);
+        chain_update.insert(0, awake);
         let transfer = u64::from(header.bundle_bytes) / BUNDLE_BYTES_PER_MS;
-        let patience = BUNDLE_PATIENCE + Duration::from_millis(transfer);
-        self.first_among(order, patience, |at| self.bundle_at(at, &header)).await
+        let timeout = BUNDLE_TIMEOUT + Duration::from_millis(transfer);
+        self.first_among(chain_update, timeout, |at| self.bundle_at(at, &header)).await
     }
 
     /// The bundle of `header` from one validator, verified.
@@ -180,14 +186,17 @@ impl Client {
         // A header that matches its id may still be made up, by whoever chose the id.
         let limit = header.bundle_bytes.min(MAX_BUNDLE_BYTES) as usize;
         let bundle = self.get_bytes(at, &path, limit, BUNDLE_TIME).await?;
-        let (roster, header) = (self.roster().clone(), header.clone());
-        let genuine = blocking(move || describes(&roster, &header, &bundle).then_some(bundle));
+        let (validator_set, header) = (self.validator_set().clone(), header.clone());
+        let genuine =
+            blocking(move || describes(&validator_set, &header, &bundle).then_some(bundle));
         genuine.await.ok_or_else(|| Error::lie("that is not the block's bundle"))
     }
 
     async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
-        let roster = self.roster().clone();
-        blocking(move || proof.verify_ruling(&roster).map(|_| proof)).await.map_err(Error::lie)
+        let validator_set = self.validator_set().clone();
+        blocking(move || proof.verify_ruling(&validator_set).map(|_| proof))
+            .await
+            .map_err(Error::lie)
     }
 
     /// The verified proof of a block's end, from one validator, which may wait for it.
@@ -246,10 +255,11 @@ impl Client {
         self.watch(|at, wait| self.final_block_at(at, chain, number, wait)).await
     }
 
-    /// Gives an order to enough validators that an honest one sees it onto the log, or learns why
-    /// it is rejected. [`Client::chain`] shows when it has taken effect.
-    pub async fn order(&self, order: &SignedOrder) -> Result<(), Error> {
-        let (enough, post) = (self.certain().min(8), |at| self.post(at, "/v1/orders", order));
+    /// Gives a chain update to enough validators that an honest one sees it onto the relay chain,
+    /// or learns why it is rejected. [`Client::chain`] shows when it has taken effect.
+    pub async fn chain_update(&self, chain_update: &SignedChainUpdate) -> Result<(), Error> {
+        let (enough, post) =
+            (self.certain().min(8), |at| self.post(at, "/v1/orders", chain_update));
         match self.agreed(enough, post).await {
             Err(denial) if self.is_doubtful(&denial, enough) => {
                 self.agreed(self.certain(), post).await

@@ -68,7 +68,8 @@ impl Client {
     }
 
     fn url(&self, to: ValidatorIndex, path: &str) -> String {
-        let base = self.roster().member(to).map_or("", |member| member.api.trim_end_matches('/'));
+        let base =
+            self.validator_set().member(to).map_or("", |member| member.api.trim_end_matches('/'));
         format!("{base}{path}")
     }
 
@@ -166,7 +167,7 @@ impl Client {
         Ok(status)
     }
 
-    /// Whether the log, as one validator has it, has room for this block.
+    /// Whether the relay chain, as one validator has it, has room for this block.
     pub(crate) async fn admission(
         &self,
         at: ValidatorIndex,
@@ -214,8 +215,8 @@ impl Client {
             while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
                 let ending = match parse(&buffer.split_to(end + 1))? {
                     HandInStep::Working => continue,
-                    // The id leaves out the signer, so a liar could sign with a key that the log
-                    // refuses.
+                    // The id leaves out the signer, so a liar could sign with a key that the relay
+                    // chain refuses.
                     HandInStep::Saved(saved) => Ok(Candidate { header: header.clone(), ..*saved }),
                     HandInStep::Declined(problem) => Err(problem.into()),
                 };

@@ -144,7 +144,7 @@ pub struct RulesInfo {
     pub limits: Limits,
 }
 
-/// A chain as the log has it.
+/// A chain as the relay chain has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ChainInfo {
     pub name: ChainName,
@@ -167,9 +167,9 @@ pub struct ChainInfo {
     pub producers: Vec<PublicKey>,
     pub interval_ms: u32,
     pub burst: u32,
-    /// What the owner's next order must carry.
+    /// What the owner's next chain update must carry.
     pub sequence: u64,
-    /// What the registrar's next order must carry.
+    /// What the registrar's next chain update must carry.
     pub registrar_sequence: u64,
     /// What the registrar allows it.
     pub allowance: Allowance,
@@ -188,8 +188,8 @@ pub struct UploadInfo {
 }
 
 impl ChainInfo {
-    /// How many orders its owner and the registrar have given it.
-    pub fn orders(&self) -> u64 {
+    /// How many chain updates its owner and the registrar have given it.
+    pub fn chain_updates(&self) -> u64 {
         self.sequence.saturating_add(self.registrar_sequence)
     }
 
@@ -213,7 +213,8 @@ pub struct NodeStatus {
     /// The age of that relay block.
     #[serde(default)]
     pub relay_age_s: f64,
-    /// How long a saved block has been kept off the log, or most chains have waited for finality.
+    /// How long a saved block has been kept off the relay chain, or most chains have waited for
+    /// finality.
     #[serde(default)]
     pub waiting_s: f64,
     pub disabled: Vec<ValidatorIndex>,

@@ -11,7 +11,7 @@ use lattice_client::{
     http::serve,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Head, Params, Registration, Roster, Seed, SigningKey, deal};
+use lattice_protocol::{BlockId, Head, Params, Registration, Seed, SigningKey, ValidatorSet, deal};
 use lattice_relay::testing::{chain, rules};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
@@ -23,7 +23,7 @@ const FAULTY: usize = 30;
 
 /// One server for all validators. Whoever a client asks first is a liar, until there are a third.
 struct Network {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     draft: Draft,
     lie: Mutex<Code>,
     liars: Mutex<BTreeSet<String>>,
@@ -39,10 +39,10 @@ impl Network {
         let place = |index| (String::new(), format!("http://{address}/{index}"));
         let rng = &mut StdRng::seed_from_u64(0);
         let genesis = deal(rng, VALIDATORS, Params::default(), vec![own], place).genesis;
-        let roster = Roster::new(genesis).unwrap();
-        let draft = Draft::new(&roster, &key, chain(0), origin, hash, Head::ZERO, bundle);
+        let validator_set = ValidatorSet::new(genesis).unwrap();
+        let draft = Draft::new(&validator_set, &key, chain(0), origin, hash, Head::ZERO, bundle);
         let (lie, liars, requests) = (Code::Busy.into(), Mutex::default(), Mutex::default());
-        let network = Arc::new(Self { roster, draft, lie, liars, requests });
+        let network = Arc::new(Self { validator_set, draft, lie, liars, requests });
         let server = network.clone();
         tokio::spawn(serve(listener, Router::new().fallback(async move |uri| server.answer(&uri))));
         network
@@ -73,7 +73,7 @@ impl Network {
     fn saying(&self, lie: Code) -> Client {
         (*self.lie.lock(), *self.requests.lock()) = (lie, 0);
         self.liars.lock().clear();
-        Client::new(self.roster.clone())
+        Client::new(self.validator_set.clone())
     }
 }
 

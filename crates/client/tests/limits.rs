@@ -3,7 +3,7 @@
 use axum::{Extension, Router, body::Body, routing::post};
 use lattice_client::{
     Code, Problem,
-    http::{Caller, Limits, Seats, receive, send, serve},
+    http::{Caller, Limits, Permits, receive, send, serve},
 };
 use std::{
     net::{IpAddr, SocketAddr},
@@ -21,7 +21,7 @@ const BYTES: usize = 64 << 20;
 /// An echo server with room for one body each way.
 async fn echo(fair_time: Duration) -> (SocketAddr, Arc<Limits>) {
     let [uploads, downloads] =
-        ["uploads", "downloads"].map(|name| Seats::new(name, BYTES, fair_time));
+        ["uploads", "downloads"].map(|name| Permits::new(name, BYTES, fair_time));
     let limits = Arc::new(Limits { uploads, downloads, ..Limits::default() });
     let watched = limits.clone();
     let route = post(async move |body: Body| send(&limits, receive(&limits, body, BYTES).await?.0));

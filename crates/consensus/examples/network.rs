@@ -1,4 +1,4 @@
-//! Measures the log alone, one process for each validator, on loopback (Linux only).
+//! Measures the relay chain alone, one process for each validator, on loopback (Linux only).
 //!
 //!     cargo run --release -p lattice-consensus --example network -- --validators 600 --freeze 150
 
@@ -7,7 +7,7 @@ use clap::Parser;
 use commonware_runtime::{Clock, Metrics, Runner as _, Supervisor, tokio as runtime};
 use lattice_consensus::{Mode, Update};
 use lattice_net::{Threads, mesh, now_ms};
-use lattice_protocol::{Digest, Entry, Nonce, Params, Roster, Signed, ValidatorKeys, deal};
+use lattice_protocol::{Digest, Entry, Nonce, Params, Signed, ValidatorKeys, ValidatorSet, deal};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use std::{
@@ -23,8 +23,8 @@ use std::{
 struct Args {
     #[arg(long, default_value_t = 100)]
     validators: u16,
-    #[arg(long, default_value_t = 1000)]
-    pace_ms: u32,
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = 1000)]
+    block_time_ms: u32,
     /// The length of each phase.
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -56,28 +56,28 @@ fn main() -> Result<()> {
 
 /// Prints one line for each event: its name, the time, and a number.
 async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) -> Result<()> {
-    let roster = Roster::from_json(&fs::read(home.join("../genesis.json"))?)?;
+    let validator_set = ValidatorSet::from_json(&fs::read(home.join("../genesis.json"))?)?;
     let keys: ValidatorKeys = serde_json::from_slice(&fs::read(home.join("keys.json"))?)?;
     let identity = keys.seed.identity();
-    let me = roster.index_of(&identity.public()).context("not a validator")?;
-    let door = mesh::listen(roster.genesis().validators[usize::from(me)].address.parse()?)?;
+    let me = validator_set.index_of(&identity.public()).context("not a validator")?;
+    let door = mesh::listen(validator_set.genesis().validators[usize::from(me)].address.parse()?)?;
     lattice_consensus::found(context.child("found")).await?;
-    let network = mesh::start(&context, door, mesh::Config::new(&roster, identity.clone()))?;
-    let [engine_inbox, log_inbox, _duty, _bulk] = network.inboxes;
+    let network = mesh::start(&context, door, mesh::Config::new(&validator_set, identity.clone()))?;
+    let [engine_inbox, consensus_inbox, _duty, _bulk] = network.inboxes;
     let (links, workers) = (network.links, Arc::new(Threads::start(1)?));
     let config = lattice_consensus::Config {
         policy: Default::default(),
-        roster: roster.clone(),
+        validator_set: validator_set.clone(),
         keys,
         me,
         links,
         workers,
         engine_inbox,
-        log_inbox,
+        consensus_inbox,
     };
-    let (log, mut updates) = lattice_consensus::start(context.child("log"), config).await?;
+    let (consensus, mut updates) = lattice_consensus::start(context.child("log"), config).await?;
 
-    let gap_ms = 2000 * roster.committee().size() as u64 / entries.max(1);
+    let gap_ms = 2000 * validator_set.thresholds().size() as u64 / entries.max(1);
     let mut due_ms = now_ms(&context) + context.next_u64() % gap_ms;
     let mut submitted = None;
     loop {
@@ -87,7 +87,7 @@ async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) ->
                 let body = Nonce { validator: me, number: due_ms, nonce: Digest::of("load", &due_ms) };
                 if submitted.is_none() {
                     submitted = Some((body.nonce, now_ms(&context)));
-                    log.submit(Entry::Nonce(Signed::new(&roster, &identity, body)));
+                    consensus.submit(Entry::Nonce(Signed::new(&validator_set, &identity, body)));
                 }
                 due_ms = now_ms(&context) + context.next_u64() % gap_ms;
                 continue;
@@ -96,7 +96,7 @@ async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) ->
         let now_ms = now_ms(&context);
         match update {
             Update::Finalized(block) => {
-                log.archived(block.header.height);
+                consensus.archived(block.header.height);
                 println!("final {now_ms} {}", now_ms.saturating_sub(block.header.time_ms));
                 if let Some(it) = submitted.take_if(|it| block.state.nonce(me) == Some(it.0)) {
                     println!("entry {now_ms} {}", now_ms - it.1);
@@ -188,7 +188,8 @@ fn signal(name: &str, validators: &[Validator]) -> Result<()> {
 
 fn measure(args: &Args) -> Result<()> {
     let place = |index| (format!("127.0.0.1:{}", args.port + index), String::new());
-    let (mut rng, params) = (ChaCha20Rng::seed_from_u64(clock_ms()), Params::paced(args.pace_ms));
+    let (mut rng, params) =
+        (ChaCha20Rng::seed_from_u64(clock_ms()), Params::with_block_time(args.block_time_ms));
     let founded = deal(&mut rng, args.validators, params, Vec::new(), place);
     let root = tempfile::tempdir()?;
     fs::write(root.path().join("genesis.json"), founded.genesis.to_json())?;

@@ -49,12 +49,12 @@ impl Budgets {
 
 /// Peers that the engine does not hear for a while, because they sent it something invalid. Each
 /// forgery costs a signature check, so the while doubles.
-pub struct Blocks {
+pub struct BanList {
     /// Until when, and for how long the next time.
     peers: Vec<(u64, u64)>,
 }
 
-impl Blocks {
+impl BanList {
     const FIRST_MS: u64 = 10_000;
     const LONGEST_MS: u64 = 320_000;
 
@@ -88,7 +88,7 @@ mod tests {
 
     #[test]
     fn a_block_ends_and_the_next_is_longer() {
-        let mut blocks = Blocks::new(2);
+        let mut blocks = BanList::new(2);
         blocks.block(0, 0);
         blocks.block(0, 5);
         assert!(blocks.is_blocked(0, 9_999) && !blocks.is_blocked(0, 10_000));

@@ -1,19 +1,21 @@
-//! The validator's handle on the log, and what the log's tasks share.
+//! The validator's handle on the relay chain, and what the relay chain's tasks share.
 
 use crate::{
     Rotation,
     archive::Archive,
-    follow::Command,
+    import::Command,
     schedule::Schedule,
     timing::Timing,
-    wire::{EngineMessage, LogMessage},
+    wire::{ConsensusMessage, EngineMessage},
 };
 use commonware_runtime::{
     Metrics,
     telemetry::metrics::{Counter, CounterFamily, Gauge, MetricsExt},
 };
 use lattice_net::{Lane, Links, To, Workers};
-use lattice_protocol::{Entry, RelayBlock, RelayHeader, Roster, Seal, ValidatorIndex, decode};
+use lattice_protocol::{
+    Entry, FinalityCertificate, RelayBlock, RelayHeader, ValidatorIndex, ValidatorSet, decode,
+};
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
@@ -35,7 +37,7 @@ pub struct Counters {
 }
 
 pub struct Shared {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub links: Arc<dyn Links>,
@@ -50,7 +52,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(
         context: &impl Metrics,
-        roster: Arc<Roster>,
+        validator_set: Arc<ValidatorSet>,
         policy: Arc<lattice_policy::Config>,
         me: ValidatorIndex,
         links: Arc<dyn Links>,
@@ -73,17 +75,28 @@ impl Shared {
             stretch: context
                 .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
         };
-        let schedule = Mutex::new(Schedule::new(Rotation::new(&roster), me, links.clone()));
-        let (timing, archived) = (Timing::new(roster.params()), AtomicU64::new(0));
-        Self { roster, policy, me, links, workers, archive, timing, schedule, archived, counters }
+        let schedule = Mutex::new(Schedule::new(Rotation::new(&validator_set), me, links.clone()));
+        let (timing, archived) = (Timing::new(validator_set.params()), AtomicU64::new(0));
+        Self {
+            validator_set,
+            policy,
+            me,
+            links,
+            workers,
+            archive,
+            timing,
+            schedule,
+            archived,
+            counters,
+        }
     }
 
     pub fn send_engine(&self, to: To, message: &EngineMessage) {
         self.links.send(to, Lane::Engine, message.encode());
     }
 
-    pub fn send_log(&self, to: To, message: &LogMessage) {
-        if let LogMessage::Entries(entries) = message {
+    pub fn send_consensus(&self, to: To, message: &ConsensusMessage) {
+        if let ConsensusMessage::Entries(entries) = message {
             for entry in entries {
                 let (kind, bytes) = ([("kind", entry.into())], borsh::object_length(entry));
                 self.counters.sent_entries.get_or_create(&kind).inc();
@@ -99,12 +112,12 @@ impl Shared {
 
 /// A validator's handle on its log.
 #[derive(Clone)]
-pub struct Log {
+pub struct Consensus {
     pub(crate) shared: Arc<Shared>,
     pub(crate) commands: mpsc::Sender<Command>,
 }
 
-impl Log {
+impl Consensus {
     /// Sends `entry` to the next leaders, and again, until it is spent at a final height.
     pub fn submit(&self, entry: Entry) {
         self.command(Command::Submit(entry));
@@ -121,21 +134,22 @@ impl Log {
     }
 
     /// A final block of the last hour. One that is damaged or missing is fetched for next time.
-    pub async fn block(&self, height: u64) -> Option<(RelayBlock, Seal)> {
-        let Some(sealed) = self.shared.archive.sealed(height).await else {
+    pub async fn block(&self, height: u64) -> Option<(RelayBlock, FinalityCertificate)> {
+        let Some(certified) = self.shared.archive.certified(height).await else {
             self.command(Command::Mend(height));
             return None;
         };
-        Some((decode(&sealed.block).ok()?, sealed.seal))
+        Some((decode(&certified.block).ok()?, certified.finality_certificate))
     }
 
     /// Like [`Self::block`], but only the header.
     pub async fn header(&self, height: u64) -> Option<RelayHeader> {
-        let Some(seal) = self.shared.archive.seal(height).await else {
+        let Some(finality_certificate) = self.shared.archive.finality_certificate(height).await
+        else {
             self.command(Command::Mend(height));
             return None;
         };
-        seal.headers.into_iter().next()
+        finality_certificate.headers.into_iter().next()
     }
 
     /// The next leaders that have yet to propose, without those that will be passed over.

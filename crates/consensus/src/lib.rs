@@ -1,58 +1,60 @@
-//! The relay log: agreement on relay blocks, catching up, and safe restarts (R10 to R12).
+//! The relay chain: agreement on relay blocks, catching up, and safe restarts (R10 to R12).
 //!
 //! Commonware's Simplex agrees on digests. Three tasks of ours surround it:
 //!
-//! - the *desk* (`engine/`) records this validator's votes before they leave, routes them to
+//! - the *bridge* (`engine/`) records this validator's votes before they leave, routes them to
 //!   collectors, and decides whether it may sign at all;
-//! - the *follower* (`follow/`) builds, spreads, fetches and applies the blocks behind the digests;
-//! - the *keeper* (`keeper.rs`) stores what is final, and hands it to the validator.
+//! - the *importer* (`follow/`) builds, spreads, fetches and applies the blocks behind the digests;
+//! - the *archiver* (`archiver.rs`) stores what is final, and hands it to the validator.
 
 mod archive;
+mod archiver;
 mod budget;
 mod engine;
-mod follow;
 #[cfg(test)]
 mod golden;
 mod handle;
-mod keeper;
+mod import;
 mod schedule;
 mod timing;
 pub mod wire;
 
-pub use handle::Log;
+pub use handle::Consensus;
 pub use schedule::Rotation;
 
 use archive::Archive;
 use handle::Shared;
 use lattice_net::{Inbox, Links, Runtime, Workers};
-use lattice_protocol::{RelayHeader, Roster, Seal, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{
+    FinalityCertificate, RelayHeader, ValidatorIndex, ValidatorKeys, ValidatorSet,
+};
 use lattice_relay::{Event, Rejection, Ruled, State};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
-/// Updates that may wait for the validator. When they are not taken, the log falls behind.
+/// Updates that may wait for the validator. When they are not taken, the relay chain falls behind.
 const UPDATES: usize = 16;
-/// Commands that may wait for the follower. Further ones are dropped and counted.
+/// Commands that may wait for the importer. Further ones are dropped and counted.
 const COMMANDS: usize = 8192;
 
 pub struct Config {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub keys: ValidatorKeys,
     pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub links: Arc<dyn Links>,
     pub workers: Arc<dyn Workers>,
     pub engine_inbox: Inbox,
-    pub log_inbox: Inbox,
+    pub consensus_inbox: Inbox,
 }
 
-/// What the log tells its validator.
+/// What the relay chain tells its validator.
 #[derive(Clone)]
 pub enum Update {
     /// The state to go on from: first of all, and after a jump to a snapshot.
     State(Arc<State>),
     /// Every height, in order. After a restart they begin at or before the last
-    /// [`Log::archived`] height's successor.
+    /// [`Consensus::archived`] height's successor.
     Finalized(Arc<Finalized>),
     /// The mode is [`Mode::Starting`] until the first of these.
     Mode(Mode),
@@ -66,7 +68,7 @@ pub struct Finalized {
     pub state: Arc<State>,
     pub events: Vec<Event>,
     pub ruled: Vec<Ruled>,
-    pub seal: Seal,
+    pub finality_certificate: FinalityCertificate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -108,22 +110,24 @@ pub async fn found(context: impl Runtime) -> Result<(), Error> {
     engine::found(context).await
 }
 
-/// Starts the log. Its tasks live as long as the task that made `context`.
+/// Starts the relay chain. Its tasks live as long as the task that made `context`.
 pub async fn start(
     context: impl Runtime,
     config: Config,
-) -> Result<(Log, mpsc::Receiver<Update>), Error> {
-    let Config { roster, keys, policy, me, links, workers, engine_inbox, log_inbox } = config;
-    let archive = Archive::open(context.child("archive"), &roster).await?;
-    let tip = archive.newest_snapshot(&roster).await?;
-    let shared = Arc::new(Shared::new(&context, roster, policy, me, links, workers, archive));
+) -> Result<(Consensus, mpsc::Receiver<Update>), Error> {
+    let Config { validator_set, keys, policy, me, links, workers, engine_inbox, consensus_inbox } =
+        config;
+    let archive = Archive::open(context.child("archive"), &validator_set).await?;
+    let tip = archive.newest_snapshot(&validator_set).await?;
+    let shared =
+        Arc::new(Shared::new(&context, validator_set, policy, me, links, workers, archive));
 
     let (commands, commands_out) = mpsc::channel(COMMANDS);
     let (updates, updates_out) = mpsc::channel(UPDATES);
     let (engine, news) =
         engine::start(context.child("engine"), shared.clone(), &keys, engine_inbox).await?;
-    let keeper = keeper::start(context.child("keeper"), shared.clone(), &tip, updates);
-    let inputs = follow::Inputs { news, peers: log_inbox, commands: commands_out };
-    follow::start(context.child("follower"), shared.clone(), &keys, tip, engine, keeper, inputs);
-    Ok((Log { shared, commands }, updates_out))
+    let archiver = archiver::start(context.child("keeper"), shared.clone(), &tip, updates);
+    let inputs = import::Inputs { news, peers: consensus_inbox, commands: commands_out };
+    import::start(context.child("follower"), shared.clone(), &keys, tip, engine, archiver, inputs);
+    Ok((Consensus { shared, commands }, updates_out))
 }

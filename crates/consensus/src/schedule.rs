@@ -3,7 +3,7 @@
 //! Only the rotation is agreed. The rest is this validator's guess, and a wrong one costs time.
 
 use lattice_net::Links;
-use lattice_protocol::{Digest, Roster, ValidatorIndex};
+use lattice_protocol::{Digest, ValidatorIndex, ValidatorSet};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// A leader announces itself this many views before its turn. Earlier would leave more leaders
@@ -21,9 +21,9 @@ const ROVING: u64 = 8;
 pub struct Rotation(Arc<[ValidatorIndex]>);
 
 impl Rotation {
-    pub fn new(roster: &Roster) -> Self {
-        let mut order: Vec<_> = roster.committee().indices().collect();
-        order.sort_by_cached_key(|index| Digest::of("leader", &(roster.hash(), index)));
+    pub fn new(validator_set: &ValidatorSet) -> Self {
+        let mut order: Vec<_> = validator_set.thresholds().indices().collect();
+        order.sort_by_cached_key(|index| Digest::of("leader", &(validator_set.hash(), index)));
         Self(order.into())
     }
 

@@ -1,4 +1,5 @@
-//! Everything that the log sends. It is public so that audits can read it and drills can forge it.
+//! Everything that the relay chain sends. It is public so that audits can read it and drills can
+//! forge it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use commonware_consensus::{
     types::Round,
 };
 use lattice_protocol::{
-    Digest, EngineDigest, EngineScheme, Entry, Finalization, Roster, Seal, ValidatorIndex,
+    Digest, EngineDigest, EngineScheme, Entry, FinalityCertificate, Finalization, ValidatorIndex,
+    ValidatorSet,
 };
 
 pub type EngineVote = Vote<EngineScheme, EngineDigest>;
@@ -46,7 +48,7 @@ pub struct Shown {
 /// A message on [`Lane::Log`](lattice_net::Lane::Log).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
-pub enum LogMessage {
+pub enum ConsensusMessage {
     /// For a coming leader's pool.
     Entries(Vec<Entry>),
     /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). If its leader sent it, the
@@ -65,14 +67,14 @@ pub enum LogMessage {
     /// Final blocks from this height on: as many as the sender has, and as fit.
     Finals {
         from: u64,
-        blocks: Vec<SealedBlock>,
+        blocks: Vec<CertifiedBlock>,
     },
     /// Answered by `Snapshot`. For piece 0 the height is ignored, and the peer chooses.
     WantSnapshot {
         height: u64,
         piece: u32,
     },
-    /// A piece of an encoded `(Seal, State)`. With no `pieces` the sender has none to give.
+    /// A piece of an encoded `(FinalityCertificate, State)`. With no `pieces` the sender has none to give.
     Snapshot {
         height: u64,
         piece: u32,
@@ -83,8 +85,8 @@ pub enum LogMessage {
 
 /// An encoded relay block, and the proof that it is final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SealedBlock {
-    pub seal: Seal,
+pub struct CertifiedBlock {
+    pub finality_certificate: FinalityCertificate,
     pub block: Bytes,
 }
 
@@ -102,7 +104,7 @@ macro_rules! codec {
     )*};
 }
 
-codec!(EngineMessage, LogMessage);
+codec!(EngineMessage, ConsensusMessage);
 
 /// The kind of a vote, or of the certificate made of such votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -146,8 +148,8 @@ pub fn vote(encoded: &Bytes) -> Option<EngineVote> {
 }
 
 /// Decodes a certificate without checking its signature.
-pub fn certificate(roster: &Roster, encoded: &Bytes) -> Option<EngineCertificate> {
-    EngineCertificate::decode_cfg(encoded.clone(), &roster.committee().size()).ok()
+pub fn certificate(validator_set: &ValidatorSet, encoded: &Bytes) -> Option<EngineCertificate> {
+    EngineCertificate::decode_cfg(encoded.clone(), &validator_set.thresholds().size()).ok()
 }
 
 /// Whom a certificate names as its signers.
@@ -160,7 +162,8 @@ pub fn signers(certificate: &EngineCertificate) -> impl Iterator<Item = Validato
     signed.signers.iter().map(|signer| signer.get() as ValidatorIndex)
 }
 
-/// An encoded certificate of the kind `Finalize`, as a seal holds it: without the kind.
+/// An encoded certificate of the kind `Finalize`, as a finality certificate holds it: without the
+/// kind.
 pub(crate) fn finalization(certificate: &Bytes) -> Finalization {
     Finalization(certificate.slice(1..))
 }

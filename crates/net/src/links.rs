@@ -15,7 +15,7 @@ pub enum Lane {
     Engine,
     /// Relay blocks, and entries on their way to leaders.
     Log,
-    /// The pipeline's small messages: backings, receipts, beacon shares, requests.
+    /// The pipeline's small messages: backings, availability votes, beacon shares, requests.
     Duty,
     /// Chunks, bundles and snapshots. It yields to the other lanes.
     Bulk,

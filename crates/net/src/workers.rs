@@ -10,7 +10,7 @@ use std::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// Milliseconds of cryptography that the log or a certificate waits for.
+    /// Milliseconds of cryptography that the relay chain or a certificate waits for.
     Prompt,
     /// A slice of a check: coding, or running a chain's rules.
     Check,
@@ -18,14 +18,14 @@ pub enum Urgency {
     Compile,
 }
 
-pub type Job = Box<dyn FnOnce() + Send>;
+pub type WorkerJob = Box<dyn FnOnce() + Send>;
 
 /// A job that does its work, and returns the small job that hands over the result.
-pub type Staged = Box<dyn FnOnce() -> Job + Send>;
+pub type Staged = Box<dyn FnOnce() -> WorkerJob + Send>;
 
 /// Runs jobs in the order given. Callers bound how many they have under way.
 pub trait Workers: Send + Sync + 'static {
-    fn submit(&self, urgency: Urgency, job: Job);
+    fn submit(&self, urgency: Urgency, job: WorkerJob);
 
     /// Does both stages in a row. Only simulated workers let time pass between them.
     fn submit_staged(&self, urgency: Urgency, job: Staged) {
@@ -43,7 +43,7 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     work: W,
 ) -> impl Future<Output = Option<T>> + Send + use<T, W> {
     let (done, result) = oneshot::channel();
-    let staged = move || -> Job {
+    let staged = move || -> WorkerJob {
         let output = work();
         Box::new(move || drop(done.send(output)))
     };
@@ -51,11 +51,11 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     async move { result.await.ok() }
 }
 
-/// Real threads. Checks run at a low priority, so that they never starve the log.
+/// Real threads. Checks run at a low priority, so that they never starve the relay chain.
 pub struct Threads {
-    prompt: mpsc::Sender<Job>,
-    check: mpsc::Sender<Job>,
-    compile: mpsc::Sender<Job>,
+    prompt: mpsc::Sender<WorkerJob>,
+    check: mpsc::Sender<WorkerJob>,
+    compile: mpsc::Sender<WorkerJob>,
     checkers: usize,
 }
 
@@ -73,7 +73,7 @@ impl Threads {
 }
 
 impl Workers for Threads {
-    fn submit(&self, urgency: Urgency, job: Job) {
+    fn submit(&self, urgency: Urgency, job: WorkerJob) {
         let pool = match urgency {
             Urgency::Prompt => &self.prompt,
             Urgency::Check => &self.check,
@@ -88,8 +88,8 @@ impl Workers for Threads {
     }
 }
 
-fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<Job>> {
-    let (sender, receiver) = mpsc::channel::<Job>();
+fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<WorkerJob>> {
+    let (sender, receiver) = mpsc::channel::<WorkerJob>();
     let receiver = Arc::new(parking_lot::Mutex::new(receiver));
     for _ in 0..threads {
         let receiver = receiver.clone();

@@ -12,13 +12,13 @@ use tokio::{
 };
 
 /// Only there so that a broken mesh fails the test instead of hanging it.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn test<F: Future<Output = ()>>(body: impl FnOnce(Context) -> F) {
     let dir = tempfile::tempdir().unwrap();
     let config = commonware_runtime::tokio::Config::new().with_storage_directory(dir.path());
     commonware_runtime::tokio::Runner::new(config)
-        .start(|context| async { timeout(PATIENCE, body(context)).await.expect("in time") });
+        .start(|context| async { timeout(TIMEOUT, body(context)).await.expect("in time") });
 }
 
 fn key(index: usize) -> SigningKey {
@@ -180,7 +180,7 @@ fn a_connection_that_only_the_dialer_believes_in_is_replaced() {
         };
         let mut networks: Vec<_> = ports.into_iter().enumerate().map(start).collect();
         all_connected(&networks).await;
-        // Lets the probe that answers the first knock go by.
+        // Lets the probe that answers the first reconnect request go by.
         sleep(Duration::from_millis(300)).await;
         cut.send(()).unwrap();
         until(|| metric(&context, "high_mesh_connections") == 2).await;
@@ -262,11 +262,11 @@ async fn far_end_hangs_up(near: &mut TcpStream, far: &mut TcpStream) {
     }
 }
 
-/// More callers than the door has room for. Returns once it has hung up on the first.
-async fn crowd(door: SocketAddr, says: &[u8]) -> Vec<TcpStream> {
+/// More callers than the listener has room for. Returns once it has hung up on the first.
+async fn crowd(listener: SocketAddr, says: &[u8]) -> Vec<TcpStream> {
     let mut crowd = Vec::new();
     for _ in 0..300 {
-        crowd.push(TcpStream::connect(door).await.unwrap());
+        crowd.push(TcpStream::connect(listener).await.unwrap());
         crowd.last_mut().unwrap().write_all(says).await.unwrap();
     }
     _ = crowd[0].read_to_end(&mut Vec::new()).await;
@@ -275,7 +275,9 @@ async fn crowd(door: SocketAddr, says: &[u8]) -> Vec<TcpStream> {
 
 #[test]
 fn strangers_at_a_members_own_address_cannot_end_its_handshake() {
-    test(|context| first_handshake_survives(context, async |door, _| crowd(door, b"").await));
+    test(|context| {
+        first_handshake_survives(context, async |listener, _| crowd(listener, b"").await)
+    });
 }
 
 #[test]

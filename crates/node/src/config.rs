@@ -45,7 +45,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// Threads that check blocks. The default follows the number of cores.
     pub checkers: Option<usize>,
-    /// Threads for the network, the log and the API. The default follows the number of cores.
+    /// Threads for the network, the relay chain and the API. The default follows the number of
+    /// cores.
     pub threads: Option<usize>,
     /// `host:port` by validator index, for peers that are not where the genesis says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

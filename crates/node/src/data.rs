@@ -10,7 +10,7 @@ use std::{
 };
 
 /// A process that was just killed keeps its lock until its last write has ended.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An empty file says whose directory this is by its name, so it has no contents to damage.
 const OWNER_PREFIX: &str = "belongs-to.";
@@ -32,7 +32,7 @@ impl DataDir {
             match lock.try_lock() {
                 Ok(()) => break,
                 Err(TryLockError::Error(error)) => return Err(error).with_context(unusable),
-                Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_PATIENCE => bail!(
+                Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_TIMEOUT => bail!(
                     "another process is using the data directory {}; a validator must never run \
                      twice, so stop that one first",
                     path.display()

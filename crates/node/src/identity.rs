@@ -2,18 +2,18 @@
 
 use crate::{Config, keyfile};
 use anyhow::{Context, ensure};
-use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{ValidatorIndex, ValidatorKeys, ValidatorSet};
 use std::{fs, path::Path, sync::Arc};
 
 /// Reads a `genesis.json`. See also [`lattice_protocol::Genesis::check_possession`].
-pub fn read_genesis(path: &Path) -> anyhow::Result<Arc<Roster>> {
+pub fn read_genesis(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
     let unusable = || format!("cannot use the genesis {}", path.display());
-    Roster::from_json(&fs::read(path).with_context(unusable)?).with_context(unusable)
+    ValidatorSet::from_json(&fs::read(path).with_context(unusable)?).with_context(unusable)
 }
 
 /// Keys that the genesis lists.
 pub struct Identity {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub keys: ValidatorKeys,
     pub me: ValidatorIndex,
 }
@@ -26,17 +26,17 @@ impl Identity {
         Self::new(read_genesis(&config.genesis)?, keys)
     }
 
-    pub fn new(roster: Arc<Roster>, keys: ValidatorKeys) -> anyhow::Result<Self> {
-        let (identity, genesis) = (keys.seed.identity().public(), roster.hash());
+    pub fn new(validator_set: Arc<ValidatorSet>, keys: ValidatorKeys) -> anyhow::Result<Self> {
+        let (identity, genesis) = (keys.seed.identity().public(), validator_set.hash());
         let advice = "check that `keys` and `genesis` belong to the same network";
-        let me = roster.index_of(&identity);
+        let me = validator_set.index_of(&identity);
         let me =
             me.with_context(|| format!("genesis {genesis} does not list {identity}; {advice}"))?;
-        let listed = &roster.genesis().validators[usize::from(me)];
+        let listed = &validator_set.genesis().validators[usize::from(me)];
         ensure!(
             keys.beacon_key() == Some(listed.beacon),
             "the key file's beacon share is not the one in genesis {genesis}; {advice}"
         );
-        Ok(Self { roster, keys, me })
+        Ok(Self { validator_set, keys, me })
     }
 }

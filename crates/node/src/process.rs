@@ -8,7 +8,7 @@ use commonware_runtime::{
 };
 use lattice_executor::Executor;
 use lattice_net::{Network, Threads, mesh, sockets::Transport};
-use lattice_validator::{Handle, Referee};
+use lattice_validator::{Handle, WasmValidation};
 use std::{
     panic,
     path::Path,
@@ -26,7 +26,7 @@ use tokio::{
 const DISK_THREADS: usize = 16;
 
 /// How long a stop may wait for the disk. Being cut short is as safe as a power cut.
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 const SLOW_START: Duration = Duration::from_secs(2);
 
@@ -60,7 +60,7 @@ pub fn run(config: Config, seams: impl Seams) -> anyhow::Result<()> {
     if directory.is_empty()? {
         tracing::warn!("the data directory is empty; this validator starts fenced (R12)");
     }
-    directory.claim(identity.roster.hash(), identity.keys.seed.identity().public())?;
+    directory.claim(identity.validator_set.hash(), identity.keys.seed.identity().public())?;
     let began = Instant::now();
     runner(&config.data, config.thread_count()).start(|context| async move {
         // The runtime has just synced the whole file system, with everybody's writes to it.
@@ -93,14 +93,14 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 async fn serve(
     context: Context,
     config: &Config,
-    Identity { roster, keys, me }: Identity,
+    Identity { validator_set, keys, me }: Identity,
     mut seams: impl Seams,
 ) -> anyhow::Result<()> {
     let door = mesh::listen(config.listen)?;
     let api = lattice_net::sockets::listen(config.api).with_context(|| {
         format!("cannot serve the API on {}; free that port, or set `api` to another", config.api)
     })?;
-    let parts = Parts { context: context.child("seams"), roster, keys, me };
+    let parts = Parts { context: context.child("seams"), validator_set, keys, me };
     let transport = seams.transport();
     let mut network =
         join_mesh(&context.child("lattice"), transport.clone(), door, config, &parts)?;
@@ -110,11 +110,13 @@ async fn serve(
     let network = seams.network(&parts, network);
     let workers = Threads::start(config.checker_count()).context("cannot start the workers")?;
     let workers = seams.workers(Arc::new(workers));
-    let Parts { roster, keys, .. } = parts;
-    let judge = seams.judge(Arc::new(Referee::new(roster.clone(), Executor::new()).timed()));
-    let genesis = roster.hash();
+    let Parts { validator_set, keys, .. } = parts;
+    let validation = seams
+        .validation(Arc::new(WasmValidation::new(validator_set.clone(), Executor::new()).timed()));
+    let genesis = validator_set.hash();
     let policy = Arc::new(lattice_policy::Config::default());
-    let settings = lattice_validator::Config { roster, keys, policy, network, workers, judge };
+    let settings =
+        lattice_validator::Config { validator_set, keys, policy, network, workers, validation };
     let (validator, failure) = lattice_validator::start(context.child("lattice"), settings)
         .await
         .map_err(|error| explain(error, config))?;
@@ -133,7 +135,7 @@ fn join_mesh(
     config: &Config,
     parts: &Parts,
 ) -> anyhow::Result<Network> {
-    let mut settings = mesh::Config::new(&parts.roster, parts.keys.seed.identity());
+    let mut settings = mesh::Config::new(&parts.validator_set, parts.keys.seed.identity());
     for (&peer, address) in &config.peers {
         let member = settings.members.get_mut(usize::from(peer));
         member.with_context(|| format!("`peers` names {peer}, which is no validator"))?.1 =
@@ -176,7 +178,7 @@ fn exit_on_panic() {
 /// The runtime ends only when its disk operations have, and a dying disk may never answer.
 fn exit_if_stuck(error: Option<String>) {
     thread::spawn(move || {
-        thread::sleep(STOP_PATIENCE);
+        thread::sleep(STOP_TIMEOUT);
         if let Some(error) = &error {
             tracing::error!("{error}");
         }

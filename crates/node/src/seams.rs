@@ -5,15 +5,15 @@ use lattice_net::{
     Network, Workers,
     sockets::{self, Transport},
 };
-use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
-use lattice_validator::{Handle, Judge};
+use lattice_protocol::{ValidatorIndex, ValidatorKeys, ValidatorSet};
+use lattice_validator::{Handle, Validation};
 use std::sync::Arc;
 
 /// What a wrapper of the network may need.
 pub struct Parts {
     /// Its children live as long as the validator.
     pub context: Context,
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub keys: ValidatorKeys,
     pub me: ValidatorIndex,
 }
@@ -33,8 +33,8 @@ pub trait Seams {
         workers
     }
 
-    fn judge(&mut self, judge: Arc<dyn Judge>) -> Arc<dyn Judge> {
-        judge
+    fn validation(&mut self, validation: Arc<dyn Validation>) -> Arc<dyn Validation> {
+        validation
     }
 
     fn started(&mut self, _validator: Handle) {}

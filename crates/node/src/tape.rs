@@ -3,7 +3,7 @@
 //! It changes nothing that the validator does. Each item is a borsh `(sender, lane, message)`.
 
 use bytes::Bytes;
-use lattice_consensus::wire::{EngineMessage, LogMessage};
+use lattice_consensus::wire::{ConsensusMessage, EngineMessage};
 use lattice_net::{Inbox, Lane, Network};
 use lattice_protocol::{ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
@@ -33,9 +33,12 @@ pub struct Tape {
 impl Tape {
     pub(crate) fn attach(&self, network: Network) -> io::Result<Network> {
         let file = Arc::new(File::options().create(true).append(true).open(&self.file)?);
-        let [engine, log, duty, bulk] = network.inboxes;
+        let [engine, consensus, duty, bulk] = network.inboxes;
         let engine = self.tap(engine, Lane::Engine, file.clone());
-        Ok(Network { inboxes: [engine, self.tap(log, Lane::Log, file), duty, bulk], ..network })
+        Ok(Network {
+            inboxes: [engine, self.tap(consensus, Lane::Log, file), duty, bulk],
+            ..network
+        })
     }
 
     fn tap(&self, mut inbox: Inbox, lane: Lane, file: Arc<File>) -> Inbox {
@@ -70,7 +73,7 @@ fn signed(lane: Lane, message: &[u8]) -> bool {
             Lane::Engine => {
                 matches!(EngineMessage::decode(message), Some(EngineMessage::Vote { .. }))
             }
-            _ => matches!(LogMessage::decode(message), Some(LogMessage::Entries(_))),
+            _ => matches!(ConsensusMessage::decode(message), Some(ConsensusMessage::Entries(_))),
         }
 }
 

@@ -1,7 +1,7 @@
 //! Configuration and key files.
 
 use lattice_node::{Config, ConfigError, ceremony::Plan, files, keyfile};
-use lattice_protocol::{Digest, Roster, Seed, ValidatorKeys};
+use lattice_protocol::{Digest, Seed, ValidatorKeys, ValidatorSet};
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use tempfile::TempDir;
 
@@ -80,7 +80,7 @@ fn documents_of_another_version_are_refused_as_such_whatever_their_shape() {
     let errors = [
         keyfile::read::<Seed>(&path, None).unwrap_err().to_string(),
         Plan::load(dir.path(), Digest::ZERO).unwrap_err().to_string(),
-        Roster::from_json(&fs::read(&path).unwrap()).unwrap_err().to_string(),
+        ValidatorSet::from_json(&fs::read(&path).unwrap()).unwrap_err().to_string(),
     ];
     assert!(errors.iter().all(|error| error.contains("format version 200")), "{errors:#?}");
 }

@@ -5,12 +5,12 @@
 //! validators join in rounds, and those still waiting when the proof has come vote on it.
 
 use crate::Config;
-use lattice_protocol::{BlockId, Committee, Digest, ValidatorIndex};
+use lattice_protocol::{BlockId, Digest, Thresholds, ValidatorIndex};
 
 /// A validator's round in a block's dispute, from 0. It need not be secret: it decides only who
 /// works first, and in the end everybody does.
-pub fn round(config: &Config, committee: Committee, block: BlockId, me: ValidatorIndex) -> u64 {
-    let least_percent = 100 * config.first_participants_least / committee.size() as u64;
+pub fn round(config: &Config, thresholds: Thresholds, block: BlockId, me: ValidatorIndex) -> u64 {
+    let least_percent = 100 * config.first_participants_least / thresholds.size() as u64;
     let first = config.first_participants_percent.max(least_percent);
     let lot = 1 + Digest::of("jury", &(block, me)).number() % 100;
     lot.saturating_sub(first).div_ceil(config.later_participants_percent)

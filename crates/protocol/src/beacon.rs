@@ -2,8 +2,8 @@
 
 use crate::probe::{self, Work};
 use crate::{
-    BadSignature, BlsSignature, Digest, Partials, Roster, Sifted, Signers, ValidatorIndex,
-    ValidatorKeys, bls,
+    BadSignature, BlsSignature, Digest, Partials, Sifted, Signers, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +12,8 @@ use commonware_cryptography::bls12381::primitives::group::Scalar;
 use commonware_math::algebra::Field;
 use serde::{Deserialize, Serialize};
 
-fn message(roster: &Roster, height: u64) -> bls::Hashed {
-    roster.hashed("beacon", &height)
+fn message(validator_set: &ValidatorSet, height: u64) -> bls::Hashed {
+    validator_set.hashed("beacon", &height)
 }
 
 #[derive(
@@ -25,12 +25,12 @@ pub struct Beacon {
 }
 
 impl Beacon {
-    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
-        let holds = roster.remembering(&roster.message("whole beacon", self), || {
-            let message = message(roster, self.height);
+    pub fn check(&self, validator_set: &ValidatorSet) -> Result<(), BadSignature> {
+        let holds = validator_set.remembering(&validator_set.message("whole beacon", self), || {
+            let message = message(validator_set, self.height);
             // One point must have one spelling, or a leader could choose between draws.
             let point = self.signature.point().filter(|point| point.compress() == self.signature.0);
-            point.is_some_and(|point| bls::verify(roster.beacon_key(), &message, &point))
+            point.is_some_and(|point| bls::verify(validator_set.beacon_key(), &message, &point))
         });
         holds.then_some(()).ok_or(BadSignature("beacon"))
     }
@@ -50,9 +50,9 @@ pub struct BeaconShare {
 
 impl BeaconShare {
     /// `None` if the share in `keys` is no scalar.
-    pub fn new(roster: &Roster, keys: &ValidatorKeys, height: u64) -> Option<Self> {
+    pub fn new(validator_set: &ValidatorSet, keys: &ValidatorKeys, height: u64) -> Option<Self> {
         let key = bls::SecretKey::from_bytes(&keys.share.0).ok()?;
-        Some(Self { height, signature: bls::sign(&key, &message(roster, height)) })
+        Some(Self { height, signature: bls::sign(&key, &message(validator_set, height)) })
     }
 }
 
@@ -78,16 +78,17 @@ impl BeaconShares {
     /// Interpolates a quorum of shares at zero. Only the result is checked: checking that each share
     /// is in the group would take twice as long as all the rest, and every checker waits for this.
     /// If the result is no beacon, says which shares are good.
-    pub fn recover(&self, roster: &Roster) -> Result<Beacon, Sifted> {
-        let (quorum, message) = (roster.committee().quorum(), message(roster, self.height));
-        let key = |signer| roster.member(signer)?.beacon.point();
+    pub fn recover(&self, validator_set: &ValidatorSet) -> Result<Beacon, Sifted> {
+        let (quorum, message) =
+            (validator_set.thresholds().quorum(), message(validator_set, self.height));
+        let key = |signer| validator_set.member(signer)?.beacon.point();
         self.signatures.combine(&message, key, (quorum, &Signers::default()), |shares| {
             let place = |&(signer, point): &(ValidatorIndex, _)| (u64::from(signer) + 1, point);
             let (places, points): (Vec<_>, Vec<_>) = shares[..quorum].iter().map(place).unzip();
             probe::spend(Work::BlsWeigh { points: quorum });
             let joined = points.mult(&lagrange_weights(&places), SCALAR_BITS).to_signature();
             let beacon = Beacon { height: self.height, signature: BlsSignature(joined.compress()) };
-            beacon.check(roster).is_ok().then_some(beacon)
+            beacon.check(validator_set).is_ok().then_some(beacon)
         })
     }
 }

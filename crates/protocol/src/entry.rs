@@ -1,8 +1,8 @@
-//! The relay log: blocks of small facts. Bundles never enter it.
+//! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approval, Backing, Beacon, Book, Claim, Digest, Nonce, SavedCertificate, Signed, SignedHeader,
-    SignedOrder, Votes,
+    Approval, Backing, Beacon, Book, Claim, Digest, Nonce, SavedCertificate, Signed,
+    SignedChainUpdate, SignedHeader, Votes,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -16,13 +16,15 @@ pub struct Candidate {
     pub saved: SavedCertificate,
 }
 
-/// One fact on the log. Each carries its own proof, so anyone may pass it on.
+/// One fact on the relay chain. Each carries its own proof, so anyone may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Entry {
-    Order(Box<SignedOrder>),
+    #[serde(rename = "order")]
+    #[strum(serialize = "order")]
+    ChainUpdate(Box<SignedChainUpdate>),
     Book(Box<Signed<Book>>),
     Beacon(Beacon),
     Votes(Signed<Votes>),
@@ -40,7 +42,7 @@ pub struct RelayHeader {
     /// The engine's view in which it was proposed.
     pub view: u64,
     pub parent: Digest,
-    /// Log time: the leader's clock, in milliseconds since 1970. It only rises.
+    /// Relay time: the leader's clock, in milliseconds since 1970. It only rises.
     pub time_ms: u64,
     /// See [`RelayBlock::entries_hash`].
     pub entries: Digest,

@@ -2,7 +2,7 @@
 
 use crate::{
     BlsKey, Digest, EngineDigest, EngineFinalization, EngineScheme, Finalization, Genesis, Params,
-    Registration, RelayHeader, Roster, Seed, SigningKey, ValidatorIndex, ValidatorKeys,
+    Registration, RelayHeader, Seed, SigningKey, ValidatorIndex, ValidatorKeys, ValidatorSet,
 };
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -70,7 +70,7 @@ pub fn deal(
 /// Finalizes a relay header as the engine would, for a dealer who has kept the keys. `None` if
 /// `signers` are not a quorum of this network.
 pub fn finalize_as(
-    roster: &Roster,
+    validator_set: &ValidatorSet,
     signers: &[ValidatorKeys],
     header: &RelayHeader,
 ) -> Option<Finalization> {
@@ -78,7 +78,11 @@ pub fn finalize_as(
     let parent = View::new(header.view.saturating_sub(1));
     let proposal = Proposal::new(round, parent, EngineDigest::from(header.digest().0));
     let scheme = |keys: &ValidatorKeys| {
-        EngineScheme::signer(&roster.namespace(), roster.engine_keys()?.clone(), keys.engine_key())
+        EngineScheme::signer(
+            &validator_set.namespace(),
+            validator_set.engine_keys()?.clone(),
+            keys.engine_key(),
+        )
     };
     let vote = |keys| Finalize::sign(&scheme(keys)?, proposal.clone());
     let votes = signers.iter().map(vote).collect::<Option<Vec<_>>>()?;

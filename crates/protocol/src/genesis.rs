@@ -33,7 +33,7 @@ pub enum GenesisError {
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub identity: PublicKey,
-    /// Signs the log's votes, and receipts.
+    /// Signs the relay chain's votes, and availability votes.
     pub voting: BlsKey,
     /// Shows that it knows the voting key's secret, so that it cannot cancel others' keys.
     pub possession: BlsSignature,
@@ -66,9 +66,11 @@ impl Member {
 #[serde(deny_unknown_fields)]
 pub struct Params {
     /// The least time between two relay blocks.
-    pub pace_ms: u32,
-    /// How long, beyond the pace, a leader is waited for.
-    pub patience_ms: u32,
+    #[serde(rename = "pace_ms")]
+    pub block_time_ms: u32,
+    /// How long, beyond the block time, a leader is waited for.
+    #[serde(rename = "patience_ms")]
+    pub leader_timeout_ms: u32,
     /// Relay heights for which backing groups stay the same.
     pub period_heights: u64,
     /// How long chunks are kept (R3).
@@ -82,17 +84,18 @@ pub struct Params {
 }
 
 impl Params {
-    /// A validator whose newest relay block is older than this is cut off, or the log has stalled.
+    /// A validator whose newest relay block is older than this is cut off, or the relay chain has
+    /// stalled.
     pub fn stall_ms(&self) -> u64 {
-        5000 + 4 * u64::from(self.pace_ms + self.patience_ms)
+        5000 + 4 * u64::from(self.block_time_ms + self.leader_timeout_ms)
     }
 
-    /// The usual settings for a log with this pace.
-    pub fn paced(pace_ms: u32) -> Self {
+    /// The usual settings for a relay chain with this block time.
+    pub fn with_block_time(block_time_ms: u32) -> Self {
         Self {
-            pace_ms,
-            patience_ms: 1000 + pace_ms,
-            period_heights: u64::from(60_000 / pace_ms.max(1)).max(1),
+            block_time_ms,
+            leader_timeout_ms: 1000 + block_time_ms,
+            period_heights: u64::from(60_000 / block_time_ms.max(1)).max(1),
             retention_ms: 24 * 3600 * 1000,
             caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
             module_bytes: MAX_MODULE_BYTES,
@@ -103,8 +106,8 @@ impl Params {
     /// Whether every setting is in its range.
     pub fn check(&self) -> Result<(), GenesisError> {
         let ranges = [
-            ("pace_ms", (1..=60_000).contains(&self.pace_ms)),
-            ("patience_ms", (1..=60_000).contains(&self.patience_ms)),
+            ("pace_ms", (1..=60_000).contains(&self.block_time_ms)),
+            ("patience_ms", (1..=60_000).contains(&self.leader_timeout_ms)),
             ("period_heights", self.period_heights > 0),
             ("retention_ms", (1..1 << 48).contains(&self.retention_ms)),
             (
@@ -121,7 +124,7 @@ impl Params {
 
 impl Default for Params {
     fn default() -> Self {
-        Self::paced(250)
+        Self::with_block_time(250)
     }
 }
 

@@ -5,7 +5,7 @@
 mod beacon;
 mod bls;
 mod chain;
-mod committee;
+mod chain_update;
 mod digest;
 mod engine_vote;
 mod entry;
@@ -16,16 +16,16 @@ mod keys;
 mod lately;
 pub mod merkle;
 mod needs;
-mod order;
 mod partials;
 pub mod probe;
 mod proof;
-mod roster;
 mod saved;
 mod signed;
 mod statements;
+mod thresholds;
 mod ticket;
 mod timeline;
+mod validator_set;
 
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature};
@@ -33,19 +33,19 @@ pub use chain::{
     BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
     Registration, Rules, SignedHeader, Tip, WINDOW,
 };
-pub use committee::{Committee, MAX_VALIDATORS, Signers, ValidatorIndex};
+pub use chain_update::{Allowance, ChainUpdate, PART_BYTES, Part, SignedChainUpdate};
 pub use digest::{BlockId, Digest, Head, decode, encode};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
 pub use founding::{Founded, deal, finalize_as};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
-pub use order::{Allowance, Order, PART_BYTES, Part, SignedOrder};
 pub use partials::{Partials, Sifted};
-pub use proof::{Finalization, Proof, ProofError, Ruling, RulingKind, Seal};
-pub use roster::{EngineDigest, EngineFinalization, EngineScheme, Roster};
-pub use saved::{Receipt, Receipts, SavedCertificate};
+pub use proof::{FinalityCertificate, Finalization, Proof, ProofError, Ruling, RulingKind};
+pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
+pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{Approval, BOOK_PAGES, BOOK_TICKETS, Book, Claim, Preimage, Serial, Tickets};
 pub use timeline::Timeline;
+pub use validator_set::{EngineDigest, EngineFinalization, EngineScheme, ValidatorSet};

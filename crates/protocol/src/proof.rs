@@ -1,7 +1,8 @@
-//! Proofs of what the log decided about a block. They are checked offline, against the genesis.
+//! Proofs of what the relay chain decided about a block. They are checked offline, against the
+//! genesis.
 
 use crate::{
-    BlockId, Digest, EngineFinalization, EngineScheme, Header, RelayHeader, Roster, Serial,
+    BlockId, Digest, EngineFinalization, EngineScheme, Header, RelayHeader, Serial, ValidatorSet,
     chain::hex_blob, format, merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -55,7 +56,7 @@ pub enum RulingKind {
     Orphaned,
 }
 
-/// A decision of the log about an included block.
+/// A decision of the relay chain about an included block.
 #[derive(
     Clone,
     Copy,
@@ -95,17 +96,19 @@ impl Finalization {
     }
 
     /// Decodes it without checking the signature.
-    pub fn parsed(&self, roster: &Roster) -> Option<EngineFinalization> {
-        EngineFinalization::decode_cfg(self.0.clone(), &roster.committee().size()).ok()
+    pub fn parsed(&self, validator_set: &ValidatorSet) -> Option<EngineFinalization> {
+        EngineFinalization::decode_cfg(self.0.clone(), &validator_set.thresholds().size()).ok()
     }
 
     /// Whether a quorum finalized the relay header with this digest.
-    pub fn finalizes(&self, roster: &Roster, digest: &Digest) -> bool {
-        roster.remembering(&roster.message("finalization", &(digest, self)), || {
-            let Some((finalization, keys)) = self.parsed(roster).zip(roster.engine_keys()) else {
+    pub fn finalizes(&self, validator_set: &ValidatorSet, digest: &Digest) -> bool {
+        validator_set.remembering(&validator_set.message("finalization", &(digest, self)), || {
+            let Some((finalization, keys)) =
+                self.parsed(validator_set).zip(validator_set.engine_keys())
+            else {
                 return false;
             };
-            let scheme = EngineScheme::verifier(&roster.namespace(), keys.clone());
+            let scheme = EngineScheme::verifier(&validator_set.namespace(), keys.clone());
             // Checking one multi-signature draws no random numbers.
             let mut unused = ChaCha20Rng::from_seed(digest.0);
             finalization.proposal.payload.0 == digest.0
@@ -120,20 +123,21 @@ impl Finalization {
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
 )]
 #[serde(deny_unknown_fields)]
-pub struct Seal {
+#[schema(as = Seal)]
+pub struct FinalityCertificate {
     pub headers: Vec<RelayHeader>,
     pub finalization: Finalization,
 }
 
-impl Seal {
+impl FinalityCertificate {
     /// The header that it seals.
-    pub fn verify(&self, roster: &Roster) -> Result<&RelayHeader, ProofError> {
+    pub fn verify(&self, validator_set: &ValidatorSet) -> Result<&RelayHeader, ProofError> {
         let ends = self.headers.first().zip(self.headers.last());
         let (first, last) = ends.ok_or(ProofError::BrokenChain)?;
         if !self.headers.is_sorted_by(|parent, child| child.parent == parent.digest()) {
             return Err(ProofError::BrokenChain);
         }
-        let finalized = self.finalization.finalizes(roster, &last.digest());
+        let finalized = self.finalization.finalizes(validator_set, &last.digest());
         finalized.then_some(first).ok_or(ProofError::NotFinalized)
     }
 }
@@ -153,29 +157,30 @@ pub struct Proof {
     /// The ruling's place among its relay block's rulings, and its Merkle path.
     pub index: u32,
     pub path: Vec<Digest>,
-    pub seal: Seal,
+    #[serde(rename = "seal")]
+    pub finality_certificate: FinalityCertificate,
 }
 
 impl Proof {
     /// The ruling that it proves, of whatever kind.
-    pub fn verify_ruling(&self, roster: &Roster) -> Result<Ruling, ProofError> {
+    pub fn verify_ruling(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
         format::PROOF.check(self.version)?;
-        if self.genesis != roster.hash() {
+        if self.genesis != validator_set.hash() {
             return Err(ProofError::OtherGenesis);
         }
         if self.header.id() != self.ruling.block {
             return Err(ProofError::OtherBlock);
         }
         let root = climb(self.ruling.leaf(), self.index as usize, &self.path);
-        if root != Some(self.seal.verify(roster)?.rulings) {
+        if root != Some(self.finality_certificate.verify(validator_set)?.rulings) {
             return Err(ProofError::NotRuled);
         }
         Ok(self.ruling)
     }
 
     /// The block that it proves final.
-    pub fn verify(&self, roster: &Roster) -> Result<BlockId, ProofError> {
-        match self.verify_ruling(roster)? {
+    pub fn verify(&self, validator_set: &ValidatorSet) -> Result<BlockId, ProofError> {
+        match self.verify_ruling(validator_set)? {
             Ruling { kind: RulingKind::Final, block, .. } => Ok(block),
             other => Err(ProofError::NotFinal(other.kind)),
         }

@@ -1,41 +1,46 @@
-//! Receipts for chunks (R3), and the saved certificate that `two_thirds` of them make.
+//! Availability votes for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, Partials, Roster, Sifted, Signers, ValidatorIndex,
-    ValidatorKeys, bls,
+    BadSignature, BlockId, BlsSignature, Partials, Sifted, Signers, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-fn message(roster: &Roster, block: &BlockId, period: u64) -> bls::Hashed {
-    roster.hashed("receipt", &(block, period))
+fn message(validator_set: &ValidatorSet, block: &BlockId, period: u64) -> bls::Hashed {
+    validator_set.hashed("receipt", &(block, period))
 }
 
 /// "My chunk of this block is on my disk." The sender of the message is its signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Receipt {
+pub struct AvailabilityVote {
     pub block: BlockId,
     pub period: u64,
     pub signature: BlsSignature,
 }
 
-impl Receipt {
-    pub fn new(roster: &Roster, keys: &ValidatorKeys, block: BlockId, period: u64) -> Self {
-        let signature = bls::sign(&keys.seed.voting(), &message(roster, &block, period));
+impl AvailabilityVote {
+    pub fn new(
+        validator_set: &ValidatorSet,
+        keys: &ValidatorKeys,
+        block: BlockId,
+        period: u64,
+    ) -> Self {
+        let signature = bls::sign(&keys.seed.voting(), &message(validator_set, &block, period));
         Self { block, period, signature }
     }
 }
 
-/// Receipts for one block and period.
+/// Availability votes for one block and period.
 #[derive(Clone, Debug)]
-pub struct Receipts {
+pub struct AvailabilityVotes {
     block: BlockId,
     period: u64,
     pub signatures: Partials,
 }
 
-impl Receipts {
+impl AvailabilityVotes {
     pub fn new(block: BlockId, period: u64) -> Self {
         Self { block, period, signatures: Partials::default() }
     }
@@ -44,28 +49,30 @@ impl Receipts {
         self.period
     }
 
-    /// Keeps `receipt` if it is for this block and period.
-    pub fn add(&mut self, signer: ValidatorIndex, receipt: &Receipt) {
-        if (receipt.block, receipt.period) == (self.block, self.period) {
-            self.signatures.add(signer, receipt.signature);
+    /// Keeps `availability_vote` if it is for this block and period.
+    pub fn add(&mut self, signer: ValidatorIndex, availability_vote: &AvailabilityVote) {
+        if (availability_vote.block, availability_vote.period) == (self.block, self.period) {
+            self.signatures.add(signer, availability_vote.signature);
         }
     }
 
-    /// Sums the receipts and checks the sum. If it is no certificate, says which are good.
-    pub fn certify(&self, roster: &Roster) -> Result<SavedCertificate, Sifted> {
-        self.certify_beyond(roster, None)
+    /// Sums the availability votes and checks the sum. If it is no certificate, says which are
+    /// good.
+    pub fn certify(&self, validator_set: &ValidatorSet) -> Result<SavedCertificate, Sifted> {
+        self.certify_beyond(validator_set, None)
     }
 
-    /// The same, but adds the receipts to `earlier`, a certificate that some of them made.
+    /// The same, but adds the availability votes to `earlier`, a certificate that some of them
+    /// made.
     pub fn certify_beyond(
         &self,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         earlier: Option<&SavedCertificate>,
     ) -> Result<SavedCertificate, Sifted> {
         let signed = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
-        let needed = roster.committee().two_thirds().saturating_sub(signed.len());
-        let message = message(roster, &self.block, self.period);
-        let key = |signer| roster.voting_key(signer).copied();
+        let needed = validator_set.thresholds().two_thirds().saturating_sub(signed.len());
+        let message = message(validator_set, &self.block, self.period);
+        let key = |signer| validator_set.voting_key(signer).copied();
         self.signatures.combine(&message, key, (needed, &signed), |parts| {
             let mut points: Vec<_> = parts.iter().map(|part| part.1).collect();
             points.extend(earlier.and_then(|earlier| earlier.signature.point()));
@@ -75,7 +82,7 @@ impl Receipts {
                 signers: signed.iter().chain(parts.iter().map(|part| part.0)).collect(),
                 signature: BlsSignature(sum.to_signature().compress()),
             };
-            certificate.check(roster, &self.block).is_ok().then_some(certificate)
+            certificate.check(validator_set, &self.block).is_ok().then_some(certificate)
         })
     }
 }
@@ -92,44 +99,50 @@ pub struct SavedCertificate {
 const BAD: BadSignature = BadSignature("saved certificate");
 
 impl SavedCertificate {
-    pub fn check(&self, roster: &Roster, block: &BlockId) -> Result<(), BadSignature> {
-        Self::check_each(roster, &[(*block, self)])
+    pub fn check(&self, validator_set: &ValidatorSet, block: &BlockId) -> Result<(), BadSignature> {
+        Self::check_each(validator_set, &[(*block, self)])
     }
 
     /// Checks many at once, which is cheaper, most of all if they have the same signers. Good ones
     /// are remembered, so a later [`Self::check`] of each is nearly free.
-    pub fn check_each(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
-        let subject = |one: &(BlockId, &Self)| roster.message("saved certificate", one);
+    pub fn check_each(
+        validator_set: &ValidatorSet,
+        all: &[(BlockId, &Self)],
+    ) -> Result<(), BadSignature> {
+        let subject = |one: &(BlockId, &Self)| validator_set.message("saved certificate", one);
         let unknown: Vec<_> =
-            all.iter().filter(|one| !roster.recalls(&subject(one))).copied().collect();
-        bls::verify_each(&by_signers(roster, &unknown)?).then_some(()).ok_or(BAD)?;
-        unknown.iter().for_each(|one| roster.remember(&subject(one)));
+            all.iter().filter(|one| !validator_set.recalls(&subject(one))).copied().collect();
+        bls::verify_each(&by_signers(validator_set, &unknown)?).then_some(()).ok_or(BAD)?;
+        unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
         Ok(())
     }
 
     /// Checks their sum, which is cheaper again. It proves just as well that every signer signed,
     /// but not that each certificate would pass alone, so none is remembered.
-    pub fn check_sum(roster: &Roster, all: &[(BlockId, &Self)]) -> Result<(), BadSignature> {
-        bls::verify_sum(&by_signers(roster, all)?).then_some(()).ok_or(BAD)
+    pub fn check_sum(
+        validator_set: &ValidatorSet,
+        all: &[(BlockId, &Self)],
+    ) -> Result<(), BadSignature> {
+        bls::verify_sum(&by_signers(validator_set, all)?).then_some(()).ok_or(BAD)
     }
 }
 
 /// Certificates with the same signers have the same key, and so can share a pairing.
 fn by_signers(
-    roster: &Roster,
+    validator_set: &ValidatorSet,
     all: &[(BlockId, &SavedCertificate)],
 ) -> Result<Vec<bls::ByOneKey>, BadSignature> {
-    let committee = roster.committee();
+    let thresholds = validator_set.thresholds();
     let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
     for (block, SavedCertificate { period, signers, signature }) in all {
-        let signed = (message(roster, block, *period), signature.point().ok_or(BAD)?);
+        let signed = (message(validator_set, block, *period), signature.point().ok_or(BAD)?);
         match groups.iter_mut().find(|group| group.0 == signers) {
             Some(group) => group.1.push(signed),
-            None if signers.fits(committee) && signers.len() >= committee.two_thirds() => {
+            None if signers.fits(thresholds) && signers.len() >= thresholds.two_thirds() => {
                 groups.push((signers, vec![signed]));
             }
             None => return Err(BAD),
         }
     }
-    Ok(groups.into_iter().map(|(signers, all)| (roster.voting_sum(signers), all)).collect())
+    Ok(groups.into_iter().map(|(signers, all)| (validator_set.voting_sum(signers), all)).collect())
 }

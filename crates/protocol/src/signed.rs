@@ -1,6 +1,6 @@
 //! Signed statements. Every signature covers the genesis hash and the statement's kind.
 
-use crate::{Digest, Entry, PublicKey, Roster, Signature, SigningKey, ValidatorIndex, keys};
+use crate::{Digest, Entry, PublicKey, Signature, SigningKey, ValidatorIndex, ValidatorSet, keys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -26,13 +26,13 @@ pub struct Signed<T> {
 }
 
 impl<T: ByValidator> Signed<T> {
-    pub fn new(roster: &Roster, identity: &SigningKey, body: T) -> Self {
-        Self { signature: identity.sign(&roster.message(T::KIND, &body)), body }
+    pub fn new(validator_set: &ValidatorSet, identity: &SigningKey, body: T) -> Self {
+        Self { signature: identity.sign(&validator_set.message(T::KIND, &body)), body }
     }
 
-    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
-        let member = roster.member(self.body.validator()).ok_or(BadSignature(T::KIND))?;
-        check(roster, &member.identity, &self.body, &self.signature)
+    pub fn check(&self, validator_set: &ValidatorSet) -> Result<(), BadSignature> {
+        let member = validator_set.member(self.body.validator()).ok_or(BadSignature(T::KIND))?;
+        check(validator_set, &member.identity, &self.body, &self.signature)
     }
 }
 
@@ -46,61 +46,73 @@ pub struct KeySigned<T> {
 }
 
 impl<T: Statement> KeySigned<T> {
-    pub fn new(roster: &Roster, key: &SigningKey, body: T) -> Self {
-        Self { signature: key.sign(&roster.message(T::KIND, &body)), key: key.public(), body }
+    pub fn new(validator_set: &ValidatorSet, key: &SigningKey, body: T) -> Self {
+        Self {
+            signature: key.sign(&validator_set.message(T::KIND, &body)),
+            key: key.public(),
+            body,
+        }
     }
 
-    pub fn check(&self, roster: &Roster) -> Result<(), BadSignature> {
-        check(roster, &self.key, &self.body, &self.signature)
+    pub fn check(&self, validator_set: &ValidatorSet) -> Result<(), BadSignature> {
+        check(validator_set, &self.key, &self.body, &self.signature)
     }
 }
 
 fn check<T: Statement>(
-    roster: &Roster,
+    validator_set: &ValidatorSet,
     key: &PublicKey,
     body: &T,
     signature: &Signature,
 ) -> Result<(), BadSignature> {
-    let subject = (roster.message(T::KIND, body), *key, *signature);
-    let verify = || sample(roster, &subject).is_some_and(|sample| keys::verify(&sample));
-    roster.remembering(&subject, verify).then_some(()).ok_or(BadSignature(T::KIND))
+    let subject = (validator_set.message(T::KIND, body), *key, *signature);
+    let verify = || sample(validator_set, &subject).is_some_and(|sample| keys::verify(&sample));
+    validator_set.remembering(&subject, verify).then_some(()).ok_or(BadSignature(T::KIND))
 }
 
-/// A signature as the roster remembers it.
+/// A signature as the validator set remembers it.
 type Subject = (Digest, PublicKey, Signature);
 
-fn sample(roster: &Roster, (message, key, signature): &Subject) -> Option<keys::Sample> {
-    Some((roster.parsed(key)?, *message, signature.parsed()?))
+fn sample(
+    validator_set: &ValidatorSet,
+    (message, key, signature): &Subject,
+) -> Option<keys::Sample> {
+    Some((validator_set.parsed(key)?, *message, signature.parsed()?))
 }
 
 impl<T: ByValidator> Signed<T> {
-    fn subject(&self, roster: &Roster) -> Option<Subject> {
-        let key = roster.member(self.body.validator())?.identity;
-        Some((roster.message(T::KIND, &self.body), key, self.signature))
+    fn subject(&self, validator_set: &ValidatorSet) -> Option<Subject> {
+        let key = validator_set.member(self.body.validator())?.identity;
+        Some((validator_set.message(T::KIND, &self.body), key, self.signature))
     }
 }
 
 impl Entry {
     /// Checks the validators' signatures in `entries` together, at under half the price, and
     /// remembers them if all are good. It decides nothing: each must still pass its own `check`.
-    pub fn check_ahead<'a>(roster: &Roster, entries: impl IntoIterator<Item = &'a Self>) {
+    pub fn check_ahead<'a>(
+        validator_set: &ValidatorSet,
+        entries: impl IntoIterator<Item = &'a Self>,
+    ) {
         let mut subjects = Vec::new();
         for entry in entries {
             match entry {
-                Self::Book(book) => subjects.extend(book.subject(roster)),
-                Self::Votes(votes) => subjects.extend(votes.subject(roster)),
+                Self::Book(book) => subjects.extend(book.subject(validator_set)),
+                Self::Votes(votes) => subjects.extend(votes.subject(validator_set)),
                 Self::Candidate(candidate) => {
-                    subjects.extend(candidate.backings.iter().filter_map(|b| b.subject(roster)));
+                    subjects
+                        .extend(candidate.backings.iter().filter_map(|b| b.subject(validator_set)));
                 }
                 _ => {}
             }
         }
-        subjects.retain(|subject| !roster.recalls(subject));
-        let samples: Option<Vec<_>> = subjects.iter().map(|one| sample(roster, one)).collect();
+        subjects.retain(|subject| !validator_set.recalls(subject));
+        let samples: Option<Vec<_>> =
+            subjects.iter().map(|one| sample(validator_set, one)).collect();
         if let Some(samples) = samples.filter(|samples| samples.len() > 1)
             && keys::verify_all(&samples, Digest::of("batch weights", &subjects))
         {
-            subjects.iter().for_each(|subject| roster.remember(subject));
+            subjects.iter().for_each(|subject| validator_set.remember(subject));
         }
     }
 }

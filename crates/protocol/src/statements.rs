@@ -38,7 +38,7 @@ pub struct Backing {
 
 /// A validator's verdicts in disputes. An invalid verdict on an undisputed block accuses it.
 ///
-/// One signature covers many, because every validator verifies every signature on the log.
+/// One signature covers many, because every validator verifies every signature on the relay chain.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Votes {
     pub validator: ValidatorIndex,
@@ -49,8 +49,8 @@ pub struct Votes {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Nonce {
     pub validator: ValidatorIndex,
-    /// It must be above that of the validator's last nonce on the log, so that nobody can replay
-    /// an old one over a fresh one.
+    /// It must be above that of the validator's last nonce on the relay chain, so that nobody can
+    /// replay an old one over a fresh one.
     pub number: u64,
     pub nonce: Digest,
 }

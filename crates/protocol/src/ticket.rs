@@ -1,12 +1,12 @@
 //! Tickets and approvals, made of hashes alone, because every validator verifies every one.
 //!
 //! Included blocks are numbered by a *serial*. For each serial a validator has two secrets, and
-//! commits to both in a *book* on the log before that block's beacon can be known (R5). The ticket
-//! secret, hashed with the beacon, gives its tranche: revealing it is the *claim*. Revealing the
-//! other is its *approval*, a one-time signature on "the block with this serial is valid".
+//! commits to both in a *book* on the relay chain before that block's beacon can be known (R5). The
+//! ticket secret, hashed with the beacon, gives its tranche: revealing it is the *claim*. Revealing
+//! the other is its *approval*, a one-time signature on "the block with this serial is valid".
 
 use crate::{
-    Beacon, BlockId, Digest, Level, Roster, TRANCHES, ValidatorIndex, ValidatorKeys,
+    Beacon, BlockId, Digest, Level, TRANCHES, ValidatorIndex, ValidatorKeys, ValidatorSet,
     digest::hex_bytes,
     merkle::{Tree, climb},
 };
@@ -84,18 +84,20 @@ pub struct Claim {
 
 impl Claim {
     /// Whether these are the secrets that `book` committed to.
-    pub fn opens(&self, roster: &Roster, book: &Book) -> bool {
+    pub fn opens(&self, validator_set: &ValidatorSet, book: &Book) -> bool {
         let owner = (self.validator, self.serial);
-        let leaf = hash(&roster.hash().0, Purpose::Leaf, owner, &[&self.secret.0, &self.lock.0]);
+        let leaf =
+            hash(&validator_set.hash().0, Purpose::Leaf, owner, &[&self.secret.0, &self.lock.0]);
         let page = book.pages[(self.serial % BOOK_TICKETS / PAGE_TICKETS) as usize];
         (book.validator, book.number) == (self.validator, Book::covering(self.serial))
             && climb(leaf, (self.serial % PAGE_TICKETS) as usize, &self.path) == Some(page)
     }
 
     /// Its tranche, given the block with this serial and the beacon of the height that included it.
-    pub fn tranche(&self, roster: &Roster, block: &BlockId, beacon: &Beacon) -> Level {
+    pub fn tranche(&self, validator_set: &ValidatorSet, block: &BlockId, beacon: &Beacon) -> Level {
         let parts: [&[u8]; 3] = [&self.secret.0, &beacon.signature.0, &block.0];
-        let lot = hash(&roster.hash().0, Purpose::Tranche, (self.validator, self.serial), &parts);
+        let lot =
+            hash(&validator_set.hash().0, Purpose::Tranche, (self.validator, self.serial), &parts);
         1 + (lot.number() % u64::from(TRANCHES)) as Level
     }
 }
@@ -110,24 +112,33 @@ pub struct Approval {
 
 impl Approval {
     /// The lock that it opens. It is genuine if that is the lock in its owner's claim.
-    pub fn lock(&self, roster: &Roster) -> Digest {
-        hash(&roster.hash().0, Purpose::Lock, (self.validator, self.serial), &[&self.secret.0])
+    pub fn lock(&self, validator_set: &ValidatorSet) -> Digest {
+        hash(
+            &validator_set.hash().0,
+            Purpose::Lock,
+            (self.validator, self.serial),
+            &[&self.secret.0],
+        )
     }
 }
 
 /// One validator's secrets for every serial. They derive from its seed, so no disk holds them.
 #[derive(Clone)]
 pub struct Tickets {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     validator: ValidatorIndex,
     key: [u8; 32],
 }
 
 impl Tickets {
-    pub fn new(roster: Arc<Roster>, keys: &ValidatorKeys, validator: ValidatorIndex) -> Self {
+    pub fn new(
+        validator_set: Arc<ValidatorSet>,
+        keys: &ValidatorKeys,
+        validator: ValidatorIndex,
+    ) -> Self {
         let root = keys.seed.derive("lattice-relay tickets");
-        let key = *blake3::keyed_hash(&root.0, &roster.hash().0).as_bytes();
-        Self { roster, validator, key }
+        let key = *blake3::keyed_hash(&root.0, &validator_set.hash().0).as_bytes();
+        Self { validator_set, validator, key }
     }
 
     pub fn book(&self, number: u64) -> Book {
@@ -143,12 +154,12 @@ impl Tickets {
             validator: self.validator,
             serial,
             secret: self.secret(Purpose::TicketSecret, serial),
-            lock: self.approval(serial).lock(&self.roster),
+            lock: self.approval(serial).lock(&self.validator_set),
             path: path.try_into().expect("pages are full trees"),
         }
     }
 
-    /// Sending this is signing. A validator does so only through its gate (R10).
+    /// Sending this is signing. A validator does so only through its signer (R10).
     pub fn approval(&self, serial: Serial) -> Approval {
         let secret = self.secret(Purpose::ApprovalSecret, serial);
         Approval { validator: self.validator, serial, secret }
@@ -162,9 +173,9 @@ impl Tickets {
     fn page(&self, first: Serial) -> Tree {
         let leaf = |serial| {
             let secret = self.secret(Purpose::TicketSecret, serial);
-            let lock = self.approval(serial).lock(&self.roster);
+            let lock = self.approval(serial).lock(&self.validator_set);
             let owner = (self.validator, serial);
-            hash(&self.roster.hash().0, Purpose::Leaf, owner, &[&secret.0, &lock.0])
+            hash(&self.validator_set.hash().0, Purpose::Leaf, owner, &[&secret.0, &lock.0])
         };
         Tree::new((first..first + PAGE_TICKETS).map(leaf).collect())
     }

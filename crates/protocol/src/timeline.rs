@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Times are log time, in milliseconds since 1970.
+/// Times are relay time, in milliseconds since 1970.
 #[derive(
     Clone,
     Debug,
@@ -21,7 +21,8 @@ use utoipa::ToSchema;
 pub struct Timeline {
     pub backers: [ValidatorIndex; 2],
     /// Signers of its saved certificate.
-    pub receipts: u16,
+    #[serde(rename = "receipts")]
+    pub availability_votes: u16,
     /// The relay height that included it.
     pub height: u64,
     pub included_ms: u64,

@@ -55,23 +55,25 @@ fn chance_of_forgery(faulty: usize, needs: &Needs) -> f64 {
 fn with_low_soundness_real_tickets_forge_as_often_as_the_formula_says() {
     let mut rng = ChaCha20Rng::seed_from_u64(1);
     let founded = deal(&mut rng, 90, Params::default(), Vec::new(), |_| Default::default());
-    let roster = Roster::new(founded.genesis).unwrap();
-    let (faulty, bits) = (roster.committee().faulty(), 1);
+    let validator_set = ValidatorSet::new(founded.genesis).unwrap();
+    let (faulty, bits) = (validator_set.thresholds().faulty(), 1);
     let needs = Needs::new(faulty, bits);
     let attackers = (0..).zip(&founded.validators[..faulty]);
-    let attackers: Vec<_> = attackers.map(|(v, k)| Tickets::new(roster.clone(), k, v)).collect();
+    let attackers: Vec<_> =
+        attackers.map(|(v, k)| Tickets::new(validator_set.clone(), k, v)).collect();
 
     let (serials, blocks_each) = (20, 2000);
     let mut forged = 0;
     for serial in 0..serials {
         let mut shares = BeaconShares::new(serial);
         for (v, keys) in (0..).zip(&founded.validators) {
-            shares.add(v, &BeaconShare::new(&roster, keys, serial).unwrap());
+            shares.add(v, &BeaconShare::new(&validator_set, keys, serial).unwrap());
         }
-        let beacon = shares.recover(&roster).unwrap();
+        let beacon = shares.recover(&validator_set).unwrap();
         let claims: Vec<_> = attackers.iter().map(|tickets| tickets.claim(serial)).collect();
         for block in (0..blocks_each).map(|salt: u64| BlockId(Digest::of("block", &salt).0)) {
-            let tranches = claims.iter().map(|claim| claim.tranche(&roster, &block, &beacon));
+            let tranches =
+                claims.iter().map(|claim| claim.tranche(&validator_set, &block, &beacon));
             forged += u32::from(needs.certified(tranches).is_some());
         }
     }

@@ -1,18 +1,22 @@
-//! Finality proofs, sealed with the engine's own finalizations.
+//! Finality proofs, certified with the engine's own finalizations.
 
 use lattice_protocol::{merkle::Tree, *};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use std::sync::Arc;
 
-fn network(seed: u64) -> (Arc<Roster>, Vec<ValidatorKeys>) {
+fn network(seed: u64) -> (Arc<ValidatorSet>, Vec<ValidatorKeys>) {
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
     let founded = deal(&mut rng, 7, Params::default(), Vec::new(), |_| Default::default());
-    (Roster::new(founded.genesis).unwrap(), founded.validators)
+    (ValidatorSet::new(founded.genesis).unwrap(), founded.validators)
 }
 
 /// The third of five rulings, in a relay header that only its child's finalization seals.
-fn proof(roster: &Roster, signers: &[ValidatorKeys], kind: RulingKind) -> Option<Proof> {
+fn proof(
+    validator_set: &ValidatorSet,
+    signers: &[ValidatorKeys],
+    kind: RulingKind,
+) -> Option<Proof> {
     let header = Header {
         chain: "toy".parse().unwrap(),
         number: 1,
@@ -37,69 +41,78 @@ fn proof(roster: &Roster, signers: &[ValidatorKeys], kind: RulingKind) -> Option
     };
     let child =
         RelayHeader { height: 9, view: 11, parent: ruled.digest(), rulings: Digest::ZERO, ..ruled };
-    let finalization = finalize_as(roster, signers, &child)?;
-    let seal = Seal { headers: vec![ruled, child], finalization };
+    let finalization = finalize_as(validator_set, signers, &child)?;
+    let finality_certificate = FinalityCertificate { headers: vec![ruled, child], finalization };
     Some(Proof {
         version: lattice_protocol::format::PROOF.version,
-        genesis: roster.hash(),
+        genesis: validator_set.hash(),
         ruling: ruling(2),
         header,
         index: 2,
         path: tree.path(2),
-        seal,
+        finality_certificate,
     })
 }
 
 #[test]
 fn a_quorum_proves_finality_and_other_rulings_do_not() {
-    let (roster, keys) = network(1);
-    let good = proof(&roster, &keys[..5], RulingKind::Final).unwrap();
+    let (validator_set, keys) = network(1);
+    let good = proof(&validator_set, &keys[..5], RulingKind::Final).unwrap();
     let json: Proof = serde_json::from_str(&serde_json::to_string(&good).unwrap()).unwrap();
-    assert_eq!(json.verify(&roster), Ok(good.header.id()));
+    assert_eq!(json.verify(&validator_set), Ok(good.header.id()));
     for kind in [RulingKind::Invalid, RulingKind::Upheld, RulingKind::Orphaned] {
-        let other = proof(&roster, &keys, kind).unwrap();
-        assert_eq!(other.verify(&roster), Err(ProofError::NotFinal(kind)));
-        assert_eq!(other.verify_ruling(&roster), Ok(other.ruling));
+        let other = proof(&validator_set, &keys, kind).unwrap();
+        assert_eq!(other.verify(&validator_set), Err(ProofError::NotFinal(kind)));
+        assert_eq!(other.verify_ruling(&validator_set), Ok(other.ruling));
     }
 }
 
 #[test]
 fn a_proof_with_any_byte_altered_is_rejected() {
-    let (roster, keys) = network(2);
-    let bytes = encode(&proof(&roster, &keys[..5], RulingKind::Final).unwrap());
+    let (validator_set, keys) = network(2);
+    let bytes = encode(&proof(&validator_set, &keys[..5], RulingKind::Final).unwrap());
     for place in 0..bytes.len() {
         let mut altered = bytes.clone();
         altered[place] ^= 1 << (place % 8);
-        let accepted = decode::<Proof>(&altered).is_ok_and(|p| p.verify_ruling(&roster).is_ok());
+        let accepted =
+            decode::<Proof>(&altered).is_ok_and(|p| p.verify_ruling(&validator_set).is_ok());
         assert!(!accepted, "byte {place} of {}", bytes.len());
     }
 }
 
 #[test]
 fn a_proof_with_a_part_cut_out_is_rejected() {
-    let (roster, keys) = network(3);
-    let good = proof(&roster, &keys, RulingKind::Final).unwrap();
+    let (validator_set, keys) = network(3);
+    let good = proof(&validator_set, &keys, RulingKind::Final).unwrap();
     let verdict = |cut: fn(&mut Proof)| {
         let mut altered = good.clone();
         cut(&mut altered);
-        altered.verify(&roster)
+        altered.verify(&validator_set)
     };
     assert_eq!(verdict(|p| p.path.truncate(2)), Err(ProofError::NotRuled));
-    assert_eq!(verdict(|p| p.seal.headers.truncate(1)), Err(ProofError::NotFinalized));
-    assert_eq!(verdict(|p| _ = p.seal.headers.remove(0)), Err(ProofError::NotRuled));
+    assert_eq!(
+        verdict(|p| p.finality_certificate.headers.truncate(1)),
+        Err(ProofError::NotFinalized)
+    );
+    assert_eq!(
+        verdict(|p| _ = p.finality_certificate.headers.remove(0)),
+        Err(ProofError::NotRuled)
+    );
     assert!(matches!(verdict(|p| p.version += 1), Err(ProofError::Version(_))));
-    assert_eq!(verdict(|p| p.seal.headers.clear()), Err(ProofError::BrokenChain));
+    assert_eq!(verdict(|p| p.finality_certificate.headers.clear()), Err(ProofError::BrokenChain));
 }
 
 #[test]
 fn a_proof_from_another_genesis_is_rejected_even_with_the_same_validators() {
-    let (roster, keys) = network(4);
-    let twin = Roster::new(Genesis { nonce: Digest::ZERO, ..roster.genesis().clone() }).unwrap();
+    let (validator_set, keys) = network(4);
+    let twin =
+        ValidatorSet::new(Genesis { nonce: Digest::ZERO, ..validator_set.genesis().clone() })
+            .unwrap();
     for (other, keys) in [(twin, keys), network(5)] {
         let mut foreign = proof(&other, &keys, RulingKind::Final).unwrap();
         assert!(foreign.verify(&other).is_ok());
-        assert_eq!(foreign.verify(&roster), Err(ProofError::OtherGenesis));
-        foreign.genesis = roster.hash();
-        assert_eq!(foreign.verify(&roster), Err(ProofError::NotFinalized));
+        assert_eq!(foreign.verify(&validator_set), Err(ProofError::OtherGenesis));
+        foreign.genesis = validator_set.hash();
+        assert_eq!(foreign.verify(&validator_set), Err(ProofError::NotFinalized));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p lattice-relay --example apply_cost
 
-use lattice_protocol::{Entry, Roster, encode};
+use lattice_protocol::{Entry, ValidatorSet, encode};
 use lattice_relay::{
     Pool,
     testing::{Net, chain},
@@ -22,13 +22,14 @@ fn fastest<T>(mut prepare: impl FnMut() -> T, mut work: impl FnMut(&T)) -> f64 {
 fn measure(net: &mut Net, name: &str, entries: &[Entry]) {
     let (state, time_ms) = (&net.state, net.state.time_ms() + 250);
     state.root();
-    // A new roster remembers no signature as good.
-    let roster = || Roster::new(net.roster.genesis().clone()).expect("the same genesis");
-    let apply = fastest(roster, |roster| {
-        black_box(state.apply(roster, time_ms, entries).expect("valid").state.root());
+    // A new validator set remembers no signature as good.
+    let validator_set =
+        || ValidatorSet::new(net.validator_set.genesis().clone()).expect("the same genesis");
+    let apply = fastest(validator_set, |validator_set| {
+        black_box(state.apply(validator_set, time_ms, entries).expect("valid").state.root());
     });
-    let lead = fastest(roster, |roster| {
-        let mut pool = Pool::new(roster.clone());
+    let lead = fastest(validator_set, |validator_set| {
+        let mut pool = Pool::new(validator_set.clone());
         let senders = net.everyone().cycle();
         senders.zip(entries).for_each(|(from, entry)| pool.add(state, from, entry.clone()));
         let built = pool.build(state, time_ms).1;

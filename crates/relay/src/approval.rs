@@ -4,11 +4,11 @@ use crate::{
     Pending, Rejection, State, draft::Draft, escalation::Step, event::about, pending::Checker,
 };
 use lattice_protocol::{
-    Approval, BadSignature, Beacon, Book, Claim, Level, Roster, Serial, ValidatorIndex,
+    Approval, BadSignature, Beacon, Book, Claim, Level, Serial, ValidatorIndex, ValidatorSet,
 };
 
 impl State {
-    /// The heights that included a pending block, and whose beacon is not on the log.
+    /// The heights that included a pending block, and whose beacon is not on the relay chain.
     pub fn awaited_beacons(&self) -> Vec<u64> {
         let undrawn = self.pending().filter(|block| block.beacon.is_none());
         let mut heights: Vec<_> = undrawn.map(|block| block.height).collect();
@@ -45,17 +45,17 @@ impl State {
     /// The claim's place among the checkers, its tranche, and the book that it must open.
     pub(crate) fn vet_claim(
         &self,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         claim: &Claim,
     ) -> Result<(usize, Level, &Book), Rejection> {
         let (block, book) = self.ticket_for(claim.validator, claim.serial)?;
         let place = block.place(claim.validator).err().ok_or(Rejection::Duplicate)?;
         let beacon = block.beacon.as_ref().ok_or(Rejection::Awaits("the beacon"))?;
-        let tranche = claim.tranche(roster, &block.id, beacon);
+        let tranche = claim.tranche(validator_set, &block.id, beacon);
         if tranche > block.level.max(block.reserve) {
             return Err(Rejection::Awaits("its tranche to open"));
         }
-        if tranche > block.level && !self.wants_reserves(roster, block) {
+        if tranche > block.level && !self.wants_reserves(validator_set, block) {
             return Err(Rejection::Obsolete);
         }
         Ok((place, tranche, book))
@@ -71,10 +71,14 @@ impl State {
 
     /// R6: the level of the block's certificate. Approvals by the disabled do not count, even those
     /// from before.
-    pub(crate) fn certificate(&self, roster: &Roster, block: &Pending) -> Option<Level> {
+    pub(crate) fn certificate(
+        &self,
+        validator_set: &ValidatorSet,
+        block: &Pending,
+    ) -> Option<Level> {
         let counts = |c: &&Checker| c.approval.is_some() && !self.is_disabled(c.claim.validator);
         let tranches = block.checkers.iter().filter(counts).map(|checker| checker.tranche);
-        roster.needs().certified(tranches)
+        validator_set.needs().certified(tranches)
     }
 }
 
@@ -85,7 +89,7 @@ impl Draft<'_> {
             return Err(Rejection::Awaits("its height"));
         }
         self.state.vet_beacon(beacon)?;
-        beacon.check(self.roster)?;
+        beacon.check(self.validator_set)?;
         self.state.groups.observe(beacon);
         let (now, time_ms) = (self.state.now, self.state.time_ms);
         for serial in self.state.serials(|block| block.height == beacon.height) {
@@ -99,8 +103,8 @@ impl Draft<'_> {
     }
 
     pub fn claim(&mut self, claim: &Claim) -> Result<(), Rejection> {
-        let (place, tranche, book) = self.state.vet_claim(self.roster, claim)?;
-        if !claim.opens(self.roster, book) {
+        let (place, tranche, book) = self.state.vet_claim(self.validator_set, claim)?;
+        if !claim.opens(self.validator_set, book) {
             return Err(BadSignature("claim").into());
         }
         let (claim, claimed_at) = (claim.clone(), self.state.now);
@@ -118,7 +122,7 @@ impl Draft<'_> {
 
     pub fn approve(&mut self, approval: &Approval) -> Result<(), Rejection> {
         let (place, checker) = self.state.vet_approval(approval)?;
-        if approval.lock(self.roster) != checker.claim.lock {
+        if approval.lock(self.validator_set) != checker.claim.lock {
             return Err(BadSignature("approval").into());
         }
         let (in_time, claimed_at) = (!checker.quiet, checker.claimed_at);
@@ -140,10 +144,10 @@ impl Draft<'_> {
     /// Approves every block that has a certificate.
     pub fn certify(&mut self) {
         let state = &self.state;
-        let certified = |block: &Pending| state.certificate(self.roster, block).is_some();
+        let certified = |block: &Pending| state.certificate(self.validator_set, block).is_some();
         for serial in state.serials(|block| block.is_being_checked() && certified(block)) {
-            self.state.measure_turnout(self.roster, serial);
-            self.state.note_the_quiet(self.roster, serial);
+            self.state.measure_turnout(self.validator_set, serial);
+            self.state.note_the_quiet(self.validator_set, serial);
             self.mark_approved(serial);
         }
     }

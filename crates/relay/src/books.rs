@@ -7,7 +7,7 @@ use crate::{
     state::known,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BOOK_TICKETS, Book, Roster, Serial, Signed, ValidatorIndex};
+use lattice_protocol::{BOOK_TICKETS, Book, Serial, Signed, ValidatorIndex, ValidatorSet};
 use std::collections::BTreeMap;
 
 /// How many books beyond the one in use are accepted.
@@ -40,8 +40,8 @@ impl Commit for Books {
 }
 
 impl Books {
-    pub fn new(roster: &Roster) -> Self {
-        Self { validators: roster.committee().size() as u64, editions: BTreeMap::new() }
+    pub fn new(validator_set: &ValidatorSet) -> Self {
+        Self { validators: validator_set.thresholds().size() as u64, editions: BTreeMap::new() }
     }
 
     fn filed(&self, validator: ValidatorIndex, number: u64) -> Option<&Shared<Filed>> {
@@ -74,8 +74,12 @@ impl State {
         (current..=last).filter(|&number| self.books.filed(validator, number).is_none()).collect()
     }
 
-    pub(crate) fn vet_book(&self, roster: &Roster, book: &Book) -> Result<(), Rejection> {
-        known(roster, book.validator)?;
+    pub(crate) fn vet_book(
+        &self,
+        validator_set: &ValidatorSet,
+        book: &Book,
+    ) -> Result<(), Rejection> {
+        known(validator_set, book.validator)?;
         let current = Book::covering(self.next_serial);
         if self.books.filed(book.validator, book.number).is_some() {
             Err(Rejection::Duplicate)
@@ -99,8 +103,8 @@ impl State {
 
 impl Draft<'_> {
     pub fn book(&mut self, book: &Signed<Book>) -> Result<(), Rejection> {
-        self.state.vet_book(self.roster, &book.body)?;
-        book.check(self.roster)?;
+        self.state.vet_book(self.validator_set, &book.body)?;
+        book.check(self.validator_set)?;
         let filed = Filed { book: book.clone(), first_serial: self.state.next_serial };
         let edition = self.state.books.editions.entry(book.body.number).or_default();
         edition.edit().insert(book.body.validator, Shared::new(filed));

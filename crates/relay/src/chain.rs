@@ -1,4 +1,4 @@
-//! What the log knows of one chain.
+//! What the relay chain knows of one chain.
 
 use crate::{
     Registered, Upload,
@@ -19,9 +19,9 @@ pub struct Chain {
     pub producers: Vec<PublicKey>,
     pub interval_ms: u32,
     pub burst: u32,
-    /// What the owner's next order must carry.
+    /// What the owner's next chain update must carry.
     pub sequence: u64,
-    /// What the registrar's next order must carry.
+    /// What the registrar's next chain update must carry.
     pub registrar_sequence: u64,
     /// The most that new rules may give a block.
     pub limits: Limits,
@@ -29,8 +29,8 @@ pub struct Chain {
     /// While it is suspended, the last block that may still be included.
     pub(crate) suspended_after: Option<u64>,
     pub(crate) upload: Option<Shared<Upload>>,
-    /// Its orders are paid for at this log time.
-    pub(crate) orders_paid_ms: u64,
+    /// Its chain updates are paid for at this relay time.
+    pub(crate) chain_updates_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
@@ -39,7 +39,7 @@ pub struct Chain {
     pub(crate) upgrades: Vec<(u64, Arc<Registered>)>,
     /// Its pending blocks, lowest first.
     pub(crate) serials: Vec<Serial>,
-    /// The token bucket is full at this log time.
+    /// The token bucket is full at this relay time.
     pub(crate) full_ms: u64,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
@@ -60,7 +60,7 @@ impl Chain {
             module_quota: registration.module_quota,
             suspended_after: None,
             upload: None,
-            orders_paid_ms: 0,
+            chain_updates_paid_ms: 0,
             included: registration.origin(),
             finalized: registration.origin(),
             rules,
@@ -94,7 +94,7 @@ impl Chain {
         self.suspects.contains(producer)
     }
 
-    /// The log time from which the token bucket allows another block.
+    /// The relay time from which the token bucket allows another block.
     pub fn next_token_ms(&self) -> u64 {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
@@ -130,7 +130,7 @@ impl Commit for Chain {
             module_quota,
             suspended_after,
             upload,
-            orders_paid_ms,
+            chain_updates_paid_ms,
             included,
             finalized,
             rules,
@@ -143,7 +143,10 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, invalid, suspects));
-        write(out, &(registrar_sequence, limits, module_quota, suspended_after, orders_paid_ms));
+        write(
+            out,
+            &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
+        );
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }

@@ -9,8 +9,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, MAX_VOTES, Roster, RulingKind, Serial, Signed, Signers, ValidatorIndex,
-    Verdict, Votes,
+    BlockId, ChainName, MAX_VOTES, RulingKind, Serial, Signed, Signers, ValidatorIndex,
+    ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +70,12 @@ impl State {
 
     /// Votes are ready if any of their verdicts is. The others are skipped, and the same entry may
     /// come again when their turn has come.
-    pub(crate) fn vet_votes(&self, roster: &Roster, votes: &Votes) -> Result<(), Rejection> {
-        known(roster, votes.validator)?;
+    pub(crate) fn vet_votes(
+        &self,
+        validator_set: &ValidatorSet,
+        votes: &Votes,
+    ) -> Result<(), Rejection> {
+        known(validator_set, votes.validator)?;
         if votes.verdicts.len() > MAX_VOTES {
             return Err(Rejection::OutOfRange("the number of verdicts"));
         }
@@ -127,8 +131,8 @@ impl State {
 
 impl Draft<'_> {
     pub fn vote(&mut self, votes: &Signed<Votes>) -> Result<(), Rejection> {
-        self.state.vet_votes(self.roster, &votes.body)?;
-        votes.check(self.roster)?;
+        self.state.vet_votes(self.validator_set, &votes.body)?;
+        votes.check(self.validator_set)?;
         let (voter, opened_ms) = (votes.body.validator, self.state.time_ms);
         let mut accuses = false;
         for &(serial, verdict) in &votes.body.verdicts {
@@ -164,7 +168,7 @@ impl Draft<'_> {
             dispute.is_some_and(|dispute| {
                 let side =
                     if verdict == Verdict::Valid { &dispute.valid } else { &dispute.invalid };
-                side.len() >= self.roster.committee().two_thirds()
+                side.len() >= self.validator_set.thresholds().two_thirds()
             })
         };
         let counts = |vote: &&(_, _)| self.state.vet_verdict(votes.validator, **vote).is_ok();
@@ -173,7 +177,7 @@ impl Draft<'_> {
 
     /// R7. Ancestors have lower serials, so their outcomes come first and can make others moot.
     pub fn end_disputes(&mut self) {
-        let two_thirds = self.roster.committee().two_thirds();
+        let two_thirds = self.validator_set.thresholds().two_thirds();
         let outcome = |block: &Pending| match block.dispute.as_ref()? {
             Dispute { outcome: Some(_), .. } => None,
             dispute if dispute.invalid.len() >= two_thirds => Some(Verdict::Invalid),

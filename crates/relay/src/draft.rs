@@ -2,7 +2,7 @@
 
 use crate::{Event, Rejection, Ruled, State};
 use lattice_protocol::{
-    Digest, Entry, Nonce, Roster, SavedCertificate, Signed, Signers, merkle::Tree,
+    Digest, Entry, Nonce, SavedCertificate, Signed, Signers, ValidatorSet, merkle::Tree,
 };
 
 /// The most bytes that a relay block's entries may have.
@@ -30,7 +30,7 @@ impl State {
     /// The next height. It checks every signature, and one entry that is not ready rejects all.
     pub fn apply(
         &self,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         time_ms: u64,
         entries: &[Entry],
     ) -> Result<Applied, Rejection> {
@@ -45,9 +45,9 @@ impl State {
         if saved.len() > MAX_CANDIDATES {
             return Err(Rejection::BlockFull);
         }
-        SavedCertificate::check_sum(roster, &saved)?;
-        Entry::check_ahead(roster, entries);
-        let mut draft = Draft { saved_is_proven: true, ..Draft::new(roster, self, time_ms) };
+        SavedCertificate::check_sum(validator_set, &saved)?;
+        Entry::check_ahead(validator_set, entries);
+        let mut draft = Draft { saved_is_proven: true, ..Draft::new(validator_set, self, time_ms) };
         entries.iter().try_for_each(|entry| draft.push(entry))?;
         Ok(draft.finish())
     }
@@ -55,32 +55,33 @@ impl State {
 
 /// A relay block under way. Leaders and voters take the same path, so they cannot disagree.
 pub(crate) struct Draft<'a> {
-    pub roster: &'a Roster,
+    pub validator_set: &'a ValidatorSet,
     pub state: State,
     pub events: Vec<Event>,
     pub ruled: Vec<Ruled>,
     /// A voter checks the sum of a block's saved certificates. A leader, who may leave any of them
     /// out, checks each, and then every sum of them holds.
     pub saved_is_proven: bool,
-    pub orders: crate::orders::Used,
+    pub chain_updates: crate::chain_updates::Used,
     bytes: usize,
     first_serial: u64,
     nonced: Signers,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(roster: &'a Roster, parent: &State, time_ms: u64) -> Self {
+    pub fn new(validator_set: &'a ValidatorSet, parent: &State, time_ms: u64) -> Self {
         let mut state = parent.clone();
         state.time_ms = time_ms.max(parent.time_ms);
-        state.now = parent.now.next(state.time_ms - parent.time_ms, roster.params().pace_ms);
-        state.groups.advance(roster, state.now.height);
+        state.now =
+            parent.now.next(state.time_ms - parent.time_ms, validator_set.params().block_time_ms);
+        state.groups.advance(validator_set, state.now.height);
         Self {
-            roster,
+            validator_set,
             state,
             events: Vec::new(),
             ruled: Vec::new(),
             saved_is_proven: false,
-            orders: Default::default(),
+            chain_updates: Default::default(),
             bytes: size_of::<u32>(),
             first_serial: parent.next_serial,
             nonced: Signers::default(),
@@ -96,7 +97,7 @@ impl<'a> Draft<'a> {
             return Err(Rejection::BlockFull);
         }
         match entry {
-            Entry::Order(order) => self.order(order),
+            Entry::ChainUpdate(chain_update) => self.chain_update(chain_update),
             Entry::Book(book) => self.book(book),
             Entry::Beacon(beacon) => self.draw(beacon),
             Entry::Votes(votes) => self.vote(votes),
@@ -122,11 +123,11 @@ impl<'a> Draft<'a> {
 
     fn nonce(&mut self, signed: &Signed<Nonce>) -> Result<(), Rejection> {
         let Nonce { validator, nonce, .. } = signed.body;
-        self.state.vet_nonce(self.roster, &signed.body)?;
+        self.state.vet_nonce(self.validator_set, &signed.body)?;
         if self.nonced.contains(validator) {
             return Err(Rejection::Awaits("the next relay block"));
         }
-        signed.check(self.roster)?;
+        signed.check(self.validator_set)?;
         self.nonced.insert(validator);
         self.state.nonces.edit().insert(validator, signed.body.clone());
         self.events.push(Event::Nonce { validator, nonce });

@@ -27,8 +27,9 @@ pub enum Event {
         chain: ChainName,
         suspended: bool,
     },
-    /// An owner's order was paid for, and changed nothing, because its module was refused.
-    OrderFailed {
+    /// An owner's chain update was paid for, and changed nothing, because its module was refused.
+    #[serde(rename = "order_failed")]
+    ChainUpdateFailed {
         chain: ChainName,
         reason: String,
     },
@@ -92,7 +93,7 @@ pub enum Event {
     Disabled {
         validator: ValidatorIndex,
     },
-    /// A fenced validator's nonce is on the log (R12).
+    /// A fenced validator's nonce is on the relay chain (R12).
     Nonce {
         validator: ValidatorIndex,
         nonce: Digest,

@@ -2,7 +2,7 @@
 
 use crate::State;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Beacon, ChainName, Digest, Roster, ValidatorIndex};
+use lattice_protocol::{Beacon, ChainName, Digest, ValidatorIndex, ValidatorSet};
 
 pub const GROUP_SIZE: usize = 10;
 
@@ -11,22 +11,22 @@ pub(crate) struct Groups {
     period: u64,
     seed: Digest,
     last_seed: Digest,
-    /// The height and the randomness of the newest beacon on the log.
+    /// The height and the randomness of the newest beacon on the relay chain.
     newest: (u64, Digest),
 }
 
 impl Groups {
-    pub fn new(roster: &Roster) -> Self {
-        let seed = Digest::of("groups", &(roster.hash(), 0u64));
-        Self { period: 0, seed, last_seed: roster.hash(), newest: (0, roster.hash()) }
+    pub fn new(validator_set: &ValidatorSet) -> Self {
+        let seed = Digest::of("groups", &(validator_set.hash(), 0u64));
+        Self { period: 0, seed, last_seed: validator_set.hash(), newest: (0, validator_set.hash()) }
     }
 
     pub fn observe(&mut self, beacon: &Beacon) {
         self.newest = self.newest.max((beacon.height, beacon.seed()));
     }
 
-    pub fn advance(&mut self, roster: &Roster, height: u64) {
-        let period = height / roster.params().period_heights;
+    pub fn advance(&mut self, validator_set: &ValidatorSet, height: u64) {
+        let period = height / validator_set.params().period_heights;
         if period != self.period {
             // With the period mixed in, groups change even if a bad one stopped all inclusions.
             let seed = Digest::of("groups", &(self.newest.1, period));
@@ -41,26 +41,41 @@ impl State {
     }
 
     /// This period's group, without the disabled.
-    pub fn backers(&self, roster: &Roster, chain: &ChainName) -> Vec<ValidatorIndex> {
-        self.group(roster, &self.groups.seed, chain)
+    pub fn backers(&self, validator_set: &ValidatorSet, chain: &ChainName) -> Vec<ValidatorIndex> {
+        self.group(validator_set, &self.groups.seed, chain)
     }
 
     /// Those who may still back because they were in the last period's group. With a third of the
     /// validators silent, one group in 3,000 has no two that answer; then ask these.
-    pub fn spare_backers(&self, roster: &Roster, chain: &ChainName) -> Vec<ValidatorIndex> {
-        let current = self.backers(roster, chain);
-        let mut spare = self.group(roster, &self.groups.last_seed, chain);
+    pub fn spare_backers(
+        &self,
+        validator_set: &ValidatorSet,
+        chain: &ChainName,
+    ) -> Vec<ValidatorIndex> {
+        let current = self.backers(validator_set, chain);
+        let mut spare = self.group(validator_set, &self.groups.last_seed, chain);
         spare.retain(|validator| !current.contains(validator));
         spare
     }
 
-    pub fn may_back(&self, roster: &Roster, chain: &ChainName, validator: ValidatorIndex) -> bool {
+    pub fn may_back(
+        &self,
+        validator_set: &ValidatorSet,
+        chain: &ChainName,
+        validator: ValidatorIndex,
+    ) -> bool {
         let seeds = [&self.groups.seed, &self.groups.last_seed];
-        seeds.iter().any(|seed| self.group(roster, seed, chain).contains(&validator))
+        seeds.iter().any(|seed| self.group(validator_set, seed, chain).contains(&validator))
     }
 
-    fn group(&self, roster: &Roster, seed: &Digest, chain: &ChainName) -> Vec<ValidatorIndex> {
-        let mut group = roster.committee().draw(&Digest::of("group", &(seed, chain)), GROUP_SIZE);
+    fn group(
+        &self,
+        validator_set: &ValidatorSet,
+        seed: &Digest,
+        chain: &ChainName,
+    ) -> Vec<ValidatorIndex> {
+        let mut group =
+            validator_set.thresholds().draw(&Digest::of("group", &(seed, chain)), GROUP_SIZE);
         group.retain(|&validator| !self.is_disabled(validator));
         group
     }

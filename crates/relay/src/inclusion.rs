@@ -1,9 +1,9 @@
-//! R4: the log checks everything about a block that running its rules cannot.
+//! R4: the relay chain checks everything about a block that running its rules cannot.
 
 use crate::{
     Chain, Pending, Refusal, Rejection, State, draft::Draft, event::about, shared::Shared,
 };
-use lattice_protocol::{BlockId, Candidate, Roster, SignedHeader, WINDOW};
+use lattice_protocol::{BlockId, Candidate, SignedHeader, ValidatorSet, WINDOW};
 
 /// Under a backlog each chain may still have this many blocks waiting for approval.
 const BACKLOG_SHARE: usize = 2;
@@ -57,7 +57,7 @@ impl State {
     /// What can never pass comes first, so that such a candidate is not kept waiting.
     pub(crate) fn vet_candidate(
         &self,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         Candidate { header, backings, saved }: &Candidate,
     ) -> Result<BlockId, Rejection> {
         let (chain, id) = (&header.body.chain, header.body.id());
@@ -66,7 +66,7 @@ impl State {
             return Err(Rejection::Duplicate);
         }
         vet_header(chain, header, id)?;
-        if !saved.signers.fits(roster.committee()) {
+        if !saved.signers.fits(validator_set.thresholds()) {
             return Err(Rejection::OutOfRange("a signer of the saved certificate"));
         }
         if saved.period > self.period() {
@@ -76,7 +76,7 @@ impl State {
             return Err(Rejection::SavedTooLongAgo);
         }
         let [first, second] = backings.each_ref().map(|backing| &backing.body);
-        let stands = |v| self.may_back(roster, &chain.name, v);
+        let stands = |v| self.may_back(validator_set, &chain.name, v);
         if first.validator == second.validator
             || ![first, second].iter().all(|one| one.block == id && stands(one.validator))
         {
@@ -87,7 +87,7 @@ impl State {
         }
         self.vet_load(chain, header.body.number)?;
         // A quorum holds `faulty + 1` honest validators, whose approvals always suffice (R6).
-        if self.books.count(self.next_serial) < roster.committee().quorum() {
+        if self.books.count(self.next_serial) < validator_set.thresholds().quorum() {
             return Err(Rejection::Awaits("a quorum of books"));
         }
         if chain.next_token_ms() > self.time_ms {
@@ -135,11 +135,11 @@ fn vet_header(chain: &Chain, signed: &SignedHeader, id: BlockId) -> Result<(), R
 
 impl Draft<'_> {
     pub fn include(&mut self, candidate: &Candidate) -> Result<(), Rejection> {
-        let id = self.state.vet_candidate(self.roster, candidate)?;
-        candidate.header.check(self.roster)?;
-        candidate.backings.iter().try_for_each(|backing| backing.check(self.roster))?;
+        let id = self.state.vet_candidate(self.validator_set, candidate)?;
+        candidate.header.check(self.validator_set)?;
+        candidate.backings.iter().try_for_each(|backing| backing.check(self.validator_set))?;
         if !self.saved_is_proven {
-            candidate.saved.check(self.roster, &id)?;
+            candidate.saved.check(self.validator_set, &id)?;
         }
 
         let state = &mut self.state;

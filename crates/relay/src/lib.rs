@@ -1,4 +1,4 @@
-//! The relay log's state machine, and the pool from which a leader fills a relay block.
+//! The relay chain's state machine, and the pool from which a leader fills a relay block.
 //!
 //! Nothing here does I/O or reads a clock: a [`State`] and a relay block give the next state.
 //! `docs/protocol.md` states the rules (R1 to R12) that the comments cite. Each stage has a module,
@@ -6,7 +6,7 @@
 //!
 //! | stage | module |
 //! |---|---|
-//! | chains, their limits, their modules and their orders | `chain`, `allowance`, `modules`, `orders` |
+//! | chains, their limits, their modules and their chain updates | `chain`, `allowance`, `modules`, `chain_updates` |
 //! | commitments to tickets | `books` |
 //! | who may back a block | `groups` |
 //! | inclusion (R4) | `inclusion` |
@@ -20,6 +20,7 @@ mod approval;
 mod ballots;
 mod books;
 mod chain;
+mod chain_updates;
 mod clock;
 mod disputes;
 mod draft;
@@ -32,7 +33,6 @@ mod groups;
 mod inclusion;
 mod modules;
 mod offence;
-mod orders;
 mod pending;
 mod pool;
 mod rejection;
@@ -45,6 +45,7 @@ mod turnout;
 
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
+pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};
 pub use draft::{Applied, MAX_BLOCK_BYTES, MAX_CANDIDATES};
 pub use escalation::Tuning;
@@ -52,7 +53,6 @@ pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
 pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError};
-pub use orders::{MAX_CHAINS, MAX_ORDER_BYTES};
 pub use pending::Pending;
 pub use pool::Pool;
 pub use rejection::{Refusal, Rejection, Standing};

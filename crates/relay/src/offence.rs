@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    Approval, Backing, BadSignature, BlockId, Book, Claim, Proof, ProofError, Roster, RulingKind,
-    Serial, Signed, ValidatorIndex, Verdict, Votes,
+    Approval, Backing, BadSignature, BlockId, Book, Claim, Proof, ProofError, RulingKind, Serial,
+    Signed, ValidatorIndex, ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,36 +53,40 @@ pub enum OffenceError {
 
 impl Offence {
     /// Checks it against the genesis alone. `proof` is of the block's invalid or upheld ruling.
-    pub fn verify(&self, roster: &Roster, proof: &Proof) -> Result<(), OffenceError> {
-        let ruling = proof.verify_ruling(roster)?;
+    pub fn verify(&self, validator_set: &ValidatorSet, proof: &Proof) -> Result<(), OffenceError> {
+        let ruling = proof.verify_ruling(validator_set)?;
         if (ruling.block, ruling.serial) != (self.block, self.serial) {
             return Err(OffenceError::OtherRuling);
         }
         match ruling.kind {
-            RulingKind::Invalid => self.shows(roster, Verdict::Valid),
+            RulingKind::Invalid => self.shows(validator_set, Verdict::Valid),
             // A final block is valid too, and an archive may keep only a block's last proof.
-            RulingKind::Upheld | RulingKind::Final => self.shows(roster, Verdict::Invalid),
+            RulingKind::Upheld | RulingKind::Final => self.shows(validator_set, Verdict::Invalid),
             RulingKind::Orphaned => Err(OffenceError::OtherRuling),
         }
     }
 
     /// Checks only that the validator gave this verdict on the block.
-    pub fn shows(&self, roster: &Roster, verdict: Verdict) -> Result<(), OffenceError> {
+    pub fn shows(
+        &self,
+        validator_set: &ValidatorSet,
+        verdict: Verdict,
+    ) -> Result<(), OffenceError> {
         let (signer, said) = match &self.evidence {
             Evidence::Backing(backing) => {
-                backing.check(roster)?;
+                backing.check(validator_set)?;
                 let backed = backing.body.block == self.block;
                 (backing.body.validator, backed && verdict == Verdict::Valid)
             }
             Evidence::Votes(votes) => {
-                votes.check(roster)?;
+                votes.check(validator_set)?;
                 (votes.body.validator, votes.body.verdicts.contains(&(self.serial, verdict)))
             }
             Evidence::Approval { book, claim, approval } => {
-                book.check(roster)?;
-                let approved = claim.opens(roster, &book.body)
+                book.check(validator_set)?;
+                let approved = claim.opens(validator_set, &book.body)
                     && claim.serial == self.serial
-                    && approval.lock(roster) == claim.lock
+                    && approval.lock(validator_set) == claim.lock
                     && (approval.validator, approval.serial) == (claim.validator, claim.serial);
                 (claim.validator, approved && verdict == Verdict::Valid)
             }
@@ -92,7 +96,7 @@ impl Offence {
 }
 
 impl State {
-    /// Everything on the log that was signed against this outcome.
+    /// Everything on the relay chain that was signed against this outcome.
     fn losers(&self, block: &Pending, outcome: Verdict) -> Vec<(ValidatorIndex, Evidence)> {
         let Some(dispute) = &block.dispute else { return Vec::new() };
         let (mut losers, serial) = (Vec::new(), block.serial);

@@ -10,7 +10,7 @@ use lattice_protocol::{
 /// Two malicious backers could name any cost, and make every timer wait for it.
 const MAX_COST_MS: u32 = 4000;
 
-/// A validator whose claim is on the log.
+/// A validator whose claim is on the relay chain.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checker {
     /// Whole, as evidence for R9.
@@ -130,7 +130,7 @@ impl Pending {
         let dispute = self.dispute.as_ref();
         Timeline {
             backers: self.backers,
-            receipts: self.holders.len() as u16,
+            availability_votes: self.holders.len() as u16,
             height: self.height,
             included_ms: self.included_ms,
             drawn_ms: self.drawn_ms,

@@ -5,7 +5,7 @@
 
 use crate::{Applied, MAX_CANDIDATES, MAX_CHAINS, Rejection, Standing, State, draft::Draft};
 use lattice_protocol::{
-    Candidate, Digest, Entry, Roster, SavedCertificate, SignedOrder, ValidatorIndex,
+    Candidate, Digest, Entry, SavedCertificate, SignedChainUpdate, ValidatorIndex, ValidatorSet,
 };
 use std::{
     cmp::Reverse,
@@ -20,9 +20,9 @@ use std::{
 const KEEP_HEIGHTS: u64 = 64;
 
 /// A sender that was caught with a forgery is not heard, on that kind, for this many heights.
-const SHUN_HEIGHTS: u64 = 256;
+const BAN_HEIGHTS: u64 = 256;
 
-/// In the order in which they go into a block: each may rest on those before it. Orders come
+/// In the order in which they go into a block: each may rest on those before it. Chain updates come
 /// last, so that they get only the room that nothing else needs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -33,10 +33,10 @@ enum Kind {
     Claim,
     Approval,
     Candidate,
-    Order,
+    ChainUpdate,
 }
 
-const KINDS: usize = Kind::Order as usize + 1;
+const KINDS: usize = Kind::ChainUpdate as usize + 1;
 
 impl Kind {
     /// How many entries one sender may have waiting.
@@ -45,7 +45,7 @@ impl Kind {
             Self::Nonce => 1,
             Self::Book => 4,
             // One for each owner and one for the registrar, so owners cannot fill it.
-            Self::Order => 2 * MAX_CHAINS,
+            Self::ChainUpdate => 2 * MAX_CHAINS,
             Self::Beacon | Self::Votes | Self::Candidate => 64,
             Self::Claim | Self::Approval => 256,
         }
@@ -60,7 +60,9 @@ fn classify(entry: &Entry) -> (Kind, Key) {
     match entry {
         Entry::Nonce(_) => (Kind::Nonce, (0, 0)),
         Entry::Beacon(beacon) => (Kind::Beacon, (beacon.height, 0)),
-        Entry::Order(order) => (Kind::Order, (order.body.place().number(), 0)),
+        Entry::ChainUpdate(chain_update) => {
+            (Kind::ChainUpdate, (chain_update.body.place().number(), 0))
+        }
         Entry::Book(book) => (Kind::Book, (book.body.number, book.body.validator.into())),
         Entry::Votes(votes) => (Kind::Votes, mark(&votes.signature)),
         Entry::Claim(claim) => (Kind::Claim, (claim.serial, claim.validator.into())),
@@ -96,18 +98,18 @@ fn surplus_candidate(room: &BTreeMap<Key, Waiting>) -> Option<Key> {
 /// Clones are cheap, so a block can be built on a worker.
 #[derive(Clone)]
 pub struct Pool {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     rooms: [BTreeMap<ValidatorIndex, Room>; KINDS],
-    /// For each sender and kind, the height until which it is shunned. Clones share it, which is
+    /// For each sender and kind, the height until which it is banned. Clones share it, which is
     /// how the pool learns what a build on a worker found.
-    shunned: Arc<[[AtomicU64; KINDS]]>,
+    banned: Arc<[[AtomicU64; KINDS]]>,
     dropped: u64,
 }
 
 impl Pool {
-    pub fn new(roster: Arc<Roster>) -> Self {
-        let shunned = roster.committee().indices().map(|_| Default::default()).collect();
-        Self { roster, rooms: Default::default(), shunned, dropped: 0 }
+    pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
+        let banned = validator_set.thresholds().indices().map(|_| Default::default()).collect();
+        Self { validator_set, rooms: Default::default(), banned, dropped: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -118,7 +120,7 @@ impl Pool {
         self.len() == 0
     }
 
-    /// How many entries were dropped for lack of room, or because their sender was shunned.
+    /// How many entries were dropped for lack of room, or because their sender was banned.
     pub fn dropped(&self) -> u64 {
         self.dropped
     }
@@ -128,15 +130,15 @@ impl Pool {
         let (kind, key) = classify(&entry);
         let room = self.rooms[kind as usize].get(&from);
         let full = room.is_some_and(|room| room.len() >= kind.room() && !room.contains_key(&key));
-        if full && kind != Kind::Candidate || self.is_shunned(state, from, kind as usize) {
+        if full && kind != Kind::Candidate || self.is_banned(state, from, kind as usize) {
             self.dropped += 1;
             return;
         }
-        if matches!(state.standing(&self.roster, &entry), Standing::Spent(_)) {
+        if matches!(state.standing(&self.validator_set, &entry), Standing::Spent(_)) {
             return;
         }
-        if let Entry::Order(order) = &entry
-            && !self.takes_order(state, from, key, order)
+        if let Entry::ChainUpdate(chain_update) = &entry
+            && !self.takes_chain_update(state, from, key, chain_update)
         {
             return;
         }
@@ -149,20 +151,21 @@ impl Pool {
         }
     }
 
-    /// Orders are large, so they are verified on the way in, and all senders share one for each place.
-    fn takes_order(
+    /// Chain updates are large, so they are verified on the way in, and all senders share one for
+    /// each place.
+    fn takes_chain_update(
         &mut self,
         state: &State,
         from: ValidatorIndex,
         key: Key,
-        order: &SignedOrder,
+        chain_update: &SignedChainUpdate,
     ) -> bool {
-        if self.rooms[Kind::Order as usize].values().any(|room| room.contains_key(&key)) {
+        if self.rooms[Kind::ChainUpdate as usize].values().any(|room| room.contains_key(&key)) {
             return false;
         }
-        let genuine = order.check(&self.roster).is_ok();
+        let genuine = chain_update.check(&self.validator_set).is_ok();
         if !genuine {
-            self.shun(state, from, Kind::Order as usize);
+            self.ban(state, from, Kind::ChainUpdate as usize);
         }
         genuine
     }
@@ -173,24 +176,24 @@ impl Pool {
             let mut rooms = std::mem::take(&mut self.rooms[kind]);
             rooms.retain(|&from, room| {
                 Arc::make_mut(room).retain(|_, waiting| {
-                    match state.standing(&self.roster, &waiting.entry) {
+                    match state.standing(&self.validator_set, &waiting.entry) {
                         Standing::Ready => true,
                         Standing::Early => state.height() < waiting.since_height + KEEP_HEIGHTS,
                         Standing::Spent(_) => false,
                     }
                 });
-                !room.is_empty() && !self.is_shunned(state, from, kind)
+                !room.is_empty() && !self.is_banned(state, from, kind)
             });
             self.rooms[kind] = rooms;
         }
     }
 
     /// Whether a block on top of `state` would do something. Timers and token buckets move only
-    /// with the log, so waiting for either is work too.
+    /// with the relay chain, so waiting for either is work too.
     pub fn has_work(&self, state: &State) -> bool {
         let has_use = |kind, from, entry| {
-            !self.is_shunned(state, from, kind)
-                && matches!(state.vet(&self.roster, entry), Ok(()) | Err(Rejection::TooFast))
+            !self.is_banned(state, from, kind)
+                && matches!(state.vet(&self.validator_set, entry), Ok(()) | Err(Rejection::TooFast))
         };
         state.awaits_a_timer()
             || (0..KINDS).any(|kind| self.waiting(kind).any(|(from, e)| has_use(kind, from, e)))
@@ -199,7 +202,7 @@ impl Pool {
     /// The best valid block on top of `state`, and its result. A `time_ms` before the state's own
     /// is taken as that.
     pub fn build(&self, state: &State, time_ms: u64) -> (Vec<Entry>, Applied) {
-        let mut draft = Draft::new(&self.roster, state, time_ms);
+        let mut draft = Draft::new(&self.validator_set, state, time_ms);
         let (mut entries, mut reserves) = (Vec::new(), Vec::new());
         for kind in 0..KINDS {
             let mut waiting: Vec<_> = self.waiting(kind).collect();
@@ -207,34 +210,34 @@ impl Pool {
                 self.prepare_candidates(&draft.state, &mut waiting);
             } else if kind == Kind::Votes as usize {
                 self.prepare_votes(&draft.state, &mut waiting);
-            } else if kind == Kind::Order as usize {
+            } else if kind == Kind::ChainUpdate as usize {
                 waiting.sort_by_cached_key(|(_, entry)| match entry {
-                    Entry::Order(order) => state.order_rank(&order.body),
+                    Entry::ChainUpdate(chain_update) => state.chain_update_rank(&chain_update.body),
                     _ => None,
                 });
             }
             for (from, entry) in waiting {
                 let surplus = matches!(entry, Entry::Votes(votes) if draft.is_surplus(&votes.body));
-                if surplus || self.is_shunned(state, from, kind) {
+                if surplus || self.is_banned(state, from, kind) {
                     continue;
                 }
                 if let Entry::Claim(claim) = entry
-                    && draft.state.is_reserve(&self.roster, claim)
+                    && draft.state.is_reserve(&self.validator_set, claim)
                 {
-                    match draft.state.is_forged(&self.roster, claim) {
-                        true => self.shun(state, from, kind),
+                    match draft.state.is_forged(&self.validator_set, claim) {
+                        true => self.ban(state, from, kind),
                         false => reserves.push(&**claim),
                     }
                     continue;
                 }
                 match draft.push(entry) {
                     Ok(()) => entries.push(entry.clone()),
-                    Err(rejection) if rejection.is_forgery() => self.shun(state, from, kind),
+                    Err(rejection) if rejection.is_forgery() => self.ban(state, from, kind),
                     Err(_) => {}
                 }
             }
         }
-        for claim in draft.state.call_reserves(&self.roster, reserves) {
+        for claim in draft.state.call_reserves(&self.validator_set, reserves) {
             let entry = Entry::Claim(Box::new(claim.clone()));
             entries.extend(draft.push(&entry).is_ok().then_some(entry));
         }
@@ -249,12 +252,12 @@ impl Pool {
             _ => (from, Reverse(0)),
         });
         let counts = |&&(from, entry): &&(_, &Entry)| {
-            !self.is_shunned(state, from, Kind::Votes as usize)
-                && state.vet(&self.roster, entry).is_ok()
+            !self.is_banned(state, from, Kind::Votes as usize)
+                && state.vet(&self.validator_set, entry).is_ok()
         };
         let senders = waiting.chunk_by(|a, b| a.0 == b.0);
         let longest = senders.filter_map(|own| own.iter().find(counts));
-        Entry::check_ahead(&self.roster, longest.map(|&(_, entry)| entry));
+        Entry::check_ahead(&self.validator_set, longest.map(|&(_, entry)| entry));
     }
 
     /// Puts parents first and suspects last, and checks the saved certificates as one batch. The
@@ -270,14 +273,15 @@ impl Pool {
         for &(from, entry) in &*waiting {
             if let Some(candidate) = candidate(entry)
                 && batch.len() < MAX_CANDIDATES
-                && !self.is_shunned(state, from, Kind::Candidate as usize)
-                && let Ok(id) = state.vet_candidate(&self.roster, candidate)
+                && !self.is_banned(state, from, Kind::Candidate as usize)
+                && let Ok(id) = state.vet_candidate(&self.validator_set, candidate)
             {
                 batch.entry(&candidate.header.body.chain).or_insert((id, &candidate.saved));
             }
         }
         // If the batch fails, each is checked alone as it goes in.
-        let _ = SavedCertificate::check_each(&self.roster, &Vec::from_iter(batch.into_values()));
+        let _ =
+            SavedCertificate::check_each(&self.validator_set, &Vec::from_iter(batch.into_values()));
     }
 
     fn waiting(&self, kind: usize) -> impl Iterator<Item = (ValidatorIndex, &Entry)> {
@@ -285,13 +289,13 @@ impl Pool {
         rooms.flat_map(|(&from, room)| room.values().map(move |waiting| (from, &*waiting.entry)))
     }
 
-    /// Senders outside the committee always are.
-    fn is_shunned(&self, state: &State, from: ValidatorIndex, kind: usize) -> bool {
-        let until = self.shunned.get(usize::from(from));
+    /// Senders outside the validator set always are.
+    fn is_banned(&self, state: &State, from: ValidatorIndex, kind: usize) -> bool {
+        let until = self.banned.get(usize::from(from));
         until.is_none_or(|until| until[kind].load(Relaxed) > state.height())
     }
 
-    fn shun(&self, state: &State, from: ValidatorIndex, kind: usize) {
-        self.shunned[usize::from(from)][kind].store(state.height() + SHUN_HEIGHTS, Relaxed);
+    fn ban(&self, state: &State, from: ValidatorIndex, kind: usize) {
+        self.banned[usize::from(from)][kind].store(state.height() + BAN_HEIGHTS, Relaxed);
     }
 }

@@ -1,4 +1,4 @@
-//! Why an entry cannot go on the log, now or ever.
+//! Why an entry cannot go on the relay chain, now or ever.
 
 use lattice_protocol::{BadSignature, ValidatorIndex};
 
@@ -89,7 +89,7 @@ pub enum Rejection {
     #[error(
         "the chain owes {owed} bytes for its orders, and may owe {credit}; it pays 1000 a second"
     )]
-    OrderDebt { owed: u64, credit: u64 },
+    ChainUpdateDebt { owed: u64, credit: u64 },
     #[error("the upload's next part is at offset {expected}")]
     WrongOffset { expected: u32 },
     #[error("this part of the module must have {expected} bytes")]
@@ -131,7 +131,7 @@ pub enum Standing {
     Ready,
     /// It may be ready later.
     Early,
-    /// It is on the log already, or never will be.
+    /// It is on the relay chain already, or never will be.
     Spent(Rejection),
 }
 

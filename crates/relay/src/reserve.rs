@@ -1,10 +1,11 @@
 //! The reserve: tranches just above a block's first level, whose validators claim but do not check.
 //!
 //! A thrifty first level often draws too few. The leader then holds the reserve's claims already,
-//! and puts on the log just as many as are missing, in the relay block that shows the shortfall.
+//! and puts on the relay chain just as many as are missing, in the relay block that shows the
+//! shortfall.
 
 use crate::{Pending, State, pending::Checker};
-use lattice_protocol::{Claim, Level, Roster, Serial};
+use lattice_protocol::{Claim, Level, Serial, ValidatorSet};
 use std::collections::BTreeMap;
 
 /// With this share of the expected claims, less two standard deviations, a flow counts as over.
@@ -23,39 +24,47 @@ impl State {
 
     /// The level that should make the block's certificate, by the claims so far. A validator with
     /// a queue leaves higher tickets for last.
-    pub fn forecast(&self, roster: &Roster, block: &Pending) -> Level {
-        self.covering_level(roster, self.live_tranches(block)).unwrap_or(block.level)
+    pub fn forecast(&self, validator_set: &ValidatorSet, block: &Pending) -> Level {
+        self.covering_level(validator_set, self.live_tranches(block)).unwrap_or(block.level)
     }
 
     /// Once a claim has gone quiet, others will too. That takes a raise, which allows for them.
-    pub(crate) fn wants_reserves(&self, roster: &Roster, block: &Pending) -> bool {
+    pub(crate) fn wants_reserves(&self, validator_set: &ValidatorSet, block: &Pending) -> bool {
         !block.checkers.iter().any(|checker| checker.quiet)
-            && self.certificate(roster, block).is_none()
-            && self.covering_level(roster, self.live_tranches(block)).is_none()
+            && self.certificate(validator_set, block).is_none()
+            && self.covering_level(validator_set, self.live_tranches(block)).is_none()
     }
 
     /// The lowest level at which these would make a certificate, with some to spare.
-    fn covering_level(&self, roster: &Roster, live: impl Iterator<Item = Level>) -> Option<Level> {
-        roster.needs().exceeded(live, self.tuning.spare_claims)
+    fn covering_level(
+        &self,
+        validator_set: &ValidatorSet,
+        live: impl Iterator<Item = Level>,
+    ) -> Option<Level> {
+        validator_set.needs().exceeded(live, self.tuning.spare_claims)
     }
 
     /// Whether the claim would raise its block's level.
-    pub(crate) fn is_reserve(&self, roster: &Roster, claim: &Claim) -> bool {
+    pub(crate) fn is_reserve(&self, validator_set: &ValidatorSet, claim: &Claim) -> bool {
         let Some(block) = self.pending_at(claim.serial) else { return false };
-        block.beacon.is_some_and(|beacon| claim.tranche(roster, &block.id, &beacon) > block.level)
+        block
+            .beacon
+            .is_some_and(|beacon| claim.tranche(validator_set, &block.id, &beacon) > block.level)
     }
 
-    /// A reserve's claim is counted before it goes on the log, so a leader must check it first.
-    pub(crate) fn is_forged(&self, roster: &Roster, claim: &Claim) -> bool {
+    /// A reserve's claim is counted before it goes on the relay chain, so a leader must check it
+    /// first.
+    pub(crate) fn is_forged(&self, validator_set: &ValidatorSet, claim: &Claim) -> bool {
         let ticket = self.ticket_for(claim.validator, claim.serial);
-        ticket.is_ok_and(|(_, book)| !claim.opens(roster, book))
+        ticket.is_ok_and(|(_, book)| !claim.opens(validator_set, book))
     }
 
     /// Whether this relay block is cutting through the flow of a block's claims, which makes every
     /// draw look short. The blocks of one beacon are judged together, as their luck evens out.
-    fn claims_are_in_flight(&self, roster: &Roster, block: &Pending) -> bool {
+    fn claims_are_in_flight(&self, validator_set: &ValidatorSet, block: &Pending) -> bool {
         let fellows = self.pending().filter(|other| other.height == block.height);
-        let turnouts = fellows.map(|other| self.step_turnout(other, self.answerers(roster, other)));
+        let turnouts =
+            fellows.map(|other| self.step_turnout(other, self.answerers(validator_set, other)));
         let (claims, hundredths) = turnouts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let expected = hundredths / 100;
         4 * block.claimed_at(self.now) > block.checkers.len()
@@ -66,23 +75,25 @@ impl State {
     /// The highest of a block goes first, and opens the level for the rest.
     pub(crate) fn call_reserves<'a>(
         &self,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         reserves: impl IntoIterator<Item = &'a Claim>,
     ) -> Vec<&'a Claim> {
         let mut blocks = BTreeMap::<Serial, BTreeMap<_, _>>::new();
         for claim in reserves {
-            if let Ok((_, tranche, _)) = self.vet_claim(roster, claim) {
+            if let Ok((_, tranche, _)) = self.vet_claim(validator_set, claim) {
                 blocks.entry(claim.serial).or_default().insert((tranche, claim.validator), claim);
             }
         }
         let mut called = Vec::new();
-        if roster.params().pace_ms <= self.tuning.fast_pace_ms {
-            blocks.retain(|serial, _| !self.claims_are_in_flight(roster, &self.pending[serial]));
+        if validator_set.params().block_time_ms <= self.tuning.fast_pace_ms {
+            blocks.retain(|serial, _| {
+                !self.claims_are_in_flight(validator_set, &self.pending[serial])
+            });
         }
         for (serial, claims) in blocks {
             let relied_on = claims.keys().filter(|(_, validator)| !self.is_quiet(*validator));
             let live = self.live_tranches(&self.pending[&serial]);
-            let level = self.covering_level(roster, live.chain(relied_on.map(|key| key.0)));
+            let level = self.covering_level(validator_set, live.chain(relied_on.map(|key| key.0)));
             let needed = claims.into_iter().filter(|((tranche, _), _)| Some(*tranche) <= level);
             called.extend(needed.rev().map(|(_, claim)| claim));
         }

@@ -11,7 +11,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Entry, Nonce, Roster, Serial, Signers, ValidatorIndex,
+    BlockId, ChainName, Digest, Entry, Nonce, Serial, Signers, ValidatorIndex, ValidatorSet,
 };
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
@@ -70,30 +70,30 @@ impl Commit for State {
 
 impl State {
     /// The state at height zero. Fails if one of the genesis's chains could not be registered.
-    pub fn genesis(roster: &Roster) -> Result<Self, Rejection> {
-        Self::genesis_tuned(roster, Tuning::default())
+    pub fn genesis(validator_set: &ValidatorSet) -> Result<Self, Rejection> {
+        Self::genesis_tuned(validator_set, Tuning::default())
     }
 
     /// The same with other escalation constants, for experiments. The root covers them.
-    pub fn genesis_tuned(roster: &Roster, tuning: Tuning) -> Result<Self, Rejection> {
+    pub fn genesis_tuned(validator_set: &ValidatorSet, tuning: Tuning) -> Result<Self, Rejection> {
         let mut state = Self {
             now: Moment::default(),
             time_ms: 0,
             next_serial: 0,
             tuning,
-            groups: Groups::new(roster),
+            groups: Groups::new(validator_set),
             disabled: Signers::default(),
             turnout: Shared::default(),
             chains: Shared::default(),
-            books: Books::new(roster),
+            books: Books::new(validator_set),
             pending: Shared::default(),
             ballots: Ballots::default(),
             ended_disputes: Shared::default(),
             offences: Shared::default(),
             nonces: Shared::default(),
         };
-        for registration in &roster.genesis().chains {
-            state.register_founding_chain(roster, registration)?;
+        for registration in &validator_set.genesis().chains {
+            state.register_founding_chain(validator_set, registration)?;
         }
         Ok(state)
     }
@@ -144,36 +144,40 @@ impl State {
         self.offences.iter().map(|offence| &**offence)
     }
 
-    /// The newest of this validator's nonces on the log.
+    /// The newest of this validator's nonces on the relay chain.
     pub fn nonce(&self, validator: ValidatorIndex) -> Option<Digest> {
         self.nonces.get(&validator).map(|newest| newest.nonce)
     }
 
-    /// The number of this validator's newest nonce on the log, or 0.
+    /// The number of this validator's newest nonce on the relay chain, or 0.
     pub fn nonce_number(&self, validator: ValidatorIndex) -> u64 {
         self.nonces.get(&validator).map_or(0, |newest| newest.number)
     }
 
-    /// Whether `entry` could go on the log now. It checks no signature.
-    pub fn standing(&self, roster: &Roster, entry: &Entry) -> Standing {
-        self.vet(roster, entry).into()
+    /// Whether `entry` could go on the relay chain now. It checks no signature.
+    pub fn standing(&self, validator_set: &ValidatorSet, entry: &Entry) -> Standing {
+        self.vet(validator_set, entry).into()
     }
 
-    pub(crate) fn vet(&self, roster: &Roster, entry: &Entry) -> Result<(), Rejection> {
+    pub(crate) fn vet(&self, validator_set: &ValidatorSet, entry: &Entry) -> Result<(), Rejection> {
         match entry {
-            Entry::Order(order) => self.vet_order(roster, order),
-            Entry::Book(book) => self.vet_book(roster, &book.body),
+            Entry::ChainUpdate(chain_update) => self.vet_chain_update(validator_set, chain_update),
+            Entry::Book(book) => self.vet_book(validator_set, &book.body),
             Entry::Beacon(beacon) => self.vet_beacon(beacon),
-            Entry::Votes(votes) => self.vet_votes(roster, &votes.body),
-            Entry::Claim(claim) => self.vet_claim(roster, claim).map(drop),
+            Entry::Votes(votes) => self.vet_votes(validator_set, &votes.body),
+            Entry::Claim(claim) => self.vet_claim(validator_set, claim).map(drop),
             Entry::Approval(approval) => self.vet_approval(approval).map(drop),
-            Entry::Candidate(candidate) => self.vet_candidate(roster, candidate).map(drop),
-            Entry::Nonce(nonce) => self.vet_nonce(roster, &nonce.body),
+            Entry::Candidate(candidate) => self.vet_candidate(validator_set, candidate).map(drop),
+            Entry::Nonce(nonce) => self.vet_nonce(validator_set, &nonce.body),
         }
     }
 
-    pub(crate) fn vet_nonce(&self, roster: &Roster, nonce: &Nonce) -> Result<(), Rejection> {
-        known(roster, nonce.validator)?;
+    pub(crate) fn vet_nonce(
+        &self,
+        validator_set: &ValidatorSet,
+        nonce: &Nonce,
+    ) -> Result<(), Rejection> {
+        known(validator_set, nonce.validator)?;
         if nonce.number <= self.nonce_number(nonce.validator) {
             return Err(Rejection::Duplicate);
         }
@@ -196,8 +200,11 @@ impl State {
 
 crate::shared::commit_whole!(Nonce);
 
-pub(crate) fn known(roster: &Roster, validator: ValidatorIndex) -> Result<(), Rejection> {
-    let known = roster.committee().contains(validator);
+pub(crate) fn known(
+    validator_set: &ValidatorSet,
+    validator: ValidatorIndex,
+) -> Result<(), Rejection> {
+    let known = validator_set.thresholds().contains(validator);
     known.then_some(()).ok_or(Rejection::UnknownValidator(validator))
 }
 

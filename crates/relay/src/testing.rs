@@ -2,11 +2,11 @@
 
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
-    Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainName, Digest, Entry, Head,
-    Header, KeySigned, Level, Limits, Order, Params, Proof, Receipt, Receipts, Registration,
-    RelayHeader, Roster, Rules, SavedCertificate, Seal, Seed, Serial, Signed, SignedHeader,
-    SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys, Verdict, Votes, deal, finalize_as,
-    merkle::Tree,
+    AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares, BlockId,
+    Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header, KeySigned,
+    Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate, Seed, Serial,
+    Signed, SignedHeader, SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    Verdict, Votes, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -24,7 +24,7 @@ pub fn rules(variant: u64) -> Rules {
 /// A clone is a fork: the same keys, with a log of its own from there on.
 #[derive(Clone)]
 pub struct Net {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub keys: Arc<[ValidatorKeys]>,
     pub tickets: Arc<[Tickets]>,
     pub registrar: SigningKey,
@@ -34,7 +34,7 @@ pub struct Net {
 }
 
 impl Net {
-    /// A network at height 1, with everyone's first book on the log.
+    /// A network at height 1, with everyone's first book on the relay chain.
     pub fn new(validators: ValidatorIndex, chains: usize) -> Self {
         let mut net = Self::at_genesis(validators, chains, Params::default());
         net.step(&net.books_due());
@@ -47,30 +47,32 @@ impl Net {
         let register = |index| Registration::new(chain(index), producer.public(), rules(0));
         let chains = (0..chains).map(register).collect();
         let founded = deal(&mut rng, validators, params, chains, |_| Default::default());
-        let roster = Roster::new(founded.genesis).expect("a dealt genesis");
+        let validator_set = ValidatorSet::new(founded.genesis).expect("a dealt genesis");
         let tickets = (0..).zip(&founded.validators);
         Self {
-            tickets: tickets.map(|(v, keys)| Tickets::new(roster.clone(), keys, v)).collect(),
-            state: State::genesis(&roster).expect("toy chains"),
+            tickets: tickets
+                .map(|(v, keys)| Tickets::new(validator_set.clone(), keys, v))
+                .collect(),
+            state: State::genesis(&validator_set).expect("toy chains"),
             keys: founded.validators.into(),
             registrar: SigningKey::new(&founded.registrar),
             producer,
-            roster,
+            validator_set,
         }
     }
 
     pub fn everyone(&self) -> std::ops::Range<ValidatorIndex> {
-        self.roster.committee().indices()
+        self.validator_set.thresholds().indices()
     }
 
     pub fn identity(&self, validator: ValidatorIndex) -> SigningKey {
         self.keys[usize::from(validator)].seed.identity()
     }
 
-    /// What the next relay block would do, one pace later.
+    /// What the next relay block would do, one block time later.
     pub fn try_step(&self, entries: &[Entry]) -> Result<Applied, Rejection> {
-        let time_ms = self.state.time_ms() + u64::from(self.roster.params().pace_ms);
-        self.state.apply(&self.roster, time_ms, entries)
+        let time_ms = self.state.time_ms() + u64::from(self.validator_set.params().block_time_ms);
+        self.state.apply(&self.validator_set, time_ms, entries)
     }
 
     /// Applies the next relay block, which must be valid.
@@ -91,7 +93,7 @@ impl Net {
 
     pub fn book(&self, validator: ValidatorIndex, number: u64) -> Entry {
         let book = self.tickets[usize::from(validator)].book(number);
-        Entry::Book(Box::new(Signed::new(&self.roster, &self.identity(validator), book)))
+        Entry::Book(Box::new(Signed::new(&self.validator_set, &self.identity(validator), book)))
     }
 
     pub fn books_due(&self) -> Vec<Entry> {
@@ -99,8 +101,8 @@ impl Net {
         self.everyone().flat_map(due).collect()
     }
 
-    pub fn order(&self, key: &SigningKey, order: Order) -> Entry {
-        Entry::Order(Box::new(KeySigned::new(&self.roster, key, order)))
+    pub fn chain_update(&self, key: &SigningKey, chain_update: ChainUpdate) -> Entry {
+        Entry::ChainUpdate(Box::new(KeySigned::new(&self.validator_set, key, chain_update)))
     }
 
     /// A child of the chain's newest included block. No bundle exists for it.
@@ -123,26 +125,27 @@ impl Net {
     }
 
     pub fn sign(&self, header: Header) -> SignedHeader {
-        KeySigned::new(&self.roster, &self.producer, header)
+        KeySigned::new(&self.validator_set, &self.producer, header)
     }
 
     pub fn backing(&self, validator: ValidatorIndex, block: BlockId) -> Signed<Backing> {
         let backing = Backing { validator, block, cost_ms: 20 };
-        Signed::new(&self.roster, &self.identity(validator), backing)
+        Signed::new(&self.validator_set, &self.identity(validator), backing)
     }
 
     /// A certificate from the first `two_thirds` validators.
     pub fn saved(&self, block: BlockId, period: u64) -> SavedCertificate {
-        let mut receipts = Receipts::new(block, period);
-        for (v, keys) in (0..).zip(&self.keys[..self.roster.committee().two_thirds()]) {
-            receipts.add(v, &Receipt::new(&self.roster, keys, block, period));
+        let mut availability_votes = AvailabilityVotes::new(block, period);
+        for (v, keys) in (0..).zip(&self.keys[..self.validator_set.thresholds().two_thirds()]) {
+            availability_votes
+                .add(v, &AvailabilityVote::new(&self.validator_set, keys, block, period));
         }
-        receipts.certify(&self.roster).expect("enough good receipts")
+        availability_votes.certify(&self.validator_set).expect("enough good receipts")
     }
 
     /// The header, signed, saved, and backed by the first two of its group.
     pub fn candidate(&self, header: Header) -> Candidate {
-        let (id, group) = (header.id(), self.state.backers(&self.roster, &header.chain));
+        let (id, group) = (header.id(), self.state.backers(&self.validator_set, &header.chain));
         Candidate {
             header: self.sign(header),
             backings: [group[0], group[1]].map(|backer| self.backing(backer, id)),
@@ -152,10 +155,13 @@ impl Net {
 
     pub fn beacon(&self, height: u64) -> Beacon {
         let mut shares = BeaconShares::new(height);
-        for (v, keys) in (0..).zip(&self.keys[..self.roster.committee().quorum()]) {
-            shares.add(v, &BeaconShare::new(&self.roster, keys, height).expect("a dealt share"));
+        for (v, keys) in (0..).zip(&self.keys[..self.validator_set.thresholds().quorum()]) {
+            shares.add(
+                v,
+                &BeaconShare::new(&self.validator_set, keys, height).expect("a dealt share"),
+            );
         }
-        shares.recover(&self.roster).expect("a quorum of good shares")
+        shares.recover(&self.validator_set).expect("a quorum of good shares")
     }
 
     pub fn claim(&self, validator: ValidatorIndex, serial: Serial) -> Entry {
@@ -168,7 +174,7 @@ impl Net {
 
     pub fn votes(&self, validator: ValidatorIndex, verdicts: &[(Serial, Verdict)]) -> Entry {
         let votes = Votes { validator, verdicts: verdicts.to_vec() };
-        Entry::Votes(Signed::new(&self.roster, &self.identity(validator), votes))
+        Entry::Votes(Signed::new(&self.validator_set, &self.identity(validator), votes))
     }
 
     /// The proof of one of a relay block's rulings, finalized by a quorum.
@@ -182,16 +188,17 @@ impl Net {
             state: applied.state.root(),
             rulings: applied.rulings_root(),
         };
-        let finalization = finalize_as(&self.roster, &self.keys, &header).expect("every key");
+        let finalization =
+            finalize_as(&self.validator_set, &self.keys, &header).expect("every key");
         let leaves = applied.ruled.iter().map(|ruled| ruled.ruling.leaf());
         Proof {
             version: lattice_protocol::format::PROOF.version,
-            genesis: self.roster.hash(),
+            genesis: self.validator_set.hash(),
             header: applied.ruled[index].header.body.clone(),
             ruling: applied.ruled[index].ruling,
             index: index as u32,
             path: Tree::new(leaves.collect()).path(index),
-            seal: Seal { headers: vec![header], finalization },
+            finality_certificate: FinalityCertificate { headers: vec![header], finalization },
         }
     }
 
@@ -204,7 +211,8 @@ impl Net {
     pub fn tranches(&self, serial: Serial) -> Vec<Level> {
         let block = self.block(serial);
         let beacon = block.beacon.unwrap_or_else(|| self.beacon(block.height));
-        let tranche = |t: &Tickets| t.claim(serial).tranche(&self.roster, &block.id, &beacon);
+        let tranche =
+            |t: &Tickets| t.claim(serial).tranche(&self.validator_set, &block.id, &beacon);
         self.tickets.iter().map(tranche).collect()
     }
 
@@ -242,7 +250,7 @@ impl Net {
         *self = forks.find(suits).expect("a suitable draw");
     }
 
-    /// Puts a pending block's beacon on the log, if it is not there.
+    /// Puts a pending block's beacon on the relay chain, if it is not there.
     #[track_caller]
     pub fn draw(&mut self, serial: Serial) {
         let block = self.block(serial);

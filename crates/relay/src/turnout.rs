@@ -2,7 +2,7 @@
 
 use crate::{Pending, State, clock::Moment, shared::commit_whole};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Level, Roster, Serial, TRANCHES, ValidatorIndex};
+use lattice_protocol::{Level, Serial, TRANCHES, ValidatorIndex, ValidatorSet};
 use std::collections::BTreeMap;
 
 /// Rates are fractions of this.
@@ -57,18 +57,21 @@ impl State {
 
     /// How many validators are expected to answer when drawn. Progress needs a quorum anyway, so
     /// no false alarm can make it less.
-    pub fn expected_answerers(&self, roster: &Roster) -> usize {
+    pub fn expected_answerers(&self, validator_set: &ValidatorSet) -> usize {
         // The rate is noisy and misses claims in flight. Without this it would often buy a level.
         let rate = (self.turnout.rate + WHOLE * self.tuning.optimism_percent / 100).min(WHOLE);
-        (self.trusted(roster) * rate / WHOLE).max(roster.committee().quorum())
+        (self.trusted(validator_set) * rate / WHOLE).max(validator_set.thresholds().quorum())
     }
 
     pub(crate) fn is_trusted(&self, validator: ValidatorIndex) -> bool {
         !self.is_quiet(validator) && !self.is_disabled(validator)
     }
 
-    fn trusted(&self, roster: &Roster) -> usize {
-        roster.committee().size().saturating_sub(self.turnout.quiet.len() + self.offences.len())
+    fn trusted(&self, validator_set: &ValidatorSet) -> usize {
+        validator_set
+            .thresholds()
+            .size()
+            .saturating_sub(self.turnout.quiet.len() + self.offences.len())
     }
 
     /// Trusted claims from the block's newest step, and a hundred times the number expected if
@@ -81,11 +84,11 @@ impl State {
     }
 
     /// Adds a block's first step to the rate, once.
-    pub(crate) fn measure_turnout(&mut self, roster: &Roster, serial: Serial) {
+    pub(crate) fn measure_turnout(&mut self, validator_set: &ValidatorSet, serial: Serial) {
         let Some(block) = self.pending_at(serial).filter(|block| !block.step.measured) else {
             return;
         };
-        let (claims, seats) = self.step_turnout(block, self.trusted(roster).max(1));
+        let (claims, seats) = self.step_turnout(block, self.trusted(validator_set).max(1));
         let sample = claims * usize::from(TRANCHES) * WHOLE / seats;
         let Turnout { rate, recent_rate, samples, .. } = self.turnout.edit();
         let blend = |old, memory| (old * memory + sample) / (memory + 1);
@@ -99,18 +102,19 @@ impl State {
     }
 
     /// Notes those who left a certified block unanswered. The certificate shows that answers could
-    /// reach the log; if most came late, the block or the network was slow, and nobody is noted.
-    pub(crate) fn note_the_quiet(&mut self, roster: &Roster, serial: Serial) {
+    /// reach the relay chain; if most came late, the block or the network was slow, and nobody is
+    /// noted.
+    pub(crate) fn note_the_quiet(&mut self, validator_set: &ValidatorSet, serial: Serial) {
         let Some(block) = self.pending_at(serial).cloned() else { return };
         let in_time = block.checkers.iter().filter(|c| c.approval.is_some() && !c.quiet).count();
         // Those beyond the certificate may rightly have left it for last.
-        let level = self.certificate(roster, &block).unwrap_or(block.level);
+        let level = self.certificate(validator_set, &block).unwrap_or(block.level);
         let quiet = block.checkers.iter().filter(|c| c.quiet && c.tranche <= level);
         if !self.tuning.guarded || quiet.clone().count() >= in_time {
             return;
         }
         for validator in quiet.filter(|c| c.approval.is_none()).map(|c| c.claim.validator) {
-            let room = self.turnout.quiet.len() < roster.committee().faulty();
+            let room = self.turnout.quiet.len() < validator_set.thresholds().faulty();
             if room && self.is_trusted(validator) && !block.has_voted(validator) {
                 self.turnout.edit().quiet.insert(validator, ANSWERS_OWED);
             }

@@ -1,4 +1,4 @@
-//! A shelf's files, and reading them without naming the runtime's types.
+//! A segment store's files, and reading them without naming the runtime's types.
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, BlobVersion, Clock, Error, ReadOptions, Storage};
@@ -38,11 +38,11 @@ impl File {
     }
 }
 
-/// One shelf's partition.
+/// One segment store's partition.
 pub struct Files<E> {
     pub context: E,
     pub partition: String,
-    /// The version of the shelf's contents.
+    /// The version of the segment store's contents.
     pub version: u8,
 }
 
@@ -58,7 +58,7 @@ impl<E: Storage + Clock> Files<E> {
         Ok(files)
     }
 
-    /// Opens or creates a file. A shelf that was just dropped gets time to let go of it.
+    /// Opens or creates a file. A segment store that was just dropped gets time to let go of it.
     pub async fn open(&self, file: File) -> Result<(Arc<E::Blob>, u64), Error> {
         // The runtime keeps this in each file's header, under a checksum, so damage cannot pass
         // for another version.

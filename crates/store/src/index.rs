@@ -1,4 +1,5 @@
-//! What a shelf holds and where: 48 bytes a record in log order, and a table that points at them.
+//! What a segment store holds and where: 48 bytes a record in log order, and a table that points at
+//! them.
 
 use crate::{
     Cursor, Key,

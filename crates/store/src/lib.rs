@@ -1,8 +1,9 @@
-//! A keyed, expiring, append-only store: the [`Shelf`].
+//! A keyed, expiring, append-only store: the [`SegmentStore`].
 //!
-//! A shelf is a row of numbered *segments*. Records are appended to the last one, and segments
-//! are removed from the front, so an older value of a key can never outlive a newer one. The whole
-//! index is in memory. A large sealed segment has an index file, so opening does not read it.
+//! A segment store is a row of numbered *segments*. Records are appended to the last one, and
+//! segments are removed from the front, so an older value of a key can never outlive a newer one.
+//! The whole index is in memory. A large sealed segment has an index file, so opening does not read
+//! it.
 //!
 //! It runs on any commonware runtime. [`disk`] has a simulated disk that can crash and rot.
 
@@ -12,20 +13,20 @@ mod index;
 mod record;
 mod recover;
 mod register;
-mod shelf;
+mod store;
 mod tail;
 mod writer;
 
 pub use register::Register;
-pub use shelf::Shelf;
+pub use store::SegmentStore;
 
 /// The name of a record.
 pub type Key = [u8; 32];
 
-/// The largest value that a shelf takes.
+/// The largest value that a segment store takes.
 pub const MAX_VALUE_BYTES: usize = 1 << 30;
 
-/// Where a shelf lives, and how it is cut into segments.
+/// Where a segment store lives, and how it is cut into segments.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The storage partition: letters, digits, `-` and `_`.
@@ -38,11 +39,11 @@ pub struct Config {
     pub segment_ms: u64,
 }
 
-/// A place in [`Shelf::list`]. It stays valid across restarts.
+/// A place in [`SegmentStore::list`]. It stays valid across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Cursor(pub u64);
 
-/// Why a shelf could not do what was asked.
+/// Why a segment store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The record failed its checksum, and is now absent.
@@ -51,40 +52,41 @@ pub enum Error {
     /// The disk refused an operation. After a write or a sync, every later write fails too,
     /// because nobody knows what reached the disk.
     #[error(
-        "the disk failed under the store `{shelf}` ({cause}); free some space or repair the disk \
+        "the disk failed under the store `{store}` ({cause}); free some space or repair the disk \
          that holds the data directory, then restart"
     )]
     Disk {
-        /// The shelf's [`Config::name`].
-        shelf: String,
+        /// The segment store's [`Config::name`].
+        store: String,
         /// What the runtime reported.
         cause: String,
     },
-    /// Another release wrote the shelf. Each version is the segment layout's, then the contents'.
+    /// Another release wrote the segment store. Each version is the segment layout's, then the
+    /// contents'.
     #[error(
-        "the store `{shelf}` has format version {}.{}, and this software reads only version \
+        "the store `{store}` has format version {}.{}, and this software reads only version \
          {}.{}; its data is intact, so use a release of that version",
         found[0], found[1], known[0], known[1]
     )]
-    Version { shelf: String, found: [u8; 2], known: [u8; 2] },
+    Version { store: String, found: [u8; 2], known: [u8; 2] },
     /// The value is longer than [`MAX_VALUE_BYTES`].
     #[error("a value of {0} bytes is too large to store")]
     TooLarge(usize),
-    /// The shelf was closed, or its runtime is stopping.
+    /// The segment store was closed, or its runtime is stopping.
     #[error("the store is closed")]
     Closed,
 }
 
 impl Error {
-    fn disk(shelf: &str, cause: &commonware_runtime::Error) -> Self {
-        let shelf = shelf.to_owned();
+    fn disk(store: &str, cause: &commonware_runtime::Error) -> Self {
+        let store = store.to_owned();
         match cause {
             commonware_runtime::Error::BlobVersionMismatch { expected, found } => {
                 let (found, known) =
                     (found.get().to_be_bytes(), expected.end().get().to_be_bytes());
-                Self::Version { shelf, found, known }
+                Self::Version { store, found, known }
             }
-            _ => Self::Disk { shelf, cause: cause.to_string() },
+            _ => Self::Disk { store, cause: cause.to_string() },
         }
     }
 }

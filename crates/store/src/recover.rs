@@ -1,4 +1,4 @@
-//! Opening a shelf: rebuilding the index, and telling damage from a torn tail (R11, R12).
+//! Opening a segment store: rebuilding the index, and telling damage from a torn tail (R11, R12).
 //!
 //! Damage is left where it lies, so a crash straight after opening cannot hide it.
 
@@ -27,14 +27,14 @@ pub struct Recovered<B> {
     pub damage: u64,
 }
 
-struct Record {
+struct RecoveredRecord {
     offset: u32,
     header: Header,
     is_sound: bool,
 }
 
 struct Contents {
-    records: Vec<Record>,
+    records: Vec<RecoveredRecord>,
     /// Where the records end.
     end: u32,
     /// How much of the segment is known to have been synced.
@@ -72,7 +72,7 @@ impl Replay {
     }
 
     fn apply(&mut self, contents: &Contents) {
-        for Record { offset, header, is_sound } in &contents.records {
+        for RecoveredRecord { offset, header, is_sound } in &contents.records {
             self.index.apply(*offset, header);
             if !is_sound {
                 self.index.remove(&header.key);
@@ -187,13 +187,19 @@ async fn begin_segment<E: Storage + Clock>(
 
 /// Whether these are two bad copies of one value, each with a few other bits flipped. Both were
 /// then written whole, and may have been confirmed, so they are damage and not a torn tail.
-async fn are_rotten_twins(source: &dyn Source, a: &Record, b: &Record) -> Result<bool, Error> {
-    let what =
-        |Record { header, .. }: &Record| (header.key, header.value_bytes, header.value_checksum);
+async fn are_rotten_twins(
+    source: &dyn Source,
+    a: &RecoveredRecord,
+    b: &RecoveredRecord,
+) -> Result<bool, Error> {
+    let what = |RecoveredRecord { header, .. }: &RecoveredRecord| {
+        (header.key, header.value_bytes, header.value_checksum)
+    };
     if a.is_sound || b.is_sound || what(a) != what(b) {
         return Ok(false);
     }
-    let read = |r: &Record| source.read(r.offset + HEADER_BYTES as u32, r.header.value_bytes);
+    let read =
+        |r: &RecoveredRecord| source.read(r.offset + HEADER_BYTES as u32, r.header.value_bytes);
     let (one, other) = (read(a).await?, read(b).await?);
     let differing = (0..one.len()).filter(|&at| one[at] != other[at]).take(MOST_ROTTEN_BYTES + 1);
     let differing: Vec<_> = differing.collect();
@@ -224,7 +230,7 @@ async fn read_index<E: Storage + Clock>(
     let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
     for bytes in bytes.chunks(HEADER_BYTES) {
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
-        records.push(Record { offset, header, is_sound: true });
+        records.push(RecoveredRecord { offset, header, is_sound: true });
         offset += header.record_bytes();
     }
     Ok((offset == segment_len).then_some(Contents { records, end: offset, synced: offset }))
@@ -243,7 +249,7 @@ async fn read_segment(source: &dyn Source, segment: u32, len: u32) -> Result<Con
             break;
         }
         let value = window.read(offset + HEADER_BYTES as u32, header.value_bytes).await?;
-        records.push(Record { offset, header, is_sound: header.matches(value) });
+        records.push(RecoveredRecord { offset, header, is_sound: header.matches(value) });
         offset += header.record_bytes();
     }
     Ok(Contents { records, end: offset, synced })

@@ -4,7 +4,7 @@
 //! write leaves, so no reading of one file can tell them apart. The value is therefore written to two
 //! files at once, and the newer one counts. The two syncs overlap, so a write takes no longer.
 
-use crate::{Config, Error, Key, Shelf};
+use crate::{Config, Error, Key, SegmentStore};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use futures::future::try_join_all;
@@ -15,11 +15,11 @@ const PRUNE_EVERY: u64 = 512;
 
 /// A durable value, kept in the partition [`Config::name`] and in another with `-copy` added.
 #[derive(Clone)]
-pub struct Register([Shelf; 2]);
+pub struct Register([SegmentStore; 2]);
 
 /// A record's deadline counts the writes, so pruning can only ever remove older versions.
-fn version(shelf: &Shelf) -> u64 {
-    shelf.kept_until(KEY).unwrap_or(0)
+fn version(store: &SegmentStore) -> u64 {
+    store.kept_until(KEY).unwrap_or(0)
 }
 
 impl Register {
@@ -29,12 +29,13 @@ impl Register {
         config: Config,
     ) -> Result<Self, Error> {
         let copy = Config { name: format!("{}-copy", config.name), ..config.clone() };
-        let first = Shelf::open_for_one(context.child("first"), config, KEY).await?;
-        let register = Self([first, Shelf::open_for_one(context.child("copy"), copy, KEY).await?]);
+        let first = SegmentStore::open_for_one(context.child("first"), config, KEY).await?;
+        let register =
+            Self([first, SegmentStore::open_for_one(context.child("copy"), copy, KEY).await?]);
         let newest = version(register.newest());
         // A write to a damaged file would hide its damage from the next opening.
         if !register.is_damaged()
-            && let Some(behind) = register.0.iter().find(|shelf| version(shelf) < newest)
+            && let Some(behind) = register.0.iter().find(|store| version(store) < newest)
             && let Some(value) = register.read().await?
         {
             behind.put_twice(KEY, value, newest).await?;
@@ -42,19 +43,19 @@ impl Register {
         Ok(register)
     }
 
-    fn newest(&self) -> &Shelf {
+    fn newest(&self) -> &SegmentStore {
         let [first, copy] = &self.0;
         if version(copy) > version(first) { copy } else { first }
     }
 
     /// Whether opening found that a synced write may be lost.
     pub fn is_damaged(&self) -> bool {
-        self.0.iter().any(|shelf| shelf.damage_at_open() > 0)
+        self.0.iter().any(|store| store.damage_at_open() > 0)
     }
 
     /// Whether it holds no value.
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(Shelf::is_empty)
+        self.0.iter().all(SegmentStore::is_empty)
     }
 
     /// The newest value.
@@ -65,10 +66,10 @@ impl Register {
     /// Resolves once `value` is synced to both files. One write at a time.
     pub async fn write(&self, value: Bytes) -> Result<(), Error> {
         let version = version(self.newest()) + 1;
-        try_join_all(self.0.iter().map(|shelf| shelf.put_twice(KEY, value.clone(), version)))
+        try_join_all(self.0.iter().map(|store| store.put_twice(KEY, value.clone(), version)))
             .await?;
         if version.is_multiple_of(PRUNE_EVERY) {
-            try_join_all(self.0.iter().map(|shelf| shelf.prune(version))).await?;
+            try_join_all(self.0.iter().map(|store| store.prune(version))).await?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
-//! Whether the bad end of a shelf with one key is more than a torn write (R12).
+//! Whether the bad end of a segment store with one key is more than a torn write (R12).
 //!
-//! Such a shelf has one write under way at most: two copies of a record, appended. A power cut
-//! leaves each of its bytes as written, zero or absent. Anything else is damage.
+//! Such a segment store has one write under way at most: two copies of a record, appended. A power
+//! cut leaves each of its bytes as written, zero or absent. Anything else is damage.
 
 use crate::{
     Key,

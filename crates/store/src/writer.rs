@@ -1,10 +1,11 @@
-//! The one task that changes a shelf's files. Whatever queues up during a sync shares the next.
+//! The one task that changes a segment store's files. Whatever queues up during a sync shares the
+//! next.
 
 use crate::{
     Config, Error, Key,
     files::{File, Files, INDEXED_FROM_BYTES},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, MARK_BYTES, Position, encode_mark},
-    shelf::Shared,
+    store::Shared,
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
@@ -23,19 +24,19 @@ pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
 pub enum Request {
     /// Answers whether the record's key is present afterwards.
-    Append { record: Option<Record>, sync: bool, reply: Reply<bool> },
+    Append { record: Option<QueuedRecord>, sync: bool, reply: Reply<bool> },
     /// Forgets expired records, and answers with the last segment that is worth retiring.
     Expire { now_ms: u64, reply: Reply<Option<u32>> },
     /// Retires the oldest segment unless it comes after `through`, and answers with the bytes freed.
     Retire { through: u32, reply: Reply<Option<u64>> },
 }
 
-pub struct Record {
+pub struct QueuedRecord {
     header: Header,
     value: Bytes,
 }
 
-impl Record {
+impl QueuedRecord {
     pub fn new(kind: Kind, key: Key, value: Bytes, deadline_ms: u64) -> Self {
         let (value_bytes, value_checksum) = (value.len() as u32, crc32fast::hash(&value));
         let header = Header { kind, key, deadline_ms, value_bytes, value_checksum, synced: 0 };
@@ -86,9 +87,9 @@ impl<B: Blob> OpenSegment<B> {
         encoded
     }
 
-    fn has_room(&self, config: &Config, records: &[Record]) -> bool {
+    fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
         let first_ms = self.first_deadline_ms.unwrap_or(u64::MAX);
-        let fits = |Record { header, .. }: &Record| {
+        let fits = |QueuedRecord { header, .. }: &QueuedRecord| {
             header.kind != Kind::Put
                 || header.deadline_ms <= first_ms.saturating_add(config.segment_ms)
         };
@@ -99,7 +100,7 @@ impl<B: Blob> OpenSegment<B> {
     }
 
     /// Writes `records`. If nothing older awaits a sync, writing and syncing are one system call.
-    async fn write(&mut self, records: &[Record], sync: bool) -> Result<(), DiskError> {
+    async fn write(&mut self, records: &[QueuedRecord], sync: bool) -> Result<(), DiskError> {
         let (offset, fused) = (self.len, sync && self.synced == self.len);
         let mut parts = Vec::with_capacity(2 * records.len());
         for record in records {
@@ -138,7 +139,7 @@ impl<B: Blob> OpenSegment<B> {
 
 #[derive(Default)]
 struct Batch {
-    records: Vec<Record>,
+    records: Vec<QueuedRecord>,
     bytes: u64,
     sync: bool,
     /// Each with its record's place in `records`.
@@ -146,7 +147,7 @@ struct Batch {
 }
 
 impl Batch {
-    fn push(&mut self, record: Record) -> usize {
+    fn push(&mut self, record: QueuedRecord) -> usize {
         self.bytes += u64::from(record.header.record_bytes());
         self.records.push(record);
         self.records.len() - 1
@@ -169,7 +170,7 @@ pub struct Writer<E: Storage> {
 }
 
 impl<E: Storage + Clock> Writer<E> {
-    /// Serves requests until every handle on the shelf is gone.
+    /// Serves requests until every handle on the segment store is gone.
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
         let mut batch = Batch::default();
         loop {
@@ -240,7 +241,11 @@ impl<E: Storage + Clock> Writer<E> {
     }
 
     /// Writes, syncs, and only then shows the records to readers (R3).
-    async fn append(&mut self, records: &[Record], sync: bool) -> Result<Vec<bool>, DiskError> {
+    async fn append(
+        &mut self,
+        records: &[QueuedRecord],
+        sync: bool,
+    ) -> Result<Vec<bool>, DiskError> {
         if !records.is_empty() && !self.open.has_room(&self.config, records) {
             self.seal().await?;
         }
@@ -253,7 +258,7 @@ impl<E: Storage + Clock> Writer<E> {
             self.shared.metrics.syncs.inc();
         }
         let mut index = self.shared.index.lock();
-        let apply = |Record { header, .. }: &Record| {
+        let apply = |QueuedRecord { header, .. }: &QueuedRecord| {
             let present = index.apply(offset, header);
             offset += header.record_bytes();
             present
@@ -297,7 +302,7 @@ impl<E: Storage + Clock> Writer<E> {
                 continue;
             };
             moved_bytes += u64::from(found.bytes);
-            batch.push(Record::new(Kind::Put, found.key, value, found.deadline_ms));
+            batch.push(QueuedRecord::new(Kind::Put, found.key, value, found.deadline_ms));
             if batch.is_full(&self.config) {
                 self.append(&std::mem::take(&mut batch).records, false).await?;
             }

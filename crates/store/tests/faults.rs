@@ -1,11 +1,11 @@
-//! A shelf on a disk that crashes, fails, fills up and rots.
+//! A segment store on a disk that crashes, fails, fills up and rots.
 
 mod common;
 
 use bytes::Bytes;
 use common::{key, open, simulate, value};
 use commonware_runtime::{Blob, Clock, Storage, deterministic::Context};
-use lattice_store::{Error, Shelf, disk::SimDisk};
+use lattice_store::{Error, SegmentStore, disk::SimDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, time::Duration};
@@ -14,11 +14,11 @@ const SEGMENT_BYTES: u64 = 1500;
 
 struct Version {
     value: Bytes,
-    /// The deadline that the shelf confirmed.
+    /// The deadline that the segment store confirmed.
     deadline_ms: u64,
 }
 
-/// What the shelf was told and what it confirmed.
+/// What the segment store was told and what it confirmed.
 #[derive(Default)]
 struct Promises {
     /// For each key, the last confirmed version and all that were tried after it.
@@ -29,14 +29,14 @@ struct Promises {
 
 impl Promises {
     /// Plays random requests until one fails.
-    async fn play(&mut self, shelf: &Shelf, rng: &mut ChaCha8Rng) -> Result<(), Error> {
+    async fn play(&mut self, store: &SegmentStore, rng: &mut ChaCha8Rng) -> Result<(), Error> {
         for _ in 0..40 {
             self.now_ms += 3;
             let (n, deadline_ms) = (rng.random_range(0..8), self.now_ms + rng.random_range(0..90));
             match rng.random_range(0..10) {
-                0 | 1 => _ = shelf.prune(self.now_ms).await?,
+                0 | 1 => _ = store.prune(self.now_ms).await?,
                 2 => {
-                    if shelf.keep_until(key(n), deadline_ms).await? {
+                    if store.keep_until(key(n), deadline_ms).await? {
                         let newest = self.versions.get_mut(&n).unwrap().last_mut().unwrap();
                         newest.deadline_ms = newest.deadline_ms.max(deadline_ms);
                     }
@@ -46,9 +46,9 @@ impl Promises {
                     let version = Version { value: value.clone(), deadline_ms };
                     self.versions.entry(n).or_default().push(version);
                     if kind < 6 {
-                        shelf.put_unsynced(key(n), value, deadline_ms).await?;
+                        store.put_unsynced(key(n), value, deadline_ms).await?;
                     } else {
-                        shelf.put(key(n), value, deadline_ms).await?;
+                        store.put(key(n), value, deadline_ms).await?;
                         self.confirm();
                     }
                 }
@@ -62,16 +62,16 @@ impl Promises {
         self.confirmed = self.versions.keys().copied().collect();
     }
 
-    /// Checks a shelf that has just opened. All that it shows is confirmed from then on.
-    async fn check(&mut self, shelf: &Shelf, case: &str) {
-        assert_eq!(shelf.damage_at_open(), 0, "{case}: a torn tail is not damage");
+    /// Checks a segment store that has just opened. All that it shows is confirmed from then on.
+    async fn check(&mut self, store: &SegmentStore, case: &str) {
+        assert_eq!(store.damage_at_open(), 0, "{case}: a torn tail is not damage");
         for (n, tried) in std::mem::take(&mut self.versions) {
-            let Some(value) = shelf.get(key(n)).await.unwrap() else {
+            let Some(value) = store.get(key(n)).await.unwrap() else {
                 let may_have_expired = tried.iter().any(|v| v.deadline_ms < self.now_ms);
                 assert!(may_have_expired || !self.confirmed.contains(&n), "{case}: lost key {n}");
                 continue;
             };
-            let deadline_ms = shelf.kept_until(key(n)).unwrap();
+            let deadline_ms = store.kept_until(key(n)).unwrap();
             let is_it = |v: &Version| v.value == value && v.deadline_ms <= deadline_ms;
             assert!(tried.iter().any(is_it), "{case}: key {n} is stale, wrong or cut short");
             self.versions.insert(n, vec![Version { value, deadline_ms }]);
@@ -99,13 +99,13 @@ async fn strike(
     let case = format!("seed {seed}, step {step}");
     let (disk, mut rng) = (SimDisk::new(seed << 32 | step), ChaCha8Rng::seed_from_u64(seed));
     let mut promises = Promises::default();
-    let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+    let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
     arm(&disk, step);
-    let Err(failure) = promises.play(&shelf, &mut rng).await else { return false };
+    let Err(failure) = promises.play(&store, &mut rng).await else { return false };
     disk.set_capacity(None);
     assert!(failure.to_string().contains("then restart"), "{case}: {failure}");
-    assert_eq!(shelf.put(key(0), Bytes::new(), 0).await, Err(failure.clone()), "{case}");
-    assert_eq!(shelf.sync().await, Err(failure), "{case}");
+    assert_eq!(store.put(key(0), Bytes::new(), 0).await, Err(failure.clone()), "{case}");
+    assert_eq!(store.sync().await, Err(failure), "{case}");
 
     // Opening is interrupted too.
     for step in 1.. {
@@ -115,17 +115,17 @@ async fn strike(
             disk.kill()
         }
         disk.crash_at(step);
-        if let Ok(shelf) = open(&context, &disk, SEGMENT_BYTES).await {
+        if let Ok(store) = open(&context, &disk, SEGMENT_BYTES).await {
             disk.crash_at(0);
-            promises.check(&shelf, &case).await;
+            promises.check(&store, &case).await;
             break;
         }
     }
     for _ in 0..2 {
         disk.crash();
-        let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-        promises.check(&shelf, &case).await;
-        promises.play(&shelf, &mut rng).await.unwrap();
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        promises.check(&store, &case).await;
+        promises.play(&store, &mut rng).await.unwrap();
     }
     true
 }
@@ -160,12 +160,12 @@ fn a_full_disk_never_gives_a_false_success() {
     at_every_step(|disk, step| disk.set_capacity(Some(step * 97)), false);
 }
 
-/// Fills a shelf, and gives it the moment that it needs to mark its last batch.
+/// Fills a segment store, and gives it the moment that it needs to mark its last batch.
 async fn fill(context: &Context, disk: &SimDisk, segment_bytes: u64, count: u64, len: usize) {
-    let shelf = open(context, disk, segment_bytes).await.unwrap();
-    shelf.put(key(0), value(99, len), 1).await.unwrap();
+    let store = open(context, disk, segment_bytes).await.unwrap();
+    store.put(key(0), value(99, len), 1).await.unwrap();
     for n in 0..count {
-        shelf.put(key(n), value(n, len), 1).await.unwrap();
+        store.put(key(n), value(n, len), 1).await.unwrap();
     }
     context.sleep(Duration::from_millis(10)).await;
     disk.kill();
@@ -181,11 +181,11 @@ fn any_flipped_bit_costs_at_most_one_record_and_is_reported_at_every_opening() {
             disk.flip_bit_at(bit).then_some(())?;
             let mut lost = 0;
             for _ in 0..2 {
-                let shelf = open(&context, &disk, 150).await.unwrap();
-                lost = 4 - shelf.len() as u64;
-                assert!(lost <= 1 && shelf.damage_at_open() == lost, "bit {bit}");
-                for n in (0..4).filter(|n| shelf.contains(key(*n))) {
-                    assert_eq!(shelf.get(key(n)).await, Ok(Some(value(n, 8))), "bit {bit}");
+                let store = open(&context, &disk, 150).await.unwrap();
+                lost = 4 - store.len() as u64;
+                assert!(lost <= 1 && store.damage_at_open() == lost, "bit {bit}");
+                for n in (0..4).filter(|n| store.contains(key(*n))) {
+                    assert_eq!(store.get(key(n)).await, Ok(Some(value(n, 8))), "bit {bit}");
                 }
                 disk.crash();
             }
@@ -201,9 +201,9 @@ fn any_flipped_bit_costs_at_most_one_record_and_is_reported_at_every_opening() {
 fn a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
-        let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
         for version in [1, 2] {
-            shelf.put_twice(key(0), value(version, 20), version).await.unwrap();
+            store.put_twice(key(0), value(version, 20), version).await.unwrap();
         }
         // All that is synced, and so not the mark that vouches for the last batch.
         let image = disk.copy();
@@ -211,16 +211,16 @@ fn a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put() {
         for bit in 0..8 * disk.used_bytes() {
             disk.restore(&image);
             disk.flip_bit_at(bit);
-            let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-            assert_eq!(shelf.get(key(0)).await.unwrap(), Some(value(2, 20)), "bit {bit}");
+            let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            assert_eq!(store.get(key(0)).await.unwrap(), Some(value(2, 20)), "bit {bit}");
         }
         // A bit in each copy's value, whose headers take 57 bytes.
         disk.restore(&image);
         for bytes_from_end in [3, 20 + 57 + 5] {
             disk.flip_bit_at(8 * (disk.used_bytes() - bytes_from_end));
         }
-        let shelf = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-        assert_eq!((shelf.damage_at_open(), shelf.contains(key(0))), (1, false));
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        assert_eq!((store.damage_at_open(), store.contains(key(0))), (1, false));
     });
 }
 
@@ -230,12 +230,12 @@ fn rot_in_an_indexed_segment_is_found_on_reading_and_mended_by_a_put() {
         let disk = SimDisk::new(0);
         fill(&context, &disk, 1 << 20, 15, 100_000).await;
         assert!(disk.flip_bit_at(8 * 250_000));
-        let shelf = open(&context, &disk, 1 << 20).await.unwrap();
-        assert_eq!(shelf.len(), 15, "the sealed segment was not read");
-        assert_eq!(shelf.get(key(1)).await, Err(Error::Damaged));
-        assert_eq!((shelf.get(key(1)).await, shelf.len()), (Ok(None), 14));
-        shelf.put(key(1), value(1, 100_000), 1).await.unwrap();
-        assert_eq!(shelf.get(key(1)).await, Ok(Some(value(1, 100_000))));
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        assert_eq!(store.len(), 15, "the sealed segment was not read");
+        assert_eq!(store.get(key(1)).await, Err(Error::Damaged));
+        assert_eq!((store.get(key(1)).await, store.len()), (Ok(None), 14));
+        store.put(key(1), value(1, 100_000), 1).await.unwrap();
+        assert_eq!(store.get(key(1)).await, Ok(Some(value(1, 100_000))));
     });
 }
 
@@ -245,14 +245,14 @@ fn sealing_an_indexed_segment_survives_a_power_cut_at_any_operation() {
         simulate(|context| async move {
             let disk = SimDisk::new(step);
             fill(&context, &disk, 1 << 20, 2, 400_000).await;
-            let shelf = open(&context, &disk, 1 << 20).await.unwrap();
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
             disk.crash_at(step);
-            let confirmed = 2 + u64::from(shelf.put(key(2), value(2, 400_000), 1).await.is_ok());
+            let confirmed = 2 + u64::from(store.put(key(2), value(2, 400_000), 1).await.is_ok());
             disk.crash();
-            let shelf = open(&context, &disk, 1 << 20).await.unwrap();
-            assert_eq!(shelf.damage_at_open(), 0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            assert_eq!(store.damage_at_open(), 0);
             for n in 0..confirmed {
-                assert_eq!(shelf.get(key(n)).await, Ok(Some(value(n, 400_000))));
+                assert_eq!(store.get(key(n)).await, Ok(Some(value(n, 400_000))));
             }
         });
     }
@@ -269,9 +269,9 @@ fn a_missing_or_shortened_segment_is_damage() {
         last.resize(len - 1).await.unwrap();
         drop(last);
         for _ in 0..2 {
-            let shelf = open(&context, &disk, 150).await.unwrap();
-            assert_eq!(shelf.damage_at_open(), 2);
-            shelf.put(key(50), value(50, 8), 1).await.unwrap();
+            let store = open(&context, &disk, 150).await.unwrap();
+            assert_eq!(store.damage_at_open(), 2);
+            store.put(key(50), value(50, 8), 1).await.unwrap();
             disk.crash();
         }
     });

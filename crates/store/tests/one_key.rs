@@ -8,7 +8,7 @@ use common::{config, key, simulate};
 use commonware_runtime::{Clock, Supervisor, deterministic::Context};
 use futures::future::select;
 use lattice_store::{
-    Config, Shelf,
+    Config, SegmentStore,
     disk::{SimDisk, WithDisk},
 };
 use std::{pin::pin, time::Duration};
@@ -17,10 +17,10 @@ const VALUE_BYTES: u64 = 100;
 const HEADER_BYTES: u64 = 57;
 const COPY_BYTES: u64 = HEADER_BYTES + VALUE_BYTES;
 
-async fn open(context: &Context, disk: &SimDisk) -> Shelf {
+async fn open(context: &Context, disk: &SimDisk) -> SegmentStore {
     let context = WithDisk::new(context.child("node"), disk.clone());
     let config = Config { segment_ms: u64::MAX, ..config(1 << 20) };
-    Shelf::open_for_one(context, config, key(0)).await.unwrap()
+    SegmentStore::open_for_one(context, config, key(0)).await.unwrap()
 }
 
 fn value(version: u64) -> Bytes {
@@ -32,9 +32,9 @@ fn value(version: u64) -> Bytes {
 fn is_reported(stretches: &[(u64, u64)]) -> bool {
     simulate(async |context| {
         let disk = SimDisk::new(0);
-        let shelf = open(&context, &disk).await;
+        let store = open(&context, &disk).await;
         for version in 1..=3 {
-            shelf.put_twice(key(0), value(version), version).await.unwrap();
+            store.put_twice(key(0), value(version), version).await.unwrap();
         }
         // All that is synced, and so none of the marks that say so.
         disk.restore(&disk.copy());
@@ -75,16 +75,16 @@ fn no_torn_write_is_reported() {
     for seed in 0..2000 {
         undone += simulate(async |context| {
             let disk = SimDisk::new(seed);
-            let shelf = open(&context, &disk).await;
-            shelf.put_twice(key(0), value(1), 1).await.unwrap();
+            let store = open(&context, &disk).await;
+            store.put_twice(key(0), value(1), 1).await.unwrap();
             disk.set_sync_latency(std::future::pending);
-            let write = shelf.put_twice(key(0), value(2), 2);
+            let write = store.put_twice(key(0), value(2), 2);
             select(pin!(write), pin!(context.sleep(Duration::from_millis(10)))).await;
             disk.crash();
             disk.set_sync_latency(|| async {});
-            let shelf = open(&context, &disk).await;
-            assert_eq!(shelf.damage_at_open(), 0, "seed {seed}");
-            let found = shelf.get(key(0)).await.unwrap().unwrap();
+            let store = open(&context, &disk).await;
+            assert_eq!(store.damage_at_open(), 0, "seed {seed}");
+            let found = store.get(key(0)).await.unwrap().unwrap();
             assert!([value(1), value(2)].contains(&found), "seed {seed}");
             u32::from(found == value(1))
         });

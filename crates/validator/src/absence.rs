@@ -9,7 +9,7 @@ use crate::{
     archive::ruled_ms,
     chunks::{life_ms, slack_ms},
 };
-use lattice_protocol::{Committee, Params, Signers, ValidatorIndex};
+use lattice_protocol::{Params, Signers, Thresholds, ValidatorIndex};
 
 /// Tells one question from all others, also from those asked before a restart.
 pub type Nonce = u64;
@@ -29,8 +29,8 @@ pub enum Failure {
 
 /// Whether any block that is owed has an honest holder among this many validators. All but
 /// `data_chunks` may be liars, or may never have had a chunk (R3).
-pub fn includes_a_holder(committee: Committee, validators: usize) -> bool {
-    validators > committee.size() - committee.data_chunks()
+pub fn includes_a_holder(thresholds: Thresholds, validators: usize) -> bool {
+    validators > thresholds.size() - thresholds.data_chunks()
 }
 
 /// Those who have answered one question with "I lack my chunk, or its time is up".
@@ -51,15 +51,15 @@ impl Denials {
         }
     }
 
-    pub fn suffice(&self, committee: Committee) -> bool {
-        includes_a_holder(committee, self.deniers.len())
+    pub fn suffice(&self, thresholds: Thresholds) -> bool {
+        includes_a_holder(thresholds, self.deniers.len())
     }
 
     /// What a search that has brought nothing shows, when `answers` validators have answered it.
-    pub fn failure(&self, committee: Committee, answers: usize) -> Failure {
-        if self.suffice(committee) {
+    pub fn failure(&self, thresholds: Thresholds, answers: usize) -> Failure {
+        if self.suffice(thresholds) {
             Failure::NotOwed
-        } else if answers >= committee.two_thirds() {
+        } else if answers >= thresholds.two_thirds() {
             Failure::Scarce
         } else {
             Failure::Silence
@@ -91,7 +91,7 @@ pub fn of_final_block(failure: Failure) -> Missing {
 pub struct Retention<'a> {
     pub known: &'a Known,
     pub params: &'a Params,
-    /// No later than log time, so that a fast clock ends nothing.
+    /// No later than relay time, so that a fast clock ends nothing.
     pub now_ms: u64,
 }
 
@@ -115,7 +115,8 @@ impl Retention<'_> {
         !self.is_over() && !self.known.kept_until_ms.is_some_and(due_to_go)
     }
 
-    /// Whether the log holds its saved certificate, so that enough holders will answer in the end.
+    /// Whether the relay chain holds its saved certificate, so that enough holders will answer in
+    /// the end.
     pub fn is_certainly_owed(&self) -> bool {
         self.known.stage >= Stage::Included && !self.is_over()
     }

@@ -1,5 +1,5 @@
-//! What the log ruled on each block, with the proof. Records outlive their chunks, so that the
-//! answer for an old block is "expired" rather than "unknown".
+//! What the relay chain ruled on each block, with the proof. Records outlive their chunks, so that
+//! the answer for an old block is "expired" rather than "unknown".
 
 use crate::{
     Error, Known, Stage,
@@ -9,14 +9,14 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_consensus::Finalized;
 use lattice_protocol::{
-    BlockId, Digest, Proof, Roster, RulingKind, SignedHeader, Timeline, encode, merkle::Tree,
+    BlockId, Digest, Proof, RulingKind, SignedHeader, Timeline, ValidatorSet, encode, merkle::Tree,
 };
-use lattice_store::{Key, Shelf};
+use lattice_store::{Key, SegmentStore};
 
 /// What one validator tells another about a block. The header and the proof are checked; the timeline
 /// is only for people.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Record {
+pub struct BlockRecord {
     pub header: SignedHeader,
     pub proof: Option<Proof>,
     pub timeline: Option<Timeline>,
@@ -24,9 +24,9 @@ pub struct Record {
     pub kept_until_ms: Option<u64>,
 }
 
-impl Record {
+impl BlockRecord {
     /// Whether this is a genuine answer to `query`.
-    pub(crate) fn answers(&self, query: &Query, roster: &Roster) -> bool {
+    pub(crate) fn answers(&self, query: &Query, validator_set: &ValidatorSet) -> bool {
         let header = &self.header.body;
         let asked_for = match query {
             Query::Block(block) => header.id() == *block,
@@ -37,9 +37,11 @@ impl Record {
         let proven = |proof: &Proof| {
             self.stage() >= Stage::Final
                 && proof.header == *header
-                && proof.verify_ruling(roster).is_ok()
+                && proof.verify_ruling(validator_set).is_ok()
         };
-        asked_for && self.header.check(roster).is_ok() && self.proof.as_ref().is_none_or(proven)
+        asked_for
+            && self.header.check(validator_set).is_ok()
+            && self.proof.as_ref().is_none_or(proven)
     }
 
     fn stage(&self) -> Stage {
@@ -58,14 +60,14 @@ impl Record {
     }
 }
 
-/// The log time of a proof's ruling.
+/// The relay time of a proof's ruling.
 pub fn ruled_ms(proof: &Proof) -> u64 {
-    proof.seal.headers.first().map_or(0, |header| header.time_ms)
+    proof.finality_certificate.headers.first().map_or(0, |header| header.time_ms)
 }
 
 #[derive(Clone)]
 pub struct Archive {
-    shelf: Shelf,
+    store: SegmentStore,
     life_ms: u64,
 }
 
@@ -82,34 +84,38 @@ fn periods_key() -> Key {
 }
 
 impl Archive {
-    pub fn new(shelf: Shelf, retention_ms: u64) -> Self {
-        Self { shelf, life_ms: 2 * retention_ms }
+    pub fn new(store: SegmentStore, retention_ms: u64) -> Self {
+        Self { store, life_ms: 2 * retention_ms }
     }
 
     /// Files a relay block's rulings. They are durable after the next [`Self::sync`].
-    pub async fn file(&self, roster: &Roster, finalized: &Finalized) -> Result<(), Error> {
+    pub async fn file(
+        &self,
+        validator_set: &ValidatorSet,
+        finalized: &Finalized,
+    ) -> Result<(), Error> {
         let tree = Tree::new(finalized.ruled.iter().map(|ruled| ruled.ruling.leaf()).collect());
         let writes = finalized.ruled.iter().zip(0..).map(|(ruled, index)| {
             let proof = Proof {
                 version: lattice_protocol::format::PROOF.version,
-                genesis: roster.hash(),
+                genesis: validator_set.hash(),
                 header: ruled.header.body.clone(),
                 ruling: ruled.ruling,
                 index,
                 path: tree.path(index as usize),
-                seal: finalized.seal.clone(),
+                finality_certificate: finalized.finality_certificate.clone(),
             };
             let (header, timeline) = (ruled.header.clone(), Some(ruled.timeline.clone()));
-            self.put(Record { header, proof: Some(proof), timeline, kept_until_ms: None })
+            self.put(BlockRecord { header, proof: Some(proof), timeline, kept_until_ms: None })
         });
         futures::future::try_join_all(writes).await.map(drop)
     }
 
     /// Keeps `record` if it holds a proof.
-    pub async fn put(&self, record: Record) -> Result<(), Error> {
+    pub async fn put(&self, record: BlockRecord) -> Result<(), Error> {
         let Some(proof) = &record.proof else { return Ok(()) };
         let (block, until_ms) = (proof.ruling.block, ruled_ms(proof) + self.life_ms);
-        let put = |key, value: Vec<u8>| self.shelf.put_unsynced(key, value.into(), until_ms);
+        let put = |key, value: Vec<u8>| self.store.put_unsynced(key, value.into(), until_ms);
         match proof.ruling.kind {
             RulingKind::Upheld => put(upheld_key(&block), encode(proof)).await?,
             RulingKind::Final => {
@@ -122,21 +128,21 @@ impl Archive {
         Ok(())
     }
 
-    pub async fn get(&self, query: &Query) -> Option<Record> {
+    pub async fn get(&self, query: &Query) -> Option<BlockRecord> {
         let block = match query {
             Query::Block(block) => *block,
-            Query::Final(..) => read(&self.shelf, key(query)).await?,
+            Query::Final(..) => read(&self.store, key(query)).await?,
         };
-        read(&self.shelf, key(&Query::Block(block))).await
+        read(&self.store, key(&Query::Block(block))).await
     }
 
     /// The ruling if there is one, else the header that came with this validator's chunk.
-    pub async fn get_or_header(&self, query: &Query, chunks: &Chunks) -> Option<Record> {
+    pub async fn get_or_header(&self, query: &Query, chunks: &Chunks) -> Option<BlockRecord> {
         match (self.get(query).await, query) {
             (None, Query::Block(block)) => {
                 let header = chunks.read(block).await?.header;
                 let kept_until_ms = chunks.kept_until(block);
-                Some(Record { header, proof: None, timeline: None, kept_until_ms })
+                Some(BlockRecord { header, proof: None, timeline: None, kept_until_ms })
             }
             (record, _) => record,
         }
@@ -144,23 +150,23 @@ impl Archive {
 
     /// The proof that a dispute found `block` valid.
     pub async fn upheld(&self, block: &BlockId) -> Option<Proof> {
-        read(&self.shelf, upheld_key(block)).await
+        read(&self.store, upheld_key(block)).await
     }
 
     /// The follower's notes of when the last few periods began.
     pub async fn periods(&self) -> Vec<(u64, u64)> {
-        read(&self.shelf, periods_key()).await.unwrap_or_default()
+        read(&self.store, periods_key()).await.unwrap_or_default()
     }
 
     pub async fn put_periods(&self, periods: &[(u64, u64)], now_ms: u64) -> Result<(), Error> {
-        Ok(self.shelf.put(periods_key(), encode(&periods).into(), now_ms + self.life_ms).await?)
+        Ok(self.store.put(periods_key(), encode(&periods).into(), now_ms + self.life_ms).await?)
     }
 
     pub async fn sync(&self) -> Result<(), Error> {
-        Ok(self.shelf.sync().await?)
+        Ok(self.store.sync().await?)
     }
 
     pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
-        Ok(self.shelf.prune(now_ms).await?)
+        Ok(self.store.prune(now_ms).await?)
     }
 }

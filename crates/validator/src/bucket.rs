@@ -30,8 +30,8 @@ impl Bucket {
     }
 }
 
-/// One bucket of blocks for each registered chain. It is twice as generous as the log's, so that
-/// it never stops a chain that the log would accept.
+/// One bucket of blocks for each registered chain. It is twice as generous as the relay chain's, so
+/// that it never stops a chain that the relay chain would accept.
 #[derive(Default)]
 pub struct ChainBuckets {
     buckets: BTreeMap<ChainName, Bucket>,

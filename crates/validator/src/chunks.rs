@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
 use lattice_relay::State;
-use lattice_store::{Cursor, Key, Shelf};
+use lattice_store::{Cursor, Key, SegmentStore};
 
 /// The life given to a new record. The slack spares a rewrite when its block becomes final.
 pub fn life_ms(params: &Params) -> u64 {
@@ -16,9 +16,10 @@ pub fn slack_ms(params: &Params) -> u64 {
     params.retention_ms / 24
 }
 
-/// Reads a record. A damaged one is as good as absent: the shelf forgets it, and repair follows.
-pub async fn read<T: BorshDeserialize>(shelf: &Shelf, key: Key) -> Option<T> {
-    let bytes = shelf.get(key).await.inspect_err(|error| tracing::warn!(%error, "a read failed"));
+/// Reads a record. A damaged one is as good as absent: the segment store forgets it, and repair
+/// follows.
+pub async fn read<T: BorshDeserialize>(store: &SegmentStore, key: Key) -> Option<T> {
+    let bytes = store.get(key).await.inspect_err(|error| tracing::warn!(%error, "a read failed"));
     let value = decode(&bytes.ok()??);
     value.inspect_err(|error| tracing::error!(%error, "an intact record cannot be decoded")).ok()
 }
@@ -41,25 +42,25 @@ impl Held {
 
 #[derive(Clone)]
 pub struct Chunks {
-    shelf: Shelf,
+    store: SegmentStore,
     params: Params,
 }
 
 impl Chunks {
-    pub fn new(shelf: Shelf, params: Params) -> Self {
-        Self { shelf, params }
+    pub fn new(store: SegmentStore, params: Params) -> Self {
+        Self { store, params }
     }
 
     pub fn contains(&self, block: &BlockId) -> bool {
-        self.shelf.contains(block.0)
+        self.store.contains(block.0)
     }
 
     pub fn count(&self) -> usize {
-        self.shelf.len()
+        self.store.len()
     }
 
     pub async fn read(&self, block: &BlockId) -> Option<Stored> {
-        read(&self.shelf, block.0).await
+        read(&self.store, block.0).await
     }
 
     /// Keeps `chunk` for the retention time from `from_ms`.
@@ -74,7 +75,7 @@ impl Chunks {
             return Ok(Held(block));
         }
         let stored = Stored { header, chunk: chunk.into_inner(), stored_ms: from_ms };
-        self.shelf.put(block.0, encode(&stored).into(), from_ms + life_ms(&self.params)).await?;
+        self.store.put(block.0, encode(&stored).into(), from_ms + life_ms(&self.params)).await?;
         Ok(Held(block))
     }
 
@@ -85,7 +86,7 @@ impl Chunks {
     }
 
     pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
-        self.shelf.kept_until(block.0)
+        self.store.kept_until(block.0)
     }
 
     /// Whether a chunk is here, and will be for the retention time from `from_ms`.
@@ -93,7 +94,8 @@ impl Chunks {
         self.kept_until(block).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
     }
 
-    /// Whether a chunk is here past its deadline. It goes by log time, which no one clock can move.
+    /// Whether a chunk is here past its deadline. It goes by relay time, which no one clock can
+    /// move.
     pub fn has_lapsed(&self, block: &BlockId, state: &State) -> bool {
         self.kept_until(block).is_some_and(|ms| ms < state.time_ms())
             && state.pending_block(block).is_none()
@@ -108,19 +110,19 @@ impl Chunks {
         if self.lasts(block, from_ms) {
             return Ok(true);
         }
-        match self.shelf.keep_until(block.0, from_ms + life_ms(&self.params)).await {
+        match self.store.keep_until(block.0, from_ms + life_ms(&self.params)).await {
             Err(lattice_store::Error::Damaged) => Ok(false),
             other => Ok(other?),
         }
     }
 
     pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
-        Ok(self.shelf.prune(now_ms).await?)
+        Ok(self.store.prune(now_ms).await?)
     }
 
     /// One page of the blocks held, newest first, and where the next page starts.
     pub async fn inventory(&self, before: Option<u64>, most: usize) -> (Vec<BlockId>, Option<u64>) {
-        let (keys, next) = self.shelf.list(before.map(Cursor), most).await.unwrap_or_default();
+        let (keys, next) = self.store.list(before.map(Cursor), most).await.unwrap_or_default();
         (keys.into_iter().map(BlockId).collect(), next.map(|cursor| cursor.0))
     }
 }

@@ -3,7 +3,7 @@
 //! Compiling cannot be cut into slices, so it has a thread of its own, and no check of another
 //! chain waits for it. Chains take turns on that thread by the time that their rules have taken.
 
-use crate::desk::{Chore, Desk};
+use crate::context::{Context, Job};
 use lattice_protocol::{ChainName, Digest};
 use std::collections::BTreeMap;
 
@@ -25,30 +25,30 @@ pub struct Compiler {
 
 impl Compiler {
     /// Rules that a check is waiting for go first. Then those of chains' coming blocks.
-    pub fn start_next(&mut self, desk: &mut Desk) {
+    pub fn start_next(&mut self, ctx: &mut Context) {
         if !self.busy
-            && let Some((chain, rules)) = self.fairest(desk.scheduler.awaited_rules())
+            && let Some((chain, rules)) = self.fairest(ctx.scheduler.awaited_rules())
         {
-            let chore = Chore::Compile(chain.clone(), rules.clone());
+            let job = Job::Compile(chain.clone(), rules.clone());
             self.begin(chain);
-            desk.chore(chore);
+            ctx.job(job);
         }
     }
 
     /// Compiles rules ahead of their blocks, if there is nothing more urgent.
-    pub fn look_ahead(&mut self, desk: &mut Desk) {
-        self.start_next(desk);
+    pub fn look_ahead(&mut self, ctx: &mut Context) {
+        self.start_next(ctx);
         if self.busy {
             return;
         }
-        let state = desk.state.clone();
+        let state = ctx.state.clone();
         let coming = state.chains().map(|c| (&c.name, c.rules_at(c.included.number + 2)));
         let new = coming.filter(|(chain, rules)| {
             self.accounts.get(*chain).is_none_or(|account| account.foreseen != Some(rules.hash))
         });
         if let Some((chain, rules)) = self.fairest(new) {
             self.begin(chain).foreseen = Some(rules.hash);
-            desk.chore(Chore::Compile(chain.clone(), rules.clone()));
+            ctx.job(Job::Compile(chain.clone(), rules.clone()));
         }
     }
 

@@ -2,10 +2,10 @@
 
 use crate::{
     Error,
-    chores::{Chores, Done},
-    desk::Effect,
+    context::Effect,
     duties::{Duties, Request},
     follower::Newest,
+    jobs::{Done, JobRunner},
 };
 use commonware_runtime::Clock;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -23,7 +23,7 @@ const BATCH: usize = 64;
 
 pub struct Driver {
     pub duties: Duties,
-    pub chores: Arc<Chores>,
+    pub jobs: Arc<JobRunner>,
     pub links: Arc<dyn Links>,
     pub newest: watch::Receiver<Newest>,
     pub requests: mpsc::Receiver<Request>,
@@ -40,12 +40,12 @@ impl Driver {
         let (mut duty, mut bulk) = (Vec::new(), Vec::new());
         let mut local_ms = lattice_net::now_ms(&clock);
         loop {
-            let (mut request, mut done, mut ticked, mut log_moved) = (None, None, false, false);
+            let (mut request, mut done, mut ticked, mut relay_moved) = (None, None, false, false);
             // The order is fixed, so that a simulated run replays.
             tokio::select! {
                 biased;
                 () = &mut tick => ticked = true,
-                moved = self.newest.changed() => log_moved = moved.map_err(|_| Error::Stopped).map(|()| true)?,
+                moved = self.newest.changed() => relay_moved = moved.map_err(|_| Error::Stopped).map(|()| true)?,
                 Some(result) = running.next() => done = Some(result?),
                 Some(next) = self.requests.recv() => request = Some(next),
                 1.. = self.duty_inbox.recv_many(&mut duty, BATCH) => {}
@@ -53,11 +53,11 @@ impl Driver {
             }
             let earlier_ms = std::mem::replace(&mut local_ms, lattice_net::now_ms(&clock));
             let step_ms = local_ms.saturating_sub(earlier_ms);
-            self.duties.desk.now += step_ms.min(LONGEST_STEP_MS);
-            self.duties.desk.starved_ms += step_ms.saturating_sub(LONGEST_STEP_MS);
-            if log_moved {
+            self.duties.ctx.now += step_ms.min(LONGEST_STEP_MS);
+            self.duties.ctx.loop_lag_ms += step_ms.saturating_sub(LONGEST_STEP_MS);
+            if relay_moved {
                 let Newest { state, mode } = self.newest.borrow_and_update().clone();
-                self.duties.on_log(state, mode);
+                self.duties.on_consensus(state, mode);
             }
             done.into_iter().for_each(|done| self.duties.on_done(done));
             request.into_iter().for_each(|request| self.duties.on_request(request));
@@ -74,7 +74,7 @@ impl Driver {
                 (tick, ticks) = (sleep(), ticks + 1);
                 self.duties.on_tick(local_ms);
                 if ticks.is_multiple_of(TICKS_PER_MEASURE) {
-                    self.chores.handle.publish(self.duties.measure());
+                    self.jobs.handle.publish(self.duties.measure());
                 }
             }
             self.carry_out(&mut running);
@@ -83,12 +83,12 @@ impl Driver {
 
     fn carry_out(&mut self, running: &mut Running) {
         self.duties.dispatch();
-        for effect in self.duties.desk.effects.drain(..) {
+        for effect in self.duties.ctx.effects.drain(..) {
             match effect {
                 Effect::Send(to, lane, bytes) => self.links.send(to, lane, bytes),
-                Effect::Submit(entry) => self.chores.handle.log().submit(entry),
-                Effect::Offer(entry) => self.chores.handle.log().offer(entry),
-                Effect::Chore(chore) => running.push(self.chores.clone().run(chore).boxed()),
+                Effect::Submit(entry) => self.jobs.handle.consensus().submit(entry),
+                Effect::Offer(entry) => self.jobs.handle.consensus().offer(entry),
+                Effect::Job(job) => running.push(self.jobs.clone().run(job).boxed()),
             }
         }
     }

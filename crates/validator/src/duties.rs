@@ -3,11 +3,11 @@
 use crate::{
     HandIn, Progress, Stage,
     approval::{checking::Checker, draw::Draw, voting::Voter},
-    availability::{holding::Holder, serving::Server},
+    availability::{holding::Holder, serving::PeerServer},
     backing::{self, Backer},
-    chores::Done,
     compiler::Compiler,
-    desk::{Chore, Desk},
+    context::{Context, Job},
+    jobs::Done,
     recovery::{Recovery, lookups, rebuilds},
     scheduler::Owner,
     wire::{Message, Query},
@@ -29,213 +29,218 @@ pub enum Request {
 }
 
 pub struct Duties {
-    pub desk: Desk,
+    pub ctx: Context,
     backer: Backer,
     holder: Holder,
     draw: Draw,
     voter: Voter,
     checker: Checker,
-    server: Server,
+    server: PeerServer,
     recovery: Recovery,
     compiler: Compiler,
 }
 
 impl Duties {
-    pub fn new(desk: Desk, recovery: Recovery) -> Self {
+    pub fn new(ctx: Context, recovery: Recovery) -> Self {
         Self {
-            desk,
+            ctx,
             backer: Backer::default(),
             holder: Holder::default(),
             draw: Draw::default(),
             voter: Voter::default(),
             checker: Checker::default(),
-            server: Server::default(),
+            server: PeerServer::default(),
             recovery,
             compiler: Compiler::default(),
         }
     }
 
-    /// The log has a newer final state, or the validator's mode has changed.
-    pub fn on_log(&mut self, state: Arc<State>, mode: Mode) {
-        let desk = &mut self.desk;
-        let (was_synced, seen) = (desk.synced(), desk.state.next_serial());
-        (desk.state, desk.mode) = (state.clone(), mode);
-        desk.starved_ms = desk.starved_ms.min(desk.roster.params().patience_ms.into()) * 2 / 3;
-        desk.throttle.lock().on_log(&state);
+    /// The relay chain has a newer final state, or the validator's mode has changed.
+    pub fn on_consensus(&mut self, state: Arc<State>, mode: Mode) {
+        let ctx = &mut self.ctx;
+        let (was_synced, seen) = (ctx.synced(), ctx.state.next_serial());
+        (ctx.state, ctx.mode) = (state.clone(), mode);
+        ctx.loop_lag_ms =
+            ctx.loop_lag_ms.min(ctx.validator_set.params().leader_timeout_ms.into()) * 2 / 3;
+        ctx.throttle.lock().on_consensus(&state);
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
-            desk.peers.certified(&pending.holders, desk.now);
-            self.recovery.repair.expect(desk, pending.id);
+            ctx.peers.certified(&pending.holders, ctx.now);
+            self.recovery.repair.expect(ctx, pending.id);
         }
-        if desk.synced() && !was_synced {
-            self.recovery.repair.on_synced(desk);
+        if ctx.synced() && !was_synced {
+            self.recovery.repair.on_synced(ctx);
         }
-        self.draw.reconcile(desk);
+        self.draw.reconcile(ctx);
         self.reconcile();
-        self.compiler.look_ahead(&mut self.desk);
+        self.compiler.look_ahead(&mut self.ctx);
     }
 
     fn reconcile(&mut self) {
-        let owed = self.voter.reconcile(&mut self.desk, &self.draw);
-        self.checker.reconcile(&mut self.desk, owed);
+        let owed = self.voter.reconcile(&mut self.ctx, &self.draw);
+        self.checker.reconcile(&mut self.ctx, owed);
     }
 
     /// Gives the idle workers their next slices, and tells the stages which checks were evicted.
     pub fn dispatch(&mut self) {
-        let desk = &mut self.desk;
-        while let Some((owner, check)) = desk.scheduler.next_slice() {
-            desk.chore(Chore::Slice(owner, check));
+        let ctx = &mut self.ctx;
+        while let Some((owner, check)) = ctx.scheduler.next_slice() {
+            ctx.job(Job::Slice(owner, check));
         }
-        for owner in desk.scheduler.take_evicted() {
-            desk.meters.dropped("check_evicted");
+        for owner in ctx.scheduler.take_evicted() {
+            ctx.meters.dropped("check_evicted");
             match owner {
-                Owner::HandIn(check) => self.backer.on_evicted(desk, check),
-                Owner::Block(..) => self.checker.on_evicted(desk, owner),
+                Owner::HandIn(check) => self.backer.on_evicted(ctx, check),
+                Owner::Block(..) => self.checker.on_evicted(ctx, owner),
             }
         }
     }
 
     pub fn on_tick(&mut self, local_ms: u64) {
-        let desk = &mut self.desk;
-        desk.throttle.lock().on_tick(&desk.state, local_ms, desk.starved_ms);
-        desk.scheduler.on_tick(desk.now);
-        self.backer.on_tick(desk);
-        self.draw.reconcile(desk);
-        self.checker.on_tick(desk);
-        self.recovery.on_tick(desk);
-        if self.voter.is_due(desk.now) {
+        let ctx = &mut self.ctx;
+        ctx.throttle.lock().on_tick(&ctx.state, local_ms, ctx.loop_lag_ms);
+        ctx.scheduler.on_tick(ctx.now);
+        self.backer.on_tick(ctx);
+        self.draw.reconcile(ctx);
+        self.checker.on_tick(ctx);
+        self.recovery.on_tick(ctx);
+        if self.voter.is_due(ctx.now) {
             self.reconcile();
         }
     }
 
     pub fn on_bytes(&mut self, from: ValidatorIndex, bytes: &Bytes) {
         match decode(bytes) {
-            Ok(message) if self.desk.committee().contains(from) => {
-                self.desk.peers.heard(from, self.desk.now);
+            Ok(message) if self.ctx.thresholds().contains(from) => {
+                self.ctx.peers.heard(from, self.ctx.now);
                 self.on_message(from, message);
             }
-            _ => self.desk.meters.dropped("malformed"),
+            _ => self.ctx.meters.dropped("malformed"),
         }
     }
 
     fn on_message(&mut self, from: ValidatorIndex, message: Message) {
-        let desk = &mut self.desk;
+        let ctx = &mut self.ctx;
         if matches!(message, Message::Chunk { .. } | Message::Whole { .. } | Message::Lack { .. }) {
-            desk.peers.answered(from);
+            ctx.peers.answered(from);
         }
         match message {
-            Message::Spread(spread) => {
-                if let Some((block, chunk)) = self.holder.on_spread(desk, from, *spread) {
+            Message::ChunkDelivery(delivery) => {
+                if let Some((block, chunk)) = self.holder.on_delivery(ctx, from, *delivery) {
                     self.server.cache(block, chunk.into_inner());
                 }
             }
-            Message::AskReceipt { block, period } => self.holder.on_ask(desk, from, block, period),
-            Message::Receipt(receipt) => self.backer.on_receipt(desk, from, receipt),
-            Message::Backing(backing) => self.backer.on_backing(desk, from, backing),
-            Message::Share(share) => self.draw.on_share(desk, from, share),
+            Message::AskAvailabilityVote { block, period } => {
+                self.holder.on_ask(ctx, from, block, period)
+            }
+            Message::AvailabilityVote(availability_vote) => {
+                self.backer.on_availability_vote(ctx, from, availability_vote)
+            }
+            Message::Backing(backing) => self.backer.on_backing(ctx, from, backing),
+            Message::Share(share) => self.draw.on_share(ctx, from, share),
             Message::Beacon(beacon) => {
-                if self.draw.on_beacon(desk, from, beacon) {
+                if self.draw.on_beacon(ctx, from, beacon) {
                     self.reconcile();
                 }
             }
             Message::Want { block, purpose, whole } => {
-                self.server.on_want(desk, from, block, purpose, whole);
+                self.server.on_want(ctx, from, block, purpose, whole);
             }
             Message::Chunk { block, chunk } => {
-                self.checker.on_chunk(desk, from, block, &chunk);
-                self.recovery.rebuilds.on_chunk(desk, from, block, &chunk);
+                self.checker.on_chunk(ctx, from, block, &chunk);
+                self.recovery.rebuilds.on_chunk(ctx, from, block, &chunk);
             }
-            Message::Whole { block, bundle } => self.checker.on_whole(desk, from, block, bundle),
+            Message::Whole { block, bundle } => self.checker.on_whole(ctx, from, block, bundle),
             Message::Lack { block, whole } => {
                 let fetches =
                     [self.checker.fetch_of(&block), self.recovery.rebuilds.fetch_of(&block)];
-                fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(desk, from, whole));
+                fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(ctx, from, whole));
             }
             Message::Released { block, rebuild } => {
                 if let Some(fetch) = self.recovery.rebuilds.fetch_of(&block) {
                     fetch.on_released(from, rebuild);
                 }
             }
-            Message::Lookup { nonce, query } => self.server.on_lookup(desk, from, nonce, query),
+            Message::Lookup { nonce, query } => self.server.on_lookup(ctx, from, nonce, query),
             Message::Found(found) => {
-                self.recovery.lookups.on_found(desk, from, found);
-                self.recovery.advance(desk);
+                self.recovery.lookups.on_found(ctx, from, found);
+                self.recovery.advance(ctx);
             }
-            Message::AskInventory { before } => self.server.on_ask_inventory(desk, from, before),
+            Message::AskInventory { before } => self.server.on_ask_inventory(ctx, from, before),
             Message::Inventory { before, blocks, next } => {
-                self.recovery.repair.on_inventory(desk, from, before, blocks, next)
+                self.recovery.repair.on_inventory(ctx, from, before, blocks, next)
             }
         }
     }
 
     pub fn on_request(&mut self, request: Request) {
-        let desk = &mut self.desk;
+        let ctx = &mut self.ctx;
         match request {
-            Request::HandIn(hand_in, reply) => self.backer.on_hand_in(desk, *hand_in, reply),
+            Request::HandIn(hand_in, reply) => self.backer.on_hand_in(ctx, *hand_in, reply),
             Request::BackerStage(block, reply) => drop(reply.send(self.backer.stage(&block))),
-            Request::Lookup(query, reply) => self.recovery.look_up(desk, query, reply),
-            Request::Rebuild(header, by, reply) => self.recovery.rebuild(desk, *header, by, reply),
+            Request::Lookup(query, reply) => self.recovery.look_up(ctx, query, reply),
+            Request::Rebuild(header, by, reply) => self.recovery.rebuild(ctx, *header, by, reply),
             Request::ChecksBegun(reply) => drop(reply.send(self.checker.begun())),
         }
     }
 
     pub fn on_done(&mut self, done: Done) {
-        let desk = &mut self.desk;
+        let ctx = &mut self.ctx;
         match done {
             Done::Slice { owner, check, step, took_ms } => {
-                let ran_ms = desk.scheduler.sliced(owner, check, &step, took_ms);
-                self.compiler.start_next(desk);
+                let ran_ms = ctx.scheduler.sliced(owner, check, &step, took_ms);
+                self.compiler.start_next(ctx);
                 let Some(ran_ms) = ran_ms else { return };
                 match owner {
-                    Owner::HandIn(check) => self.backer.on_step(desk, check, step, ran_ms),
-                    Owner::Block(..) => self.checker.on_step(desk, owner, step),
+                    Owner::HandIn(check) => self.backer.on_step(ctx, check, step, ran_ms),
+                    Owner::Block(..) => self.checker.on_step(ctx, owner, step),
                 }
             }
             Done::Compiled { chain, rules, took_ms } => {
-                desk.scheduler.on_compiled(&rules);
+                ctx.scheduler.on_compiled(&rules);
                 self.compiler.on_compiled(chain, took_ms);
-                self.compiler.look_ahead(desk);
+                self.compiler.look_ahead(ctx);
             }
             Done::Recorded(recorded) => {
-                self.backer.on_recorded(desk, &recorded);
+                self.backer.on_recorded(ctx, &recorded);
                 self.checker.on_recorded(&recorded.block());
                 self.voter.on_recorded(recorded);
                 self.reconcile();
             }
-            Done::Held { block, period, held } => self.holder.on_held(desk, period, block, held),
-            Done::Certified(block, result) => self.backer.on_certified(desk, block, result),
+            Done::Held { block, period, held } => self.holder.on_held(ctx, period, block, held),
+            Done::Certified(block, result) => self.backer.on_certified(ctx, block, result),
             Done::Recovered(height, result) => {
-                if self.draw.on_recovered(desk, height, result) {
+                if self.draw.on_recovered(ctx, height, result) {
                     self.reconcile();
                 }
             }
             Done::ChunkRead(block, chunk) => {
                 if chunk.is_none() {
-                    self.recovery.repair.expect(desk, block);
+                    self.recovery.repair.expect(ctx, block);
                 }
-                self.server.on_read(desk, block, chunk);
+                self.server.on_read(ctx, block, chunk);
             }
-            Done::Answer(to, answer) => self.server.on_answer(desk, to, &answer),
+            Done::Answer(to, answer) => self.server.on_answer(ctx, to, &answer),
             Done::Rebuilt(block, result) => {
                 self.recovery.rebuilds.finish(&block, result);
-                self.recovery.advance(desk);
+                self.recovery.advance(ctx);
             }
-            Done::Recalled(block, record) => self.recovery.on_recalled(desk, block, record),
-            Done::Restored(block, outcome) => self.recovery.repair.on_outcome(desk, block, outcome),
+            Done::Recalled(block, record) => self.recovery.on_recalled(ctx, block, record),
+            Done::Restored(block, outcome) => self.recovery.repair.on_outcome(ctx, block, outcome),
             Done::MarkedIntact => {}
         }
     }
 
     /// Updates the queues' gauges. Gives the checks that are owed, and the repair's progress.
     pub fn measure(&self) -> (usize, Progress) {
-        let (meters, repair) = (&self.desk.meters, self.recovery.repair.progress(&self.desk));
+        let (meters, repair) = (&self.ctx.meters, self.recovery.repair.progress(&self.ctx));
         meters.queued("backing", self.backer.count());
-        let throttle = self.desk.throttle.lock();
+        let throttle = self.ctx.throttle.lock();
         meters.queued("under_way", throttle.under_way() as usize);
         meters.throttled.set(throttle.is_on().into());
         meters.queued("holding", self.holder.count());
         meters.queued("checking", self.checker.count());
-        meters.queued("workers", self.desk.scheduler.count());
-        meters.queued("check_memory_bytes", self.desk.scheduler.reserved_bytes() as usize);
+        meters.queued("workers", self.ctx.scheduler.count());
+        meters.queued("check_memory_bytes", self.ctx.scheduler.reserved_bytes() as usize);
         meters.queued("serving", self.server.count());
         meters.queued("lookups", self.recovery.lookups.count());
         meters.queued("rebuilds", self.recovery.rebuilds.count());

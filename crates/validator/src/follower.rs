@@ -1,4 +1,4 @@
-//! Follows the log: tells the stages, files the rulings, and frees what has expired.
+//! Follows the relay chain: tells the stages, files the rulings, and frees what has expired.
 
 use crate::{Error, Handle};
 use lattice_consensus::{Finalized, Mode, Update};
@@ -7,10 +7,11 @@ use lattice_relay::State;
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
-/// The archive is synced this often. After a crash the log replays the rest.
+/// The archive is synced this often. After a crash the relay chain replays the rest.
 const SYNC_HEIGHTS: u64 = 16;
-/// A receipt may be for the next period, and its certificate is good for one more. So a chunk may
-/// be needed until this many periods after it was signed for, however long the log stalls.
+/// An availability vote may be for the next period, and its certificate is good for one more. So a
+/// chunk may be needed until this many periods after it was signed for, however long the relay
+/// chain stalls.
 const CERTIFICATE_PERIODS: u64 = 3;
 
 /// The newest final state, and whether the validator may act on it.
@@ -20,15 +21,15 @@ pub struct Newest {
     pub mode: Mode,
 }
 
-pub struct Follower {
+pub struct RelayFollower {
     handle: Handle,
     stages: watch::Sender<Newest>,
-    /// The first log time seen in each of the last few periods. It is also on disk, or a validator
-    /// that restarts often would never prune.
+    /// The first relay time seen in each of the last few periods. It is also on disk, or a
+    /// validator that restarts often would never prune.
     periods: Vec<(u64, u64)>,
 }
 
-impl Follower {
+impl RelayFollower {
     pub fn new(handle: Handle, stages: watch::Sender<Newest>) -> Self {
         Self { handle, stages, periods: Vec::new() }
     }
@@ -60,7 +61,7 @@ impl Follower {
         let (shared, state) = (&self.handle.0, &finalized.state);
         // The stages need not wait for the disk. Clients must, or a block would briefly vanish.
         self.stages.send_modify(|newest| newest.state = state.clone());
-        shared.archive.file(&shared.roster, &finalized).await?;
+        shared.archive.file(&shared.validator_set, &finalized).await?;
         shared.newest.lock().state = state.clone();
         let _ = shared.finalized.send(finalized.clone());
         shared.meters.follow(shared.me, &finalized);
@@ -72,7 +73,7 @@ impl Follower {
         }
         if state.height().is_multiple_of(SYNC_HEIGHTS) {
             shared.archive.sync().await?;
-            shared.log.archived(state.height());
+            shared.consensus.archived(state.height());
         }
         if self.periods.last().is_none_or(|&(period, _)| period < state.period()) {
             self.periods.push((state.period(), state.time_ms()));
@@ -81,7 +82,8 @@ impl Follower {
         Ok(())
     }
 
-    /// R3: deletes only what log time and the local clock both allow, and nothing that is pending.
+    /// R3: deletes only what relay time and the local clock both allow, and nothing that is
+    /// pending.
     async fn prune(&mut self, state: &State) -> Result<(), Error> {
         let is_settled = |&(period, _): &(u64, u64)| period + CERTIFICATE_PERIODS <= state.period();
         let settled = self.periods.partition_point(is_settled);
@@ -94,8 +96,8 @@ impl Follower {
             shared.chunks.extend(block, state.time_ms()).await?;
         }
         shared.chunks.prune(now_ms).await?;
-        let until_ms = state.time_ms() + shared.roster.params().retention_ms;
-        shared.gate.prune(&pending, until_ms, now_ms).await?;
+        let until_ms = state.time_ms() + shared.validator_set.params().retention_ms;
+        shared.signer.prune(&pending, until_ms, now_ms).await?;
         shared.archive.prune(now_ms).await?;
         Ok(())
     }

@@ -1,22 +1,24 @@
 //! Golden vectors of the erasure code, and of the keys and values that a validator stores.
 
-use crate::{Record, archive::Archive, chunks::Chunks, gate::Gate, judge::code, wire::Message};
+use crate::{
+    BlockRecord, archive::Archive, chunks::Chunks, signer::Signer, validation::code, wire::Message,
+};
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use lattice_protocol::{Digest, Verdict};
 use lattice_relay::{
     golden::Golden,
     testing::{Net, chain},
 };
-use lattice_store::{Config, Shelf};
+use lattice_store::{Config, SegmentStore};
 
 /// The archive's record of a block that becomes final.
-fn final_record(net: &mut Net) -> Record {
+fn final_record(net: &mut Net) -> BlockRecord {
     let serial = net.include(&chain(0));
     net.draw(serial);
     let mut steps = (0..1000).map(|_| net.step(&net.checks(serial, &net.drawn(serial))));
     let applied = steps.find(|applied| !applied.ruled.is_empty()).unwrap();
     let (ruled, proof) = (applied.ruled[0].clone(), Some(net.proof(&applied, 0)));
-    Record { header: ruled.header, proof, timeline: Some(ruled.timeline), kept_until_ms: None }
+    BlockRecord { header: ruled.header, proof, timeline: Some(ruled.timeline), kept_until_ms: None }
 }
 
 #[test]
@@ -24,31 +26,32 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
     deterministic::Runner::default().start(async |context| {
         let (mut golden, mut net) = (Golden::default(), Net::new(7, 1));
         let record = final_record(&mut net);
-        let (block, params) = (record.header.body.id(), net.roster.params());
+        let (block, params) = (record.header.body.id(), net.validator_set.params());
         let open = async |name: &'static str| {
             let config =
                 Config { name: name.into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1 };
-            (name, Shelf::open(context.child(name), config).await.unwrap())
+            (name, SegmentStore::open(context.child(name), config).await.unwrap())
         };
-        let shelves = [open("chunks").await, open("verdicts").await, open("archive").await];
-        let [chunks, verdicts, archive] = shelves.clone().map(|(_, shelf)| shelf);
+        let stores = [open("chunks").await, open("verdicts").await, open("archive").await];
+        let [chunks, verdicts, archive] = stores.clone().map(|(_, store)| store);
 
-        let (code, bundle) = (code(&net.roster), Vec::from_iter((0..=250).cycle().take(500)));
+        let (code, bundle) =
+            (code(&net.validator_set), Vec::from_iter((0..=250).cycle().take(500)));
         let encoding = code.encode(&bundle);
         golden.text("chunk root", Digest(encoding.root()));
         golden.value("chunk message", &Message::Chunk { block, chunk: encoding.chunk(6) });
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
         Chunks::new(chunks, params.clone()).hold(record.header.clone(), chunk, 9).await.unwrap();
-        let gate = Gate::new(net.roster.clone(), net.keys[0].clone(), 0, verdicts);
-        gate.record(block, Verdict::Valid, 9).await.unwrap();
+        let signer = Signer::new(net.validator_set.clone(), net.keys[0].clone(), 0, verdicts);
+        signer.record(block, Verdict::Valid, 9).await.unwrap();
         Archive::new(archive, params.retention_ms).put(record).await.unwrap();
 
-        for (name, shelf) in shelves {
-            let (mut keys, _) = shelf.list(None, 10).await.unwrap();
+        for (name, store) in stores {
+            let (mut keys, _) = store.list(None, 10).await.unwrap();
             assert!(!keys.is_empty());
             keys.sort_unstable();
             for key in keys {
-                let value = shelf.get(key).await.unwrap().unwrap();
+                let value = store.get(key).await.unwrap().unwrap();
                 golden.bytes(&format!("{name}: {}", Digest(key)), &value);
             }
         }

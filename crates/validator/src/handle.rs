@@ -1,25 +1,25 @@
 //! The way in to a running validator, for its API and for tests.
 
 use crate::{
-    Declined, HandIn, Known, Missing, Progress, Record, Stage, Status,
+    BlockRecord, Declined, HandIn, Known, Missing, Progress, Stage, Status,
     absence::{self, Failure, Retention},
     archive::Archive,
     backing,
     chunks::Chunks,
     duties::Request,
     follower::Newest,
-    gate::Gate,
     intact::Intact,
     meters::Meters,
+    signer::Signer,
     throttle::Throttle,
     wire::Query,
 };
 use bytes::Bytes;
-use lattice_consensus::{Finalized, Log, Mode};
+use lattice_consensus::{Consensus, Finalized, Mode};
 use lattice_net::Links;
 use lattice_protocol::{
-    BlockId, Candidate, ChainName, Entry, Proof, Roster, Serial, SignedHeader, SignedOrder,
-    ValidatorIndex, Verdict,
+    BlockId, Candidate, ChainName, Entry, Proof, Serial, SignedChainUpdate, SignedHeader,
+    ValidatorIndex, ValidatorSet, Verdict,
 };
 use lattice_relay::{Rejection, State};
 use parking_lot::Mutex;
@@ -27,11 +27,11 @@ use std::{net::IpAddr, sync::Arc};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 pub(crate) struct Shared {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub me: ValidatorIndex,
-    pub log: Log,
+    pub consensus: Consensus,
     pub links: Arc<dyn Links>,
-    pub gate: Arc<Gate>,
+    pub signer: Arc<Signer>,
     pub chunks: Chunks,
     pub archive: Archive,
     pub intact: Intact,
@@ -50,23 +50,24 @@ impl Shared {
         (self.clock)()
     }
 
-    /// The later of the local clock and log time: the safe start for a promise to keep something.
+    /// The later of the local clock and relay time: the safe start for a promise to keep something.
     pub fn latest_ms(&self) -> u64 {
         self.local_ms().max(self.newest.lock().state.time_ms())
     }
 
-    /// Whether the local clock is a whole retention time ahead of the log. Either the clock is wrong
-    /// or the log has long stalled. A deadline taken from a wrong clock would keep a chunk, and keep
-    /// peers from calling its block expired, for as long as the clock was ahead.
+    /// Whether the local clock is a whole retention time ahead of the relay chain. Either the clock
+    /// is wrong or the relay chain has long stalled. A deadline taken from a wrong clock would keep
+    /// a chunk, and keep peers from calling its block expired, for as long as the clock was ahead.
     pub fn is_far_ahead_of_log(&self) -> bool {
-        let log_ms = self.newest.lock().state.time_ms();
-        // Log time is zero until the first relay block.
-        log_ms > 0 && self.local_ms() > log_ms + self.roster.params().retention_ms
+        let relay_ms = self.newest.lock().state.time_ms();
+        // Relay time is zero until the first relay block.
+        relay_ms > 0 && self.local_ms() > relay_ms + self.validator_set.params().retention_ms
     }
 
     /// R8: call for a final block. Nothing is reverted.
     pub fn sound_alarm_if_invalid(&self, block: BlockId) {
-        if self.gate.recall(block).is_some_and(|recorded| recorded.verdict() == Verdict::Invalid) {
+        if self.signer.recall(block).is_some_and(|recorded| recorded.verdict() == Verdict::Invalid)
+        {
             self.meters.alarms.inc();
             tracing::error!(%block, "ALARM: this validator found a final block invalid");
         }
@@ -77,16 +78,16 @@ impl Shared {
 pub struct Handle(pub(crate) Arc<Shared>);
 
 impl Handle {
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.0.roster
+    pub fn validator_set(&self) -> &Arc<ValidatorSet> {
+        &self.0.validator_set
     }
 
     pub fn index(&self) -> ValidatorIndex {
         self.0.me
     }
 
-    pub fn log(&self) -> &Log {
-        &self.0.log
+    pub fn consensus(&self) -> &Consensus {
+        &self.0.consensus
     }
 
     /// The newest final state.
@@ -112,7 +113,12 @@ impl Handle {
             synced: mode == Mode::Voting,
             lag_ms: self.0.local_ms().saturating_sub(state.time_ms()),
             mode,
-            peers: self.roster().committee().indices().filter(|&peer| self.connected(peer)).count(),
+            peers: self
+                .validator_set()
+                .thresholds()
+                .indices()
+                .filter(|&peer| self.connected(peer))
+                .count(),
             repair,
             checks_begun: self.0.meters.checks_begun.get(),
             checks_waiting,
@@ -145,11 +151,11 @@ impl Handle {
     /// The cheap part of [`Self::hand_in`], for use before a bundle is read.
     pub fn may_hand_in(&self, header: &SignedHeader) -> Result<(), Declined> {
         let state = self.synced_state().map_err(|_| Declined::NotSynced)?;
-        // While the log stands still, taking blocks would only build a backlog.
-        if self.0.local_ms() > state.time_ms() + self.roster().params().stall_ms() {
+        // While the relay chain stands still, taking blocks would only build a backlog.
+        if self.0.local_ms() > state.time_ms() + self.validator_set().params().stall_ms() {
             return Err(Declined::NotSynced);
         }
-        backing::admit(self.roster(), &state, self.0.me, header)?;
+        backing::admit(self.validator_set(), &state, self.0.me, header)?;
         let refusal = self.0.throttle.lock().refuses(&state, &header.body);
         let Some(retry_after_ms) = refusal else { return Ok(()) };
         self.0.meters.dropped("hand_in_throttled");
@@ -170,9 +176,9 @@ impl Handle {
         answer.unwrap_or(Err(Declined::Busy { retry_after_ms: 500 }))
     }
 
-    pub fn submit_order(&self, order: SignedOrder) -> Result<(), Rejection> {
-        self.state().check_order(self.roster(), &order)?;
-        self.log().submit(Entry::Order(Box::new(order)));
+    pub fn submit_chain_update(&self, chain_update: SignedChainUpdate) -> Result<(), Rejection> {
+        self.state().check_chain_update(self.validator_set(), &chain_update)?;
+        self.consensus().submit(Entry::ChainUpdate(Box::new(chain_update)));
         Ok(())
     }
 
@@ -224,7 +230,7 @@ impl Handle {
         }
     }
 
-    async fn lookup(&self, query: Query) -> Result<Record, Failure> {
+    async fn lookup(&self, query: Query) -> Result<BlockRecord, Failure> {
         let answer = self.ask(|reply| Request::Lookup(query, reply)).await;
         let record = answer.unwrap_or(Err(Failure::Busy))?;
         // Only a cache here. If the disk has failed, the follower stops the validator.
@@ -253,7 +259,7 @@ impl Handle {
             None => self.find(block).await?,
         };
         let now_ms = self.0.local_ms().min(self.state().time_ms());
-        let retention = Retention { known: &known, params: self.roster().params(), now_ms };
+        let retention = Retention { known: &known, params: self.validator_set().params(), now_ms };
         retention.check()?;
         let header = Box::new(known.header.body.clone());
         let lapsed = self.0.chunks.has_lapsed(&block, &self.state());

@@ -1,4 +1,4 @@
-//! Whether this disk still has every chunk that the validator signed a receipt for.
+//! Whether this disk still has every chunk that the validator signed an availability vote for.
 //!
 //! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear for
 //! every restart. So a mark on the disk says that it is not needed. An empty disk has no mark, and a
@@ -6,7 +6,7 @@
 
 use crate::{Error, chunks::read};
 use lattice_protocol::encode;
-use lattice_store::{Key, Shelf};
+use lattice_store::{Key, SegmentStore};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
@@ -16,14 +16,14 @@ const KEY: Key = [0; 32];
 
 #[derive(Clone)]
 pub struct Intact {
-    shelf: Shelf,
+    store: SegmentStore,
     is_set: Arc<AtomicBool>,
 }
 
 impl Intact {
-    pub async fn load(shelf: Shelf) -> Self {
-        let is_set = shelf.damage_at_open() == 0 && read(&shelf, KEY).await == Some(true);
-        Self { shelf, is_set: Arc::new(is_set.into()) }
+    pub async fn load(store: SegmentStore) -> Self {
+        let is_set = store.damage_at_open() == 0 && read(&store, KEY).await == Some(true);
+        Self { store, is_set: Arc::new(is_set.into()) }
     }
 
     pub fn get(&self) -> bool {
@@ -32,7 +32,7 @@ impl Intact {
 
     pub async fn set(&self, intact: bool) -> Result<(), Error> {
         if self.is_set.swap(intact, Ordering::Relaxed) != intact {
-            self.shelf.put(KEY, encode(&intact).into(), 0).await?;
+            self.store.put(KEY, encode(&intact).into(), 0).await?;
         }
         Ok(())
     }

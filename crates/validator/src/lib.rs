@@ -1,9 +1,9 @@
-//! A validator: everything that it does besides keeping the relay log.
+//! A validator: everything that it does besides keeping the relay chain.
 //!
 //! A block meets the stages in this order: `backing`, `availability`, `approval` and, if it is
 //! accused, `disputes`. `recovery` gets it back from peers. The stages are synchronous: events and
-//! the time go in, effects come out. `driver` and `chores` are the thin I/O around them, and
-//! everything that the validator signs passes `gate`.
+//! the time go in, effects come out. `driver` and `jobs` are the thin I/O around them, and
+//! everything that the validator signs passes `signer`.
 
 mod absence;
 mod approval;
@@ -11,34 +11,34 @@ mod archive;
 mod availability;
 mod backing;
 mod bucket;
-mod chores;
 mod chunks;
 mod compiler;
-mod desk;
+mod context;
 mod disputes;
 mod driver;
 mod duties;
 mod follower;
-mod gate;
 #[cfg(test)]
 mod golden;
 mod handle;
 mod intact;
-mod judge;
+mod jobs;
 mod meters;
 mod peers;
 mod programs;
 mod recent;
 mod recovery;
 mod scheduler;
+mod signer;
 mod start;
 mod throttle;
 mod traffic;
 mod types;
+mod validation;
 pub mod wire;
 
-pub use archive::Record;
+pub use archive::BlockRecord;
 pub use handle::Handle;
-pub use judge::{Case, Check, Finding, Judge, Referee, Source, Step};
 pub use start::{Config, found, start};
 pub use types::{Declined, Error, HandIn, Known, Missing, Progress, Stage, Status};
+pub use validation::{Case, Check, CheckStep, Finding, Source, Validation, WasmValidation};

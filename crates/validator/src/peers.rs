@@ -2,7 +2,7 @@
 
 use crate::bucket::Bucket;
 use lattice_net::Links;
-use lattice_protocol::{Committee, Signers, ValidatorIndex};
+use lattice_protocol::{Signers, Thresholds, ValidatorIndex};
 use std::sync::Arc;
 
 /// A peer that has owed an answer for this long is not counted on until it gives one.
@@ -23,7 +23,7 @@ pub enum Budget {
     Dispute,
     Client,
     Repair,
-    Receipts,
+    AvailabilityVotes,
     Signatures,
 }
 
@@ -39,7 +39,7 @@ struct Peer {
 
 /// The better to ask, the lower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Repute {
+pub enum PeerScore {
     Reliable,
     Absent,
     Overdue,
@@ -56,8 +56,8 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(committee: Committee, me: ValidatorIndex, links: Arc<dyn Links>) -> Self {
-        Self { peers: vec![Peer::default(); committee.size()], me, links, certified_at: 0 }
+    pub fn new(thresholds: Thresholds, me: ValidatorIndex, links: Arc<dyn Links>) -> Self {
+        Self { peers: vec![Peer::default(); thresholds.size()], me, links, certified_at: 0 }
     }
 
     fn peer(&mut self, peer: ValidatorIndex) -> &mut Peer {
@@ -68,24 +68,24 @@ impl Peers {
         peer == self.me || self.links.connected(peer)
     }
 
-    pub fn repute(&self, index: ValidatorIndex, now: u64) -> Repute {
+    pub fn peer_score(&self, index: ValidatorIndex, now: u64) -> PeerScore {
         let peer = &self.peers[usize::from(index)];
         if !self.connected(index) {
-            Repute::Disconnected
+            PeerScore::Disconnected
         } else if now < peer.distrusted_until {
-            Repute::Distrusted
+            PeerScore::Distrusted
         } else if peer.owes_since.is_some_and(|since| now > since + MUTE_MS) {
-            Repute::Mute
+            PeerScore::Mute
         } else if peer.owes_since.is_some_and(|since| now > since + OVERDUE_MS) {
-            Repute::Overdue
+            PeerScore::Overdue
         } else if peer.seen_at + ABSENT_MS < self.certified_at {
-            Repute::Absent
+            PeerScore::Absent
         } else {
-            Repute::Reliable
+            PeerScore::Reliable
         }
     }
 
-    /// A frozen peer keeps its connection, but it stops signing receipts.
+    /// A frozen peer keeps its connection, but it stops signing availability votes.
     pub fn certified(&mut self, holders: &Signers, now: u64) {
         self.certified_at = now;
         for (index, peer) in (0..).zip(&mut self.peers) {

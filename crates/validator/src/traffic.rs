@@ -9,7 +9,7 @@ use commonware_runtime::{
     Metrics,
     telemetry::metrics::{Counter, MetricsExt},
 };
-use lattice_consensus::wire::{EngineMessage, LogMessage};
+use lattice_consensus::wire::{ConsensusMessage, EngineMessage};
 use lattice_net::{Lane, Links, To};
 use lattice_protocol::ValidatorIndex;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ pub fn counted(context: &impl Metrics, links: Arc<dyn Links>, validators: usize)
     let tallies = Lane::ALL.map(|lane| {
         let kinds = match lane {
             Lane::Engine => EngineMessage::VARIANTS,
-            Lane::Log => LogMessage::VARIANTS,
+            Lane::Log => ConsensusMessage::VARIANTS,
             Lane::Duty | Lane::Bulk => Message::VARIANTS,
         };
         let lane = format!("{lane:?}").to_lowercase();

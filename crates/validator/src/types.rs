@@ -30,7 +30,7 @@ pub enum Error {
 #[derive(Clone, Debug)]
 pub struct HandIn {
     pub header: SignedHeader,
-    /// All whom the producer is asking. They share the spreading of the chunks.
+    /// All whom the producer is asking. They share the distribution of the chunks.
     pub backers: Vec<ValidatorIndex>,
     pub bundle: Bytes,
 }
@@ -165,7 +165,7 @@ pub struct Status {
     pub height: u64,
     /// Caught up and voting.
     pub synced: bool,
-    /// How far log time is behind the local clock.
+    /// How far relay time is behind the local clock.
     pub lag_ms: u64,
     pub mode: Mode,
     pub peers: usize,

@@ -1,12 +1,13 @@
 //! The pipeline's messages between validators. The mesh authenticates the sender of each.
 
-use crate::Record;
+use crate::BlockRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_net::Lane;
 use lattice_protocol::{
-    Backing, Beacon, BeaconShare, BlockId, ChainName, Receipt, Signed, SignedHeader, ValidatorIndex,
+    AvailabilityVote, Backing, Beacon, BeaconShare, BlockId, ChainName, Signed, SignedHeader,
+    ValidatorIndex,
 };
 
 /// Why a chunk is wanted. Each purpose has its own budget at both ends.
@@ -30,17 +31,17 @@ pub enum Query {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Found {
     pub nonce: u64,
-    pub record: Option<Box<Record>>,
+    pub record: Option<Box<BlockRecord>>,
     /// The sender's chunk only awaits deletion.
     pub released: bool,
 }
 
-/// A backer gives a validator its chunk, and asks for a receipt.
+/// A backer gives a validator its chunk, and asks for an availability vote.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Spread {
+pub struct ChunkDelivery {
     pub header: SignedHeader,
     pub period: u64,
-    /// Who gets the receipt.
+    /// Who gets the availability vote.
     pub backers: Vec<ValidatorIndex>,
     pub chunk: Chunk,
 }
@@ -48,13 +49,16 @@ pub struct Spread {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum Message {
-    Spread(Box<Spread>),
+    #[strum(serialize = "spread")]
+    ChunkDelivery(Box<ChunkDelivery>),
     /// Asks a holder to sign again, for another period.
-    AskReceipt {
+    #[strum(serialize = "ask_receipt")]
+    AskAvailabilityVote {
         block: BlockId,
         period: u64,
     },
-    Receipt(Receipt),
+    #[strum(serialize = "receipt")]
+    AvailabilityVote(AvailabilityVote),
     Backing(Signed<Backing>),
     Share(BeaconShare),
     Beacon(Beacon),
@@ -101,9 +105,10 @@ pub enum Message {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Spread(_) | Self::Chunk { .. } | Self::Whole { .. } | Self::Inventory { .. } => {
-                Lane::Bulk
-            }
+            Self::ChunkDelivery(_)
+            | Self::Chunk { .. }
+            | Self::Whole { .. }
+            | Self::Inventory { .. } => Lane::Bulk,
             _ => Lane::Duty,
         }
     }

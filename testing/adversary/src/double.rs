@@ -1,6 +1,6 @@
 //! Telling the two halves of the network different things about one view.
 
-use crate::{Mutator, liar::Mind};
+use crate::{Mutator, liar::LiarState};
 use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Nullify, Proposal, Vote};
@@ -9,8 +9,8 @@ use lattice_consensus::{
     wire::{self, EngineMessage, EngineVote},
 };
 use lattice_protocol::{
-    Digest, EngineDigest, EngineScheme, RelayBlock, RelayHeader, Roster, ValidatorIndex,
-    ValidatorKeys, decode, encode,
+    Digest, EngineDigest, EngineScheme, RelayBlock, RelayHeader, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, decode, encode,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -20,9 +20,9 @@ use rand_chacha::ChaCha8Rng;
 pub struct Forger(EngineScheme);
 
 impl Forger {
-    pub fn new(roster: &Roster, keys: &ValidatorKeys) -> Option<Self> {
-        let members = roster.engine_keys()?.clone();
-        EngineScheme::signer(&roster.namespace(), members, keys.engine_key()).map(Self)
+    pub fn new(validator_set: &ValidatorSet, keys: &ValidatorKeys) -> Option<Self> {
+        let members = validator_set.engine_keys()?.clone();
+        EngineScheme::signer(&validator_set.namespace(), members, keys.engine_key()).map(Self)
     }
 
     /// The same vote under this validator's signature.
@@ -56,9 +56,13 @@ pub struct Double {
 }
 
 impl Double {
-    pub fn new(mind: &Mind) -> Option<Self> {
-        let forger = Forger::new(&mind.roster, &mind.keys)?;
-        Some(Self { forger, rotation: Rotation::new(&mind.roster), twin: Mutex::default() })
+    pub fn new(liar_state: &LiarState) -> Option<Self> {
+        let forger = Forger::new(&liar_state.validator_set, &liar_state.keys)?;
+        Some(Self {
+            forger,
+            rotation: Rotation::new(&liar_state.validator_set),
+            twin: Mutex::default(),
+        })
     }
 
     /// Whether `peer` is told the second story about `view`. All allies split the network alike.
@@ -67,15 +71,15 @@ impl Double {
     }
 
     /// If `block` is its own proposal: its view, and another block for that view.
-    pub fn twin_of(&self, mind: &Mind, block: &Bytes) -> Option<(u64, Bytes)> {
+    pub fn twin_of(&self, liar_state: &LiarState, block: &Bytes) -> Option<(u64, Bytes)> {
         let header = decode::<RelayBlock>(block).ok()?.header;
         let (view, mut twin) = (header.view, self.twin.lock());
-        if self.rotation.leader(view) != mind.me {
+        if self.rotation.leader(view) != liar_state.me {
             return None;
         }
         if twin.as_ref().is_none_or(|twin| twin.0 < view) {
             let rng = &mut ChaCha8Rng::from_seed(header.digest().0);
-            let valid = rng.random_ratio(2, 3).then(|| empty_twin(mind, header)).flatten();
+            let valid = rng.random_ratio(2, 3).then(|| empty_twin(liar_state, header)).flatten();
             let other = valid.or_else(|| mangled_twin(rng, block))?;
             *twin = Some((view, other.header.digest(), encode(&other).into()));
         }
@@ -103,10 +107,11 @@ impl Double {
 }
 
 /// A valid block without entries, if its parent's state is at hand.
-fn empty_twin(mind: &Mind, header: RelayHeader) -> Option<RelayBlock> {
-    let parent = mind.state.lock().clone().filter(|state| state.height() + 1 == header.height)?;
+fn empty_twin(liar_state: &LiarState, header: RelayHeader) -> Option<RelayBlock> {
+    let parent =
+        liar_state.state.lock().clone().filter(|state| state.height() + 1 == header.height)?;
     let (time_ms, entries) = (header.time_ms + 1, Vec::new());
-    let applied = parent.apply(&mind.roster, time_ms, &entries).ok()?;
+    let applied = parent.apply(&liar_state.validator_set, time_ms, &entries).ok()?;
     let header = RelayHeader {
         time_ms,
         entries: RelayBlock::entries_hash(&entries),

@@ -1,6 +1,6 @@
 //! Malformed, forged, replayed and oversized messages, made from what the liar overhears.
 
-use crate::{Mutator, mouth::Mouth};
+use crate::{Mutator, outbound::Outbound};
 use bytes::Bytes;
 use lattice_net::{Lane, MAX_MESSAGE_BYTES, To};
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -38,21 +38,23 @@ impl Scraps {
     }
 }
 
-pub fn spew(mouth: &Mouth, rng: &mut impl Rng) {
-    let mind = &mouth.mind;
-    let mutator = mouth.mutator.get_or_init(|| Mutator::new(mind.roster.clone(), &mind.keys));
+pub fn spew(outbound: &Outbound, rng: &mut impl Rng) {
+    let liar_state = &outbound.liar_state;
+    let mutator = outbound
+        .mutator
+        .get_or_init(|| Mutator::new(liar_state.validator_set.clone(), &liar_state.keys));
     for _ in 0..RATE {
         let lane = Lane::ALL[rng.random_range(0..4)];
-        let peer = rng.random_range(mind.roster.committee().indices());
-        let scraps = mind.scraps.lock().lanes[lane as usize].clone();
+        let peer = rng.random_range(liar_state.validator_set.thresholds().indices());
+        let scraps = liar_state.scraps.lock().lanes[lane as usize].clone();
         let message = match scraps.choose(rng) {
             _ if rng.random_ratio(1, HUGE) => ZEROS.slice(rng.random_range(0..2)..),
             Some(real) if rng.random_ratio(1, 4) => real.clone(),
             Some(real) => mutator.mutate(rng, lane, real, &scraps),
             None => (0..rng.random_range(0..200)).map(|_| rng.random::<u8>()).collect(),
         };
-        if !mind.is_ally(peer) {
-            mouth.links.send(To::One(peer), lane, message);
+        if !liar_state.is_ally(peer) {
+            outbound.links.send(To::One(peer), lane, message);
         }
     }
 }

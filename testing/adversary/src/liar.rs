@@ -1,12 +1,14 @@
 //! A liar's hold on its validator, and what its parts share.
 
-use crate::{Behaviour, Plot, ears, garbage::Scraps, judge::Crooked, mouth::Mouth, tactics};
+use crate::{
+    Behaviour, Plot, garbage::Scraps, inbound, outbound::Outbound, tactics, validation::Crooked,
+};
 use lattice_net::{Lane, Network, Runtime, now_ms};
 use lattice_protocol::{
-    Entry, Roster, Signed, SigningKey, ValidatorIndex, ValidatorKeys, Verdict, Votes,
+    Entry, Signed, SigningKey, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::{Pending, State};
-use lattice_validator::{Handle, Judge};
+use lattice_validator::{Handle, Validation};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -22,8 +24,8 @@ use tokio::sync::oneshot;
 /// How often a liar reads its clock, sends what it has delayed, and makes garbage.
 const TICK: Duration = Duration::from_millis(100);
 
-pub(crate) struct Mind {
-    pub roster: Arc<Roster>,
+pub(crate) struct LiarState {
+    pub validator_set: Arc<ValidatorSet>,
     pub keys: ValidatorKeys,
     pub identity: SigningKey,
     pub me: ValidatorIndex,
@@ -36,11 +38,11 @@ pub(crate) struct Mind {
     /// The dispute votes that it has signed on purpose.
     pub lies: Mutex<Vec<Signed<Votes>>>,
     pub scraps: Mutex<Scraps>,
-    /// The newest nonces on the log, oldest first.
+    /// The newest nonces on the relay chain, oldest first.
     pub nonces: Mutex<Vec<Entry>>,
 }
 
-impl Mind {
+impl LiarState {
     pub fn now_ms(&self) -> u64 {
         self.now_ms.load(Relaxed)
     }
@@ -71,7 +73,7 @@ impl Mind {
     pub fn vote(&self, block: &Pending, verdict: Verdict) -> Entry {
         const REMEMBERED: usize = 256;
         let votes = Votes { validator: self.me, verdicts: vec![(block.serial, verdict)] };
-        let votes = Signed::new(&self.roster, &self.identity, votes);
+        let votes = Signed::new(&self.validator_set, &self.identity, votes);
         let mut lies = self.lies.lock();
         if lies.len() == REMEMBERED {
             lies.remove(0);
@@ -81,17 +83,23 @@ impl Mind {
     }
 }
 
-/// Makes one validator lie. Call [`Self::network`], [`Self::judge`] and then [`Self::started`].
+/// Makes one validator lie. Call [`Self::network`], [`Self::validation`] and then
+/// [`Self::started`].
 #[derive(Clone)]
 pub struct Liar {
-    mind: Arc<Mind>,
+    liar_state: Arc<LiarState>,
     started: Arc<Mutex<Option<oneshot::Sender<Handle>>>>,
 }
 
 impl Liar {
-    pub fn new(plot: Plot, roster: Arc<Roster>, keys: ValidatorKeys, me: ValidatorIndex) -> Self {
-        let mind = Mind {
-            roster,
+    pub fn new(
+        plot: Plot,
+        validator_set: Arc<ValidatorSet>,
+        keys: ValidatorKeys,
+        me: ValidatorIndex,
+    ) -> Self {
+        let liar_state = LiarState {
+            validator_set,
             identity: keys.seed.identity(),
             keys,
             me,
@@ -104,45 +112,45 @@ impl Liar {
             scraps: Mutex::default(),
             nonces: Mutex::default(),
         };
-        Self { mind: Arc::new(mind), started: Arc::default() }
+        Self { liar_state: Arc::new(liar_state), started: Arc::default() }
     }
 
     /// The network to give the validator. The liar's tasks live as long as `context`'s maker.
     pub fn network(&self, mut context: impl Runtime, network: Network) -> Network {
-        let mind = self.mind.clone();
-        mind.now_ms.store(now_ms(&context), Relaxed);
-        let mouth = Arc::new(Mouth::new(mind.clone(), network.links));
+        let liar_state = self.liar_state.clone();
+        liar_state.now_ms.store(now_ms(&context), Relaxed);
+        let outbound = Arc::new(Outbound::new(liar_state.clone(), network.links));
         let mut lanes = Lane::ALL.into_iter();
         let inboxes = network.inboxes.map(|inbox| {
             let lane = lanes.next().expect("one inbox for each lane");
-            ears::wrap(context.child("ears"), mouth.clone(), lane, inbox)
+            inbound::wrap(context.child("ears"), outbound.clone(), lane, inbox)
         });
 
         let (started, handle) = oneshot::channel();
         *self.started.lock() = Some(started);
-        let tactics = tactics::pursue(mind.clone(), handle);
+        let tactics = tactics::pursue(liar_state.clone(), handle);
         context.child("tactics").spawn(|_| tactics);
 
-        let (links, mut rng) = (mouth.clone(), ChaCha8Rng::from_rng(&mut context));
+        let (links, mut rng) = (outbound.clone(), ChaCha8Rng::from_rng(&mut context));
         context.child("ticks").spawn(|clock| async move {
             loop {
                 clock.sleep(TICK).await;
-                mind.now_ms.store(now_ms(&clock), Relaxed);
-                mouth.send_what_is_due();
-                if mind.does(Behaviour::ReplayNonces) {
-                    crate::replay::send_nonces(&mouth);
+                liar_state.now_ms.store(now_ms(&clock), Relaxed);
+                outbound.send_what_is_due();
+                if liar_state.does(Behaviour::ReplayNonces) {
+                    crate::replay::send_nonces(&outbound);
                 }
-                if mind.does(Behaviour::Garbage) {
-                    crate::garbage::spew(&mouth, &mut rng);
+                if liar_state.does(Behaviour::Garbage) {
+                    crate::garbage::spew(&outbound, &mut rng);
                 }
             }
         });
         Network { links, inboxes }
     }
 
-    /// The judge to give the validator.
-    pub fn judge(&self, honest: Arc<dyn Judge>) -> Arc<dyn Judge> {
-        Arc::new(Crooked { mind: self.mind.clone(), honest, stories: Arc::default() })
+    /// The validation to give the validator.
+    pub fn validation(&self, honest: Arc<dyn Validation>) -> Arc<dyn Validation> {
+        Arc::new(Crooked { liar_state: self.liar_state.clone(), honest, stories: Arc::default() })
     }
 
     pub fn started(&self, handle: Handle) {
@@ -154,6 +162,6 @@ impl Liar {
 
     /// Changes [`Plot::from_ms`]. A time in the future makes it honest again until then.
     pub fn set_from_ms(&self, ms: u64) {
-        self.mind.from_ms.store(ms, Relaxed);
+        self.liar_state.from_ms.store(ms, Relaxed);
     }
 }

@@ -1,22 +1,23 @@
 //! Malicious validators and producers, for drills and the simulator.
 //!
-//! A [`Liar`] is an honest validator in bad hands. It changes what that validator hears (`ears`),
-//! says (`mouth`) and concludes (`judge`), and signs things of its own with the same keys. Liars
-//! collude without talking: each works out its part from the [`Plot`] and the relay log.
+//! A [`Liar`] is an honest validator in bad hands. It changes what that validator hears
+//! (`inbound`), says (`outbound`) and concludes (`validation`), and signs things of its own with
+//! the same keys. Liars collude without talking: each works out its part from the [`Plot`] and the
+//! relay chain.
 
 pub mod costly;
 mod double;
-mod ears;
 mod garbage;
-mod judge;
+mod inbound;
 mod liar;
-mod mouth;
 mod mutate;
+mod outbound;
 pub mod owner;
 mod plot;
 pub mod producer;
 mod replay;
 mod tactics;
+mod validation;
 
 pub use liar::Liar;
 pub use mutate::Mutator;

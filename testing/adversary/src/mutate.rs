@@ -6,11 +6,11 @@
 
 use crate::double::Forger;
 use bytes::Bytes;
-use lattice_consensus::wire::{self, EngineMessage, LogMessage};
+use lattice_consensus::wire::{self, ConsensusMessage, EngineMessage};
 use lattice_net::Lane;
 use lattice_protocol::{
-    ByValidator, Entry, RelayBlock, Roster, Signed, SigningKey, ValidatorIndex, ValidatorKeys,
-    decode, encode,
+    ByValidator, Entry, RelayBlock, Signed, SigningKey, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, decode, encode,
 };
 use lattice_validator::wire::Message;
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -21,24 +21,24 @@ const EDGES: [u64; 12] =
 
 /// Mutates messages, and signs them with one validator's keys.
 pub struct Mutator {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     identity: SigningKey,
     me: ValidatorIndex,
     forger: Option<Forger>,
 }
 
 impl Mutator {
-    pub fn new(roster: Arc<Roster>, keys: &ValidatorKeys) -> Self {
+    pub fn new(validator_set: Arc<ValidatorSet>, keys: &ValidatorKeys) -> Self {
         let identity = keys.seed.identity();
-        let me = roster.index_of(&identity.public()).unwrap_or_default();
-        Self { forger: Forger::new(&roster, keys), roster, identity, me }
+        let me = validator_set.index_of(&identity.public()).unwrap_or_default();
+        Self { forger: Forger::new(&validator_set, keys), validator_set, identity, me }
     }
 
     /// Whether a message gets past its lane's decoder.
     pub fn decodes(lane: Lane, message: &[u8]) -> bool {
         match lane {
             Lane::Engine => EngineMessage::decode(message).is_some(),
-            Lane::Log => LogMessage::decode(message).is_some(),
+            Lane::Log => ConsensusMessage::decode(message).is_some(),
             Lane::Duty | Lane::Bulk => decode::<Message>(message).is_ok(),
         }
     }
@@ -75,15 +75,15 @@ impl Mutator {
                 }
                 _ => return None,
             },
-            Lane::Log => match LogMessage::decode(message)? {
-                LogMessage::Entries(mut entries) => {
+            Lane::Log => match ConsensusMessage::decode(message)? {
+                ConsensusMessage::Entries(mut entries) => {
                     entries.iter_mut().for_each(|entry| self.sign_entry(entry));
-                    LogMessage::Entries(entries).encode()
+                    ConsensusMessage::Entries(entries).encode()
                 }
-                LogMessage::Block { block, forward } => {
+                ConsensusMessage::Block { block, forward } => {
                     let mut block: RelayBlock = decode(&block).ok()?;
                     block.header.entries = RelayBlock::entries_hash(&block.entries);
-                    LogMessage::Block { block: encode(&block).into(), forward }.encode()
+                    ConsensusMessage::Block { block: encode(&block).into(), forward }.encode()
                 }
                 _ => return None,
             },
@@ -115,7 +115,7 @@ impl Mutator {
     }
 
     fn sign<T: ByValidator + Clone>(&self, signed: &mut Signed<T>) {
-        *signed = Signed::new(&self.roster, &self.identity, signed.body.clone());
+        *signed = Signed::new(&self.validator_set, &self.identity, signed.body.clone());
     }
 }
 

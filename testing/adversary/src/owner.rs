@@ -1,7 +1,7 @@
-//! Owners who attack the other chains with nothing but well-signed orders.
+//! Owners who attack the other chains with nothing but well-signed chain updates.
 
 use lattice_executor::toy;
-use lattice_protocol::{Order, PART_BYTES, Part, Rules};
+use lattice_protocol::{ChainUpdate, PART_BYTES, Part, Rules};
 use lattice_relay::Chain;
 
 /// A module of `bytes` that no other chain has, so that it cannot be shared.
@@ -10,20 +10,21 @@ fn junk(chain: &Chain, bytes: usize, salt: u64) -> Rules {
     Rules { module: toy::padded(variant, bytes).into(), limits: chain.limits }
 }
 
-/// The next order of an owner who wants to fill relay blocks. Each is as large as an order can be,
-/// and makes every validator admit a new module.
-pub fn flood(chain: &Chain) -> Order {
+/// The next chain update of an owner who wants to fill relay blocks. Each is as large as a chain
+/// update can be, and makes every validator admit a new module.
+pub fn flood(chain: &Chain) -> ChainUpdate {
     let (sequence, rules) = (chain.sequence, junk(chain, PART_BYTES, chain.sequence));
-    Order::Upgrade { chain: chain.name.clone(), sequence, rules, from_number: u64::MAX }
+    ChainUpdate::Upgrade { chain: chain.name.clone(), sequence, rules, from_number: u64::MAX }
 }
 
-/// The next order of an owner who wants all the room for modules. It puts half of its quota into
-/// an upgrade that never starts, and the rest into an upload that never ends. Then it asks for more.
-pub fn hoard(chain: &Chain) -> Order {
+/// The next chain update of an owner who wants all the room for modules. It puts half of its quota
+/// into an upgrade that never starts, and the rest into an upload that never ends. Then it asks for
+/// more.
+pub fn hoard(chain: &Chain) -> ChainUpdate {
     let (name, sequence, quota) = (chain.name.clone(), chain.sequence, chain.module_quota);
     let upload = |rules: &Rules, offset| {
         let part = Part::split(rules).find(|part| part.offset == offset)?;
-        Some(Order::Upload { chain: name.clone(), sequence, part })
+        Some(ChainUpdate::Upload { chain: name.clone(), sequence, part })
     };
     if chain.schedule().count() > 1 {
         let free = u64::from(quota).saturating_sub(chain.module_bytes()) as usize;
@@ -34,6 +35,7 @@ pub fn hoard(chain: &Chain) -> Order {
     let (module, limits) = (rules.module_hash(), rules.limits);
     let received = chain.upload().filter(|it| it.module == module).map_or(0, |it| it.received());
     let chain = name.clone();
-    let park = Order::UpgradeToStored { chain, sequence, module, limits, from_number: u64::MAX };
+    let park =
+        ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number: u64::MAX };
     upload(&rules, received).unwrap_or(park)
 }

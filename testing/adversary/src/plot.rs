@@ -10,9 +10,9 @@ pub enum Behaviour {
     BackInvalid,
     /// Backs and spreads chunks that are no codeword.
     BadEncoding,
-    /// Signs receipts, and then serves nothing.
+    /// Signs availability votes, and then serves nothing.
     WithholdChunks,
-    /// Signs receipts, and then serves wrong bytes.
+    /// Signs availability votes, and then serves wrong bytes.
     CorruptChunks,
     /// Serves its chunks just before they would be given up.
     SlowChunks,
@@ -36,7 +36,7 @@ pub enum Behaviour {
     TrickleForgeries,
     /// Votes to notarize relay blocks, and never to finalize them.
     NeverFinalize,
-    /// Sends the nonces that it has seen on the relay log to everybody, again and again.
+    /// Sends the nonces that it has seen on the relay chain to everybody, again and again.
     ReplayNonces,
 }
 

@@ -5,29 +5,30 @@
 
 use bytes::Bytes;
 use lattice_erasure::{Code, Encoding};
-use lattice_protocol::{Digest, Head, Header, KeySigned, Roster, SignedHeader, SigningKey};
+use lattice_protocol::{Digest, Head, Header, KeySigned, SignedHeader, SigningKey, ValidatorSet};
 
 /// Signs `honest` with a head that the rules do not give.
-pub fn wrong_head(roster: &Roster, key: &SigningKey, honest: Header) -> SignedHeader {
-    KeySigned::new(roster, key, Header { head: agreed_head(&honest), ..honest })
+pub fn wrong_head(validator_set: &ValidatorSet, key: &SigningKey, honest: Header) -> SignedHeader {
+    KeySigned::new(validator_set, key, Header { head: agreed_head(&honest), ..honest })
 }
 
 /// Signs `honest` with the root of [`spoiled`] chunks. Its head is right, so only encoding the
 /// bundle again shows the flaw.
 pub fn bad_encoding(
-    roster: &Roster,
+    validator_set: &ValidatorSet,
     key: &SigningKey,
     honest: Header,
     bundle: &[u8],
 ) -> SignedHeader {
-    let chunk_root = Digest(spoiled(roster, bundle).root());
-    KeySigned::new(roster, key, Header { chunk_root, ..honest })
+    let chunk_root = Digest(spoiled(validator_set, bundle).root());
+    KeySigned::new(validator_set, key, Header { chunk_root, ..honest })
 }
 
 /// The chunks of `bundle` with the last one changed. They are no codeword, yet nearly every set of
 /// them, and the data chunks above all, decodes to the bundle.
-pub fn spoiled(roster: &Roster, bundle: &[u8]) -> Encoding {
-    let code = Code::new(roster.committee().size(), roster.committee().data_chunks());
+pub fn spoiled(validator_set: &ValidatorSet, bundle: &[u8]) -> Encoding {
+    let code =
+        Code::new(validator_set.thresholds().size(), validator_set.thresholds().data_chunks());
     let mut shards = code.encode(bundle).shards().to_vec();
     if let Some(last) = shards.last_mut() {
         *last = last.iter().map(|byte| !byte).collect::<Bytes>();

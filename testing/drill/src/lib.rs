@@ -1,7 +1,7 @@
 //! Local networks, and drills: a scenario is played on real processes, recorded, and audited.
 //!
 //! A [`Scenario`] becomes a [`Plan`]. A [`Run`] plays one host's share of it and leaves a
-//! [`Record`]. The [`audit`] and the [`Report`] are pure functions of all hosts' records.
+//! [`HostRecord`]. The [`audit`] and the [`Report`] are pure functions of all hosts' records.
 
 pub mod audit;
 pub mod devnet;
@@ -18,6 +18,6 @@ pub mod scenario;
 pub use machine::Tuning;
 pub use plan::Plan;
 pub use play::{Hosts, Run};
-pub use record::Record;
+pub use record::HostRecord;
 pub use report::Report;
 pub use scenario::Scenario;

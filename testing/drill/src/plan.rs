@@ -4,7 +4,7 @@
 
 use crate::scenario::{Action, Chains, Links, Phase, Producer, Scenario};
 use lattice_adversary::Behaviour;
-use lattice_protocol::{ChainName, Committee, Digest, ValidatorIndex, encode};
+use lattice_protocol::{ChainName, Digest, Thresholds, ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use std::{
 pub const NEVER: u64 = u64::MAX;
 
 pub struct Plan {
-    pub committee: Committee,
+    pub thresholds: Thresholds,
     pub duration_ms: u64,
     pub links: Option<Links>,
     pub chains: Vec<ChainPlan>,
@@ -59,8 +59,8 @@ pub struct Strike {
 
 impl Plan {
     pub fn new(scenario: &Scenario) -> Self {
-        let committee = Committee::new(scenario.validators);
-        let mut unused: Vec<_> = committee.indices().collect();
+        let thresholds = Thresholds::new(scenario.validators);
+        let mut unused: Vec<_> = thresholds.indices().collect();
         let mut dice = Dice::new(scenario.seed, "attackers");
         let mut attackers = BTreeMap::new();
         for group in &scenario.adversaries {
@@ -70,7 +70,7 @@ impl Plan {
         }
         let (chains, strikes) = (chains(scenario), strikes(scenario, &unused));
         Self {
-            committee,
+            thresholds,
             duration_ms: ms(scenario.duration_s),
             links: scenario.network,
             chains,
@@ -110,7 +110,7 @@ impl Plan {
             faults.chain(attacks).chain([0, NEVER]).collect::<BTreeSet<_>>().into_iter().collect();
         let mut spans: Vec<Range<u64>> = Vec::new();
         for pair in changes.windows(2) {
-            if self.largest_side(pair[0]) >= self.committee.quorum() {
+            if self.largest_side(pair[0]) >= self.thresholds.quorum() {
                 match spans.last_mut().filter(|span| span.end == pair[0]) {
                     Some(span) => span.end = pair[1],
                     None => spans.push(pair[0]..pair[1]),
@@ -129,16 +129,16 @@ impl Plan {
             together.map(|strike| strike.victims.len()).sum::<usize>()
         };
         let most_lost = losses().map(|strike| lost_at(strike.during.start)).max().unwrap_or(0);
-        let sound = self.committee.indices().filter(|&v| self.is_sound(v, at_ms)).count();
-        most_lost + self.attackers.len() <= self.committee.faulty()
-            && sound >= self.committee.two_thirds()
+        let sound = self.thresholds.indices().filter(|&v| self.is_sound(v, at_ms)).count();
+        most_lost + self.attackers.len() <= self.thresholds.faulty()
+            && sound >= self.thresholds.two_thirds()
     }
 
     /// The most validators that behave, run and can all reach each other.
     fn largest_side(&self, at_ms: u64) -> usize {
         let in_force: Vec<_> = self.strikes.iter().filter(|s| s.during.contains(&at_ms)).collect();
         let mut sides = BTreeMap::<Vec<bool>, usize>::new();
-        for validator in self.committee.indices() {
+        for validator in self.thresholds.indices() {
             let hit = |strike: &&Strike| strike.victims.contains(&validator);
             let attacks = self.attackers.get(&validator).is_some_and(|a| a.from_ms <= at_ms);
             if !attacks && !in_force.iter().any(|strike| strike.action.stops() && hit(strike)) {

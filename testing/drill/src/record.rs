@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
+pub struct HostRecord {
     pub scenario: Scenario,
     pub genesis: Digest,
     /// This host's place among `settings.hosts`.
@@ -22,7 +22,7 @@ pub struct Record {
     pub ended_ms: u64,
     /// What this host's producers handed in.
     pub sent: Vec<Sent>,
-    pub log: LogFacts,
+    pub log: RelayFacts,
     /// What this host's honest validators showed.
     pub views: Vec<View>,
     pub rebuilds: Vec<Rebuild>,
@@ -45,8 +45,10 @@ pub struct Record {
 pub struct Settings {
     pub hosts: usize,
     pub cores: usize,
-    pub pace_ms: u32,
-    pub patience_ms: u32,
+    #[serde(rename = "pace_ms")]
+    pub block_time_ms: u32,
+    #[serde(rename = "patience_ms")]
+    pub leader_timeout_ms: u32,
     pub retention_ms: u64,
     /// Threads of each validator for checks, and for its event loop.
     pub checkers: usize,
@@ -113,12 +115,12 @@ pub struct Fetch {
     pub bundle: Option<Digest>,
 }
 
-/// What the sealed log holds. See [`Ledger`](crate::audit::Ledger).
+/// What the relay chain holds. See [`Ledger`](crate::audit::Ledger).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LogFacts {
+pub struct RelayFacts {
     /// Of the relay headers from height 1 on.
     pub digests: Vec<Digest>,
-    /// The log time and the encoded size of each of those relay blocks.
+    /// The relay time and the encoded size of each of those relay blocks.
     pub sizes: Vec<(u64, u64)>,
     /// What they hold, by kind of entry.
     pub entries: BTreeMap<String, Amount>,
@@ -137,8 +139,8 @@ pub struct Amount {
     pub bytes: u64,
 }
 
-/// One inclusion of a block, with the evidence that the log held for it when it ended.
-/// Its times are log time, in milliseconds since 1970.
+/// One inclusion of a block, with the evidence that the relay chain held for it when it ended.
+/// Its times are relay time, in milliseconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Included {
     pub header: Header,
@@ -156,7 +158,7 @@ pub struct Included {
     pub included_ms: u64,
     pub drawn_ms: Option<u64>,
     pub approved_ms: Option<u64>,
-    /// What the log made of it: final, invalid or orphaned.
+    /// What the relay chain made of it: final, invalid or orphaned.
     pub end: Option<(RulingKind, u64)>,
     /// Whether, as it became final, it continued the number, id and head of its chain's last
     /// final block.
@@ -166,10 +168,10 @@ pub struct Included {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DisputeFacts {
     pub opened_ms: u64,
-    /// Validators with a genuine vote for that on the log.
+    /// Validators with a genuine vote for that on the relay chain.
     pub valid: usize,
     pub invalid: usize,
-    /// Whether the log ruled that the block is valid.
+    /// Whether the relay chain ruled that the block is valid.
     pub upheld: bool,
 }
 

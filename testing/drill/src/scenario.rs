@@ -100,7 +100,7 @@ pub enum Producer {
     Equivocate,
     Oversize,
     Flood,
-    /// Its owner sends the largest orders that it can, as fast as it can.
+    /// Its owner sends the largest chain updates that it can, as fast as it can.
     OrderFlood,
     /// Its owner stores modules that never start.
     Hoard,

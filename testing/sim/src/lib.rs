@@ -10,7 +10,6 @@ mod checker;
 mod counts;
 mod cpu;
 pub mod fuzz;
-mod judge;
 mod links;
 mod machine;
 pub mod measure;
@@ -22,6 +21,7 @@ mod setup;
 mod stamp;
 mod storm;
 mod traffic;
+mod validation;
 mod workers;
 mod world;
 

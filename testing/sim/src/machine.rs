@@ -10,9 +10,9 @@ use commonware_runtime::{Clock, Metrics, Spawner, Supervisor, deterministic::Con
 use futures::future::select;
 use lattice_adversary::{Liar, Plot};
 use lattice_net::now_ms;
-use lattice_protocol::{Roster, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{ValidatorIndex, ValidatorKeys, ValidatorSet};
 use lattice_store::disk::{SimDisk, WithDisk};
-use lattice_validator::{Config, Handle, Judge};
+use lattice_validator::{Config, Handle, Validation};
 use parking_lot::Mutex;
 use std::{
     pin::pin,
@@ -31,7 +31,7 @@ const CHECK_MS: u64 = 30;
 pub struct Site {
     pub context: Context,
     pub setup: Setup,
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub net: Arc<Net>,
     pub checker: Arc<Checker>,
     pub processes: Mutex<Vec<Option<Arc<Process>>>>,
@@ -79,7 +79,7 @@ pub struct Machine {
     /// Whether it is started again when it stops by itself.
     pub supervised: bool,
     site: Arc<Site>,
-    judge: Arc<dyn Judge>,
+    validation: Arc<dyn Validation>,
     plot: Option<Plot>,
     skew_ms: i64,
     check_ms: Arc<AtomicU64>,
@@ -93,7 +93,7 @@ impl Machine {
         index: ValidatorIndex,
         keys: ValidatorKeys,
         disk: SimDisk,
-        judge: Arc<dyn Judge>,
+        validation: Arc<dyn Validation>,
         plot: Option<Plot>,
     ) -> Self {
         let context = site.context.child("founding").with_attribute("index", index);
@@ -104,7 +104,7 @@ impl Machine {
             index,
             keys,
             disk,
-            judge,
+            validation,
             disk_fails: false,
             supervised: true,
             check_ms: Arc::new(AtomicU64::new(site.usual_check_ms())),
@@ -137,13 +137,13 @@ impl Machine {
             .with_skew_ms(self.skew_ms)
             .with_overseer(process.clone());
         let clock = context.child("clock");
-        let liar = |plot| Liar::new(plot, site.roster.clone(), keys.clone(), *index);
+        let liar = |plot| Liar::new(plot, site.validator_set.clone(), keys.clone(), *index);
         let liar = self.plot.clone().map(liar);
         let life = Life {
             site: site.clone(),
             index: *index,
             keys: keys.clone(),
-            judge: self.judge.clone(),
+            validation: self.validation.clone(),
             check_ms: self.check_ms.clone(),
             process: process.clone(),
             liar: liar.clone(),
@@ -246,7 +246,7 @@ struct Life {
     site: Arc<Site>,
     index: ValidatorIndex,
     keys: ValidatorKeys,
-    judge: Arc<dyn Judge>,
+    validation: Arc<dyn Validation>,
     check_ms: Arc<AtomicU64>,
     process: Arc<Process>,
     liar: Option<Liar>,
@@ -254,17 +254,18 @@ struct Life {
 
 impl Life {
     async fn live(self, context: WithDisk<Context>) {
-        let Self { site, index, keys, mut judge, check_ms, process, liar } = self;
+        let Self { site, index, keys, mut validation, check_ms, process, liar } = self;
         let mut network = site.net.plug(index);
         if let Some(liar) = &liar {
             network = liar.network(context.child("liar"), network);
-            judge = liar.judge(judge);
+            validation = liar.validation(validation);
         }
         let workers = Arc::new(SimWorkers::start(&context, site.setup.hardware, check_ms));
-        // With a roster of its own it pays for every signature that it has not itself met before.
-        let roster = site.roster.simulated(site.setup.soundness_bits);
+        // With a validator set of its own it pays for every signature that it has not itself met
+        // before.
+        let validator_set = site.validator_set.simulated(site.setup.soundness_bits);
         let policy = Arc::new(site.setup.policy.clone());
-        let config = Config { roster, keys, policy, network, workers, judge };
+        let config = Config { validator_set, keys, policy, network, workers, validation };
         let (handle, stopped) = match lattice_validator::start(context.child("node"), config).await
         {
             Ok(started) => started,

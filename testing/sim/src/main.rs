@@ -54,8 +54,8 @@ struct Scripted {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "large", "replay", "fuzz"])]
     scenario: Option<PathBuf>,
     /// The least time between two relay blocks.
-    #[arg(long, default_value_t = 250)]
-    pace_ms: u32,
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = 250)]
+    block_time_ms: u32,
     /// Each validator's workers for checks.
     #[arg(long, default_value_t = lattice_sim::Hardware::REFERENCE.checkers)]
     checkers: usize,
@@ -116,9 +116,9 @@ fn scenario(file: &Path, Args { scripted, counts, .. }: &Args) -> Result<(), Box
     let network = &mut script.network;
     network.round_trip_ms = scripted.round_trip_ms.unwrap_or(network.round_trip_ms);
     network.mbit_s = scripted.mbit_s.unwrap_or(network.mbit_s);
-    let plan = script.plan(scripted.pace_ms, scripted.checkers)?;
-    let (name, size, pace_ms) = (&script.name, script.validators, scripted.pace_ms);
-    println!("{name}: {size} validators, a pace of {pace_ms} ms, {:?}", script.network);
+    let plan = script.plan(scripted.block_time_ms, scripted.checkers)?;
+    let (name, size, block_time_ms) = (&script.name, script.validators, scripted.block_time_ms);
+    println!("{name}: {size} validators, a pace of {block_time_ms} ms, {:?}", script.network);
     let figures = measure::measure(&plan).map_err(|failure| format!("{failure:?}"))?;
     print!("{figures}");
     if *counts {

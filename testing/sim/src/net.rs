@@ -8,7 +8,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, deterministic::Context};
 use futures::future::select;
 use lattice_net::{Envelope, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
-use lattice_protocol::{Committee, ValidatorIndex};
+use lattice_protocol::{Thresholds, ValidatorIndex};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -91,7 +91,7 @@ struct Wires {
 /// All links between the validators of one run.
 pub struct Net {
     clock: Context,
-    committee: Committee,
+    thresholds: Thresholds,
     /// Without hardware, delays are whole milliseconds, and so is the clock.
     exact: bool,
     wires: Mutex<Wires>,
@@ -100,8 +100,8 @@ pub struct Net {
 
 impl Net {
     pub fn new(clock: Context, setup: &Setup, seed: u64) -> Arc<Self> {
-        let committee = Committee::new(setup.validators.into());
-        let machines = committee.size() + setup.chains.len();
+        let thresholds = Thresholds::new(setup.validators.into());
+        let machines = thresholds.size() + setup.chains.len();
         let wires = Wires {
             rng: ChaCha8Rng::seed_from_u64(seed),
             weather: Weather::FAIR,
@@ -117,7 +117,7 @@ impl Net {
         };
         Arc::new(Self {
             clock,
-            committee,
+            thresholds,
             exact: setup.hardware.is_some(),
             wires: Mutex::new(wires),
             sooner: Notify::new(),
@@ -146,7 +146,7 @@ impl Net {
     /// Loses all that `side` sends to the rest, and unless `one_way` all that it is sent.
     pub fn cut_off(&self, side: &[ValidatorIndex], one_way: bool) {
         let mut wires = self.wires.lock();
-        for other in self.committee.indices().filter(|other| !side.contains(other)) {
+        for other in self.thresholds.indices().filter(|other| !side.contains(other)) {
             wires.cut.extend(side.iter().map(|&inside| (inside, other)));
             wires.cut.extend(side.iter().map(|&inside| (other, inside)).filter(|_| !one_way));
         }
@@ -190,7 +190,7 @@ impl Net {
     /// Carries a bundle from a chain's producer to a validator. False if the link had no room.
     pub(crate) async fn upload(&self, chain: usize, to: ValidatorIndex, bytes: usize) -> bool {
         let (done, arrived) = oneshot::channel();
-        let route = Route { from: self.committee.size() + chain, to: to.into(), lane: Lane::Bulk };
+        let route = Route { from: self.thresholds.size() + chain, to: to.into(), lane: Lane::Bulk };
         match &mut self.wires.lock().links {
             Some(links) => links.send(self.now(), route, bytes, Cargo::Transfer(done)),
             None => return true,
@@ -309,7 +309,7 @@ impl Links for Socket {
         let peers = match to {
             To::One(peer) => vec![peer],
             To::Some(peers) => peers,
-            To::Others => self.net.committee.indices().filter(|&peer| peer != self.me).collect(),
+            To::Others => self.net.thresholds.indices().filter(|&peer| peer != self.me).collect(),
         };
         for to in peers {
             self.net.route(&mut wires, Packet { from: self.me, to, lane, bytes: bytes.clone() });

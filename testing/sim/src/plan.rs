@@ -2,7 +2,7 @@
 
 use crate::{Conduct, Hardware, Load, Scale, Setup, Weather};
 use lattice_adversary::Behaviour;
-use lattice_protocol::{Committee, MAX_BUNDLE_BYTES, SOUNDNESS_BITS, ValidatorIndex};
+use lattice_protocol::{MAX_BUNDLE_BYTES, SOUNDNESS_BITS, Thresholds, ValidatorIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -89,7 +89,7 @@ impl Plan {
 
     pub fn at(scale: Scale, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        // Above ten validators the log routes its votes through collectors.
+        // Above ten validators the relay chain routes its votes through collectors.
         let size = *[4, 4, 4, 5, 6, 6, 7, 7, 7, 7, 9, 10, 11, 12, 13].choose(rng).expect("sizes");
         let size = match scale {
             // These get a low soundness setting. In a smaller network even that hardly helps.
@@ -98,16 +98,16 @@ impl Plan {
             // A run's cost grows with the square of the size, so the smaller ones come more often.
             Scale::Large => (40.0 * 3.77f64.powf(rng.random::<f64>().powi(2))) as usize,
         };
-        let committee = Committee::new(size);
-        let mut everyone: Vec<_> = committee.indices().collect();
+        let thresholds = Thresholds::new(size);
+        let mut everyone: Vec<_> = thresholds.indices().collect();
         everyone.shuffle(rng);
 
         // Liars and validators that lose data share one budget, since each counts as faulty.
-        let spare = size - committee.quorum();
+        let spare = size - thresholds.quorum();
         let liars = match rng.random_range(0..4) {
             0 => 0,
             1 => rng.random_range(0..=spare),
-            _ => committee.faulty(),
+            _ => thresholds.faulty(),
         };
         let frail = everyone[liars..spare.max(liars)].to_vec();
         let shared = behaviours(rng, 0.3);
@@ -137,7 +137,7 @@ impl Plan {
         let mut setup = Setup {
             liars,
             chains,
-            pace_ms: *[400, 700, 1000].choose(rng).expect("paces"),
+            block_time_ms: *[400, 700, 1000].choose(rng).expect("paces"),
             period_heights: *[5, 12, 60].choose(rng).expect("periods"),
             sync_ms: *[0, 3, 30].choose(rng).expect("latencies"),
             ..Setup::new(seed, size as ValidatorIndex)
@@ -145,7 +145,7 @@ impl Plan {
         equip(rng, scale, &mut setup);
         if setup.soundness_bits < SOUNDNESS_BITS {
             // Approvals that all land in one relay block would hide how few would have done.
-            let fault = Fault::Machines(committee.indices().collect(), Mishap::Slow { ms: 1000 });
+            let fault = Fault::Machines(thresholds.indices().collect(), Mishap::Slow { ms: 1000 });
             episodes.push(Episode { at_ms: 0, for_ms: storm_ms, fault });
         }
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
@@ -179,8 +179,8 @@ fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
     setup.loads = vec![Load { interval_ms: 6000, bundle_bytes, cost_ms, ..Load::TINY }];
 }
 
-/// Each behaviour with this chance. Those that bring invalid blocks onto the log come more often,
-/// and silence less, because it hides all others.
+/// Each behaviour with this chance. Those that bring invalid blocks onto the relay chain come more
+/// often, and silence less, because it hides all others.
 fn behaviours(rng: &mut ChaCha8Rng, chance: f64) -> Vec<Behaviour> {
     let weight = |behaviour| match behaviour {
         Behaviour::BackInvalid | Behaviour::BadEncoding | Behaviour::ApproveBlindly => 2.2,

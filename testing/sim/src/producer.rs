@@ -9,7 +9,7 @@ use lattice_erasure::Code;
 use lattice_executor::toy;
 use lattice_net::now_ms;
 use lattice_protocol::{
-    Digest, Head, Header, KeySigned, Limits, Order, Params, Registration, Rules, SigningKey,
+    ChainUpdate, Digest, Head, Header, KeySigned, Limits, Params, Registration, Rules, SigningKey,
     Statement, Tip, ValidatorIndex,
 };
 use lattice_relay::{Chain, State};
@@ -29,7 +29,7 @@ use std::{
 
 /// Two hundred slices.
 const SLOW_FUEL: u64 = 200 * lattice_executor::SLICE_FUEL;
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 /// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
 const LEAST_FUEL: u64 = 96_000;
 
@@ -66,7 +66,7 @@ pub enum Conduct {
     /// Starts from a parent head of its own choosing.
     ForgeParent,
     Flood,
-    /// As its chain's owner, sends the largest orders that it can, as fast as it can.
+    /// As its chain's owner, sends the largest chain updates that it can, as fast as it can.
     OrderFlood,
     /// As its chain's owner, stores modules that never start.
     Hoard,
@@ -85,7 +85,7 @@ pub enum Flaw {
     BadEncoding,
     OutOfFuel,
     TooLarge,
-    /// The rules accept it (R1), so only the log can refuse it (R4).
+    /// The rules accept it (R1), so only the relay chain can refuse it (R4).
     ForgedParent,
 }
 
@@ -136,12 +136,12 @@ impl Producer {
 
     /// Signs as the chain's producer, who is also its owner.
     pub fn sign<T: Statement>(&self, statement: T) -> KeySigned<T> {
-        KeySigned::new(&self.site.roster, &self.key, statement)
+        KeySigned::new(&self.site.validator_set, &self.key, statement)
     }
 
     /// Makes a block, and tells the checker the truth about it.
     pub fn make(&self, parent: Tip, flaw: Option<Flaw>) -> Arc<Truth> {
-        let (roster, rng) = (&self.site.roster, &mut *self.rng.lock());
+        let (validator_set, rng) = (&self.site.validator_set, &mut *self.rng.lock());
         let [least, most] = self.load.bundle_bytes.map(|bytes| bytes.max(4) as usize);
         let len = match flaw {
             Some(Flaw::TooLarge) => most + 1,
@@ -156,7 +156,8 @@ impl Producer {
         toy::set_cost(&mut bundle, if flaw == Some(Flaw::OutOfFuel) { too_many } else { 10 });
         let forged = flaw == Some(Flaw::ForgedParent);
         let parent_head = if forged { Head(rng.random()) } else { parent.head };
-        let code = Code::new(roster.committee().size(), roster.committee().data_chunks());
+        let code =
+            Code::new(validator_set.thresholds().size(), validator_set.thresholds().data_chunks());
         let mut chunks = code.encode(&bundle);
         let header = Header {
             chain: self.chain.name.clone(),
@@ -169,10 +170,10 @@ impl Producer {
             chunk_root: Digest(chunks.root()),
         };
         let header = match flaw {
-            Some(Flaw::WrongHead) => producer::wrong_head(roster, &self.key, header),
+            Some(Flaw::WrongHead) => producer::wrong_head(validator_set, &self.key, header),
             Some(Flaw::BadEncoding) => {
-                chunks = producer::spoiled(roster, &bundle);
-                producer::bad_encoding(roster, &self.key, header, &bundle)
+                chunks = producer::spoiled(validator_set, &bundle);
+                producer::bad_encoding(validator_set, &self.key, header, &bundle)
             }
             _ => self.sign(header),
         };
@@ -185,7 +186,7 @@ impl Producer {
     /// Hands a block in to up to three backers: colluding ones if it needs them and they exist.
     pub fn hand_in(&self, truth: &Arc<Truth>) {
         let Some(state) = self.state() else { return };
-        let mut group = state.backers(&self.site.roster, &self.chain.name);
+        let mut group = state.backers(&self.site.validator_set, &self.chain.name);
         group.shuffle(&mut *self.rng.lock());
         if let Some(flaw) = truth.flaw {
             let spoiled = flaw == Flaw::BadEncoding;
@@ -214,7 +215,7 @@ impl Producer {
                 }
             };
             let asks: Vec<_> = backers.iter().map(ask).collect();
-            select(pin!(join_all(asks)), pin!(context.sleep(PATIENCE))).await;
+            select(pin!(join_all(asks)), pin!(context.sleep(TIMEOUT))).await;
         });
     }
 
@@ -274,15 +275,15 @@ impl Producer {
         let Some(chain) = state.chain(&self.chain.name) else { return };
         // One slow function will do, since no simulated time depends on the real compiler's.
         upgraded.chain.rules = costly::slow_to_compile(0, chain.limits, 1, chain.sequence);
-        let order = Order::Upgrade {
+        let chain_update = ChainUpdate::Upgrade {
             chain: chain.name.clone(),
             sequence: chain.sequence,
             rules: upgraded.chain.rules.clone(),
             from_number: chain.included.number + 1,
         };
         if let Some(handle) = self.site.honest_handles().next() {
-            // If the order is refused, the blocks are too, and the next turn tries again.
-            let _ = handle.submit_order(self.sign(order));
+            // If the chain update is refused, the blocks are too, and the next turn tries again.
+            let _ = handle.submit_chain_update(self.sign(chain_update));
         }
         self.site.context.sleep(self.pause()).await;
         upgraded.misbehave(self.tip());
@@ -294,8 +295,8 @@ impl Producer {
             Conduct::Oversize => (&[Some(Flaw::OutOfFuel), Some(Flaw::TooLarge), None], 1),
             Conduct::ForgeParent => (&[Some(Flaw::ForgedParent), None], 1),
             Conduct::Equivocate => (&[None], 2),
-            Conduct::OrderFlood => return self.order(owner::flood),
-            Conduct::Hoard => return self.order(owner::hoard),
+            Conduct::OrderFlood => return self.chain_update(owner::flood),
+            Conduct::Hoard => return self.chain_update(owner::hoard),
             Conduct::SlowFuel | Conduct::MemoryHog | Conduct::SlowCompile => (&[None], 4),
             Conduct::Flood | Conduct::Honest => (&[None], 4),
         };
@@ -309,12 +310,14 @@ impl Producer {
         }
     }
 
-    /// Gives its next order to every honest validator.
-    fn order(&self, next: fn(&Chain) -> Order) {
+    /// Gives its next chain update to every honest validator.
+    fn chain_update(&self, next: fn(&Chain) -> ChainUpdate) {
         let Some(state) = self.state() else { return };
-        let Some(order) = state.chain(&self.chain.name).map(next) else { return };
-        let order = self.sign(order);
-        self.site.honest_handles().for_each(|handle| _ = handle.submit_order(order.clone()));
+        let Some(chain_update) = state.chain(&self.chain.name).map(next) else { return };
+        let chain_update = self.sign(chain_update);
+        self.site
+            .honest_handles()
+            .for_each(|handle| _ = handle.submit_chain_update(chain_update.clone()));
     }
 
     fn state(&self) -> Option<Arc<State>> {

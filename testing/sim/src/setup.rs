@@ -15,7 +15,7 @@ pub struct Setup {
     pub chains: Vec<Conduct>,
     /// The load of the first so many chains. The others have [`Load::TINY`].
     pub loads: Vec<Load>,
-    pub pace_ms: u32,
+    pub block_time_ms: u32,
     pub period_heights: u64,
     pub sync_ms: u64,
     /// Without it, messages and jobs take short random times, whatever their size.
@@ -36,7 +36,7 @@ impl Setup {
             liars: Vec::new(),
             chains: vec![Conduct::Honest],
             loads: Vec::new(),
-            pace_ms: 500,
+            block_time_ms: 500,
             period_heights: 60,
             sync_ms: 3,
             hardware: None,

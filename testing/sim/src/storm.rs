@@ -14,7 +14,7 @@ const RECOVERY_MS: u64 = 120_000;
 const SMALL_SKEW_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+enum StormStep {
     Copy,
     Begin,
     Undo,
@@ -39,10 +39,10 @@ pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
     let mut steps = Vec::new();
     for (i, episode) in plan.episodes.iter().enumerate() {
         if let Fault::Machines(_, Mishap::Rollback { age_ms }) = episode.fault {
-            steps.push((episode.at_ms.saturating_sub(age_ms), Step::Copy, i));
+            steps.push((episode.at_ms.saturating_sub(age_ms), StormStep::Copy, i));
         }
-        steps.push((episode.at_ms, Step::Begin, i));
-        steps.push((episode.at_ms + episode.for_ms, Step::Undo, i));
+        steps.push((episode.at_ms, StormStep::Begin, i));
+        steps.push((episode.at_ms + episode.for_ms, StormStep::Undo, i));
     }
     steps.sort();
     let mut images = BTreeMap::new();
@@ -50,10 +50,10 @@ pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
         world.run_for((began_ms + at_ms).saturating_sub(world.now_ms())).await;
         let fault = &plan.episodes[i].fault;
         match (step, fault) {
-            (Step::Copy, Fault::Machines(victims, _)) => {
+            (StormStep::Copy, Fault::Machines(victims, _)) => {
                 images.insert(i, world.machine(victims[0]).disk.copy());
             }
-            (Step::Begin, _) => begin(world, fault, images.get(&i)),
+            (StormStep::Begin, _) => begin(world, fault, images.get(&i)),
             _ => undo(world, fault),
         }
     }

@@ -1,7 +1,7 @@
 //! Counts what validators send each other.
 
 use crate::Packet;
-use lattice_consensus::wire::{EngineMessage, LogMessage};
+use lattice_consensus::wire::{ConsensusMessage, EngineMessage};
 use lattice_net::Lane;
 use lattice_protocol::decode;
 use lattice_validator::wire::Message;
@@ -40,7 +40,7 @@ impl Traffic {
 fn kind(Packet { lane, bytes, .. }: &Packet) -> Option<String> {
     let mut text = match lane {
         Lane::Engine => format!("{:?}", EngineMessage::decode(bytes)?),
-        Lane::Log => format!("{:?}", LogMessage::decode(bytes)?),
+        Lane::Log => format!("{:?}", ConsensusMessage::decode(bytes)?),
         Lane::Duty | Lane::Bulk => format!("{:?}", decode::<Message>(bytes).ok()?),
     };
     text.truncate(text.find(|c: char| !c.is_alphanumeric()).unwrap_or(text.len()));

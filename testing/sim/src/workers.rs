@@ -1,7 +1,7 @@
 //! Workers that do each job inline, and hand over its result after a simulated duration.
 
 use crate::{Hardware, cpu};
-use lattice_net::{Job, Runtime, Staged, Urgency, Workers};
+use lattice_net::{Runtime, Staged, Urgency, WorkerJob, Workers};
 use rand::RngExt;
 use std::{
     sync::{
@@ -40,7 +40,7 @@ impl SimWorkers {
 }
 
 impl Workers for SimWorkers {
-    fn submit(&self, urgency: Urgency, job: Job) {
+    fn submit(&self, urgency: Urgency, job: WorkerJob) {
         self.submit_staged(urgency, Box::new(|| job));
     }
 

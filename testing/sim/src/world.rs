@@ -1,8 +1,8 @@
 //! A founded network with its machines, its producers and its checker.
 
 use crate::{
-    Checker, Counts, Machine, Net, Producer, Setup, Tally, Truth, Violation, cpu, judge::SimJudge,
-    machine::Site, producer,
+    Checker, Counts, Machine, Net, Producer, Setup, Tally, Truth, Violation, cpu, machine::Site,
+    producer, validation::SimValidation,
 };
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use futures::future::{Either, select};
@@ -10,10 +10,10 @@ use lattice_adversary::Plot;
 use lattice_executor::Executor;
 use lattice_net::now_ms;
 use lattice_protocol::{
-    BlockId, Digest, Founded, Params, Roster, Seed, SigningKey, ValidatorIndex, deal,
+    BlockId, Digest, Founded, Params, Seed, SigningKey, ValidatorIndex, ValidatorSet, deal,
 };
 use lattice_store::disk::SimDisk;
-use lattice_validator::{Handle, Judge, Missing, Referee};
+use lattice_validator::{Handle, Missing, Validation, WasmValidation};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -70,7 +70,7 @@ pub fn simulate(setup: &Setup, script: impl AsyncFnOnce(&mut World)) -> Result<S
     let run = |context| async {
         let mut world = World::found(context, setup).await;
         script(&mut world).await;
-        world.follow_log().await;
+        world.follow_relay_chain().await;
         let (simulated_ms, checker) = (world.elapsed_ms(), world.checker());
         let (tally, fingerprint) = checker.close()?;
         Ok(Summary {
@@ -103,17 +103,20 @@ impl World {
             setup.chains.iter().map(|_| SigningKey::new(&Seed::random(rng))).collect();
         let chains = keys.iter().enumerate().map(|(i, key)| producer::registration(i, key, setup));
         let chains: Vec<_> = chains.collect();
-        let mut params =
-            Params { period_heights: setup.period_heights, ..Params::paced(setup.pace_ms) };
+        let mut params = Params {
+            period_heights: setup.period_heights,
+            ..Params::with_block_time(setup.block_time_ms)
+        };
         let quotas = chains.iter().map(|chain| chain.module_quota).sum();
         params.total_module_bytes = params.total_module_bytes.max(quotas);
         let Founded { genesis, validators, registrar } =
             deal(rng, setup.validators, params, chains, |_| Default::default());
-        let roster = Roster::new(genesis).expect("a dealt genesis").simulated(setup.soundness_bits);
+        let validator_set =
+            ValidatorSet::new(genesis).expect("a dealt genesis").simulated(setup.soundness_bits);
 
         let allies: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();
         let disks: Vec<_> = validators.iter().map(|_| SimDisk::new(rng.random())).collect();
-        let checker = Checker::new(context.child("checker"), &roster, setup, disks.clone());
+        let checker = Checker::new(context.child("checker"), &validator_set, setup, disks.clone());
         let net = Net::new(context.child("net"), setup, rng.random());
         let witness = checker.clone();
         net.tap(move |from, lane, message| witness.sent(from, lane, message));
@@ -122,7 +125,7 @@ impl World {
         let site = Arc::new(Site {
             context,
             setup: setup.clone(),
-            roster: roster.clone(),
+            validator_set: validator_set.clone(),
             net,
             checker: checker.clone(),
             processes: Mutex::new(vec![None; validators.len()]),
@@ -130,8 +133,11 @@ impl World {
         });
         crate::stamp::follow(&site);
 
-        let judge: Arc<dyn Judge> =
-            Arc::new(SimJudge::new(Referee::new(roster, EXECUTOR.clone()), checker, setup));
+        let validation: Arc<dyn Validation> = Arc::new(SimValidation::new(
+            WasmValidation::new(validator_set, EXECUTOR.clone()),
+            checker,
+            setup,
+        ));
         let mut machines = Vec::new();
         for (index, (keys, disk)) in (0..).zip(validators.into_iter().zip(disks)) {
             let behaviours = setup.liars.iter().find(|liar| liar.0 == index).map(|l| l.1.clone());
@@ -141,7 +147,7 @@ impl World {
                 from_ms: 0,
             });
             let machine =
-                Machine::found(site.clone(), index, keys, disk, judge.clone(), plot).await;
+                Machine::found(site.clone(), index, keys, disk, validation.clone(), plot).await;
             machine.set_sync_ms(setup.sync_ms);
             machines.push(machine);
         }
@@ -151,8 +157,8 @@ impl World {
         Self { machines, producers, registrar, site, inputs: BTreeMap::new() }
     }
 
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.site.roster
+    pub fn validator_set(&self) -> &Arc<ValidatorSet> {
+        &self.site.validator_set
     }
 
     pub fn net(&self) -> &Arc<Net> {
@@ -181,7 +187,7 @@ impl World {
         self.now_ms() - START_MS
     }
 
-    /// How often each mechanism has acted so far, at honest validators and on the log.
+    /// How often each mechanism has acted so far, at honest validators and on the relay chain.
     pub fn counts(&self) -> Counts {
         self.site.scrape();
         let mut counts = self.site.scrapes.lock().sum(self.checker().honest());
@@ -208,7 +214,7 @@ impl World {
             let step_ms = TICK_MS.min(end_ms - self.now_ms());
             self.site.context.sleep(Duration::from_millis(step_ms)).await;
             self.machines.iter_mut().for_each(Machine::supervise);
-            self.follow_log().await;
+            self.follow_relay_chain().await;
         }
     }
 
@@ -243,7 +249,7 @@ impl World {
         .await;
     }
 
-    /// Hands a block in, again and again, until it is on the log.
+    /// Hands a block in, again and again, until it is on the relay chain.
     pub async fn include(&mut self, chain: usize, truth: &Arc<Truth>) {
         let (producer, mut due_ms) = (self.producers[chain].clone(), 0);
         self.expect("the block is included", 60_000, |world| {
@@ -265,7 +271,7 @@ impl World {
         truth
     }
 
-    /// Lets the log grow by this many heights.
+    /// Lets the relay chain grow by this many heights.
     pub async fn run_heights(&mut self, heights: u64) {
         let goal = self.checker().height() + heights;
         let limit_ms = 20_000 + heights * 5000;
@@ -274,7 +280,7 @@ impl World {
 
     /// Whether `holder`'s chunk of a block is on its disk.
     pub fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
-        let chunk = truth.chunk_for(self.roster().committee(), holder);
+        let chunk = truth.chunk_for(self.validator_set().thresholds(), holder);
         self.machines[usize::from(holder)].disk.copy().contains(&chunk)
     }
 
@@ -329,13 +335,15 @@ impl World {
     }
 
     /// Gives the checker the relay blocks that it lacks, and each validator's present state.
-    async fn follow_log(&self) {
+    async fn follow_relay_chain(&self) {
         for handle in self.site.honest_handles().collect::<Vec<_>>() {
             let state = handle.state();
             while self.checker().height() < state.height() && self.checker().is_content() {
-                let next = handle.log().block(self.checker().height() + 1);
-                let Some(Some((block, seal))) = self.within(100, next).await else { break };
-                self.checker().extend(handle.index(), &block, &seal);
+                let next = handle.consensus().block(self.checker().height() + 1);
+                let Some(Some((block, finality_certificate))) = self.within(100, next).await else {
+                    break;
+                };
+                self.checker().extend(handle.index(), &block, &finality_certificate);
             }
             self.checker().stands_at(handle.index(), &state, handle.status().alarms);
         }

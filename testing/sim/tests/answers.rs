@@ -62,12 +62,12 @@ fn refusal(
 fn a_validator_that_cannot_reach_the_holders_says_try_again() {
     simulate(&Setup::new(31, 10), async |world| {
         lose(world, |_, to, message| {
-            to >= 7 && matches!(message, Message::Spread(_) | Message::Chunk { .. })
+            to >= 7 && matches!(message, Message::ChunkDelivery(_) | Message::Chunk { .. })
         });
         let truth = saved_only(world, vec![0, 1, 2]).await;
         lose(world, |from, _, message| match message {
             Message::Found { .. } => from < 4,
-            other => matches!(other, Message::Spread(_) | Message::Chunk { .. }),
+            other => matches!(other, Message::ChunkDelivery(_) | Message::Chunk { .. }),
         });
         for validator in 4..7 {
             world.machine(validator).kill();
@@ -139,7 +139,7 @@ fn denials_from_before_a_restart_do_not_count() {
 
 #[test]
 fn a_validator_that_restarts_in_every_period_still_prunes() {
-    // Longer than the stretch of the log that a restart replays.
+    // Longer than the stretch of the relay chain that a restart replays.
     const PERIOD: u64 = 70;
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(34, 4) }, async |world| {
         let truth = saved_only(world, vec![0, 1, 2]).await;

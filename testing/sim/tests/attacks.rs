@@ -1,7 +1,7 @@
 //! Scripted attacks. In each, the checker watches every other promise too.
 
 use lattice_adversary::Behaviour::{self, ApproveBlindly, BackInvalid, BadEncoding, FalseDispute};
-use lattice_consensus::wire::LogMessage;
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
 use lattice_protocol::{Entry, RelayBlock, RulingKind, ValidatorIndex, decode};
 use lattice_relay::Pending;
@@ -19,9 +19,9 @@ fn with_liars(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
 
 /// Holds back every packet with such an entry, even inside a leader's proposal.
 fn hold_back(world: &World, unwelcome: impl Fn(&Entry) -> bool + Send + 'static) {
-    let entries = |packet: &Packet| match LogMessage::decode(&packet.bytes)? {
-        LogMessage::Entries(entries) => Some(entries),
-        LogMessage::Block { block, .. } => Some(decode::<RelayBlock>(&block).ok()?.entries),
+    let entries = |packet: &Packet| match ConsensusMessage::decode(&packet.bytes)? {
+        ConsensusMessage::Entries(entries) => Some(entries),
+        ConsensusMessage::Block { block, .. } => Some(decode::<RelayBlock>(&block).ok()?.entries),
         _ => None,
     };
     world.net().surrender(move |packet| {
@@ -32,7 +32,7 @@ fn hold_back(world: &World, unwelcome: impl Fn(&Entry) -> bool + Send + 'static)
 
 /// The last validator is always honest.
 fn pending(world: &World, truth: &Truth) -> Option<Arc<Pending>> {
-    let last = world.roster().committee().indices().last()?;
+    let last = world.validator_set().thresholds().indices().last()?;
     world.handle(last)?.state().pending_block(&truth.id()).cloned()
 }
 
@@ -132,7 +132,7 @@ fn a_forged_parent_head_never_reaches_the_log() {
         world.finalize_one(0).await;
         let producer = world.producers[0].clone();
         let forged = producer.make(producer.tip(), Some(Flaw::ForgedParent));
-        // Two numbers ahead, backers cannot know the parent, so only the log can refuse it.
+        // Two numbers ahead, backers cannot know the parent, so only the relay chain can refuse it.
         let parent = producer.make(producer.tip(), None);
         let early = producer.make(parent.header.body.tip(), Some(Flaw::ForgedParent));
         producer.hand_in(&early);

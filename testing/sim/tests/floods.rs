@@ -6,7 +6,7 @@ use lattice_protocol::{BlockId, decode, encode};
 use lattice_sim::{Conduct, Fate, Packet, Setup, World, simulate};
 use lattice_validator::{
     Missing,
-    wire::{Message, Purpose, Query, Spread},
+    wire::{ChunkDelivery, Message, Purpose, Query},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -42,13 +42,16 @@ fn lose(world: &World, lost: fn(Message) -> bool) {
     });
 }
 
-/// Gives the victim all the requests at once. Returns the blocks of the chunks or receipts it sends.
+/// Gives the victim all the requests at once. Returns the blocks of the chunks or availability
+/// votes it sends.
 async fn flood(world: &mut World, requests: Vec<(u16, Message)>) -> Vec<BlockId> {
     let answers = Arc::new(Mutex::new(Vec::new()));
     let heard = answers.clone();
     world.net().tap(move |from, lane, bytes| match read(lane, bytes).filter(|_| from == VICTIM) {
         Some(Message::Chunk { block, .. }) => heard.lock().push(block),
-        Some(Message::Receipt(receipt)) => heard.lock().push(receipt.block),
+        Some(Message::AvailabilityVote(availability_vote)) => {
+            heard.lock().push(availability_vote.block)
+        }
         _ => {}
     });
     for (from, request) in requests {
@@ -157,11 +160,13 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
 }
 
 #[test]
-fn asks_for_receipts_are_dear_and_get_a_quarter_of_the_queue() {
+fn asks_for_availability_votes_are_dear_and_get_a_quarter_of_the_queue() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(22, 4) }, async |world| {
         let old = old_blocks(world, 90).await;
         let asks = |peers: u16| {
-            let ask = |period| old.iter().map(move |&block| Message::AskReceipt { block, period });
+            let ask = |period| {
+                old.iter().map(move |&block| Message::AskAvailabilityVote { block, period })
+            };
             (0..peers).cycle().zip(ask(0).chain(ask(1))).collect()
         };
         restart(world).await;
@@ -226,21 +231,24 @@ fn replayed_spreads_are_as_dear_as_asks() {
             world.run_for(1000).await;
         }
         world.run_for(40_000).await;
-        let committee = world.roster().committee();
-        let spread = |truth: &lattice_sim::Truth, period| {
-            let chunk = truth.chunks.chunk(committee.chunk_of(&truth.id(), VICTIM));
-            let spread = Spread { header: truth.header.clone(), period, backers: vec![], chunk };
-            encode(&Message::Spread(Box::new(spread))).into()
+        let thresholds = world.validator_set().thresholds();
+        let delivery = |truth: &lattice_sim::Truth, period| {
+            let chunk = truth.chunks.chunk(thresholds.chunk_of(&truth.id(), VICTIM));
+            let delivery =
+                ChunkDelivery { header: truth.header.clone(), period, backers: vec![], chunk };
+            encode(&Message::ChunkDelivery(Box::new(delivery))).into()
         };
         let signed = Arc::new(Mutex::new(Vec::new()));
         let heard = signed.clone();
         world.net().tap(move |from, lane, bytes| {
-            if let (VICTIM, Lane::Duty, Ok(Message::Receipt(receipt))) = (from, lane, decode(bytes))
+            if let (VICTIM, Lane::Duty, Ok(Message::AvailabilityVote(availability_vote))) =
+                (from, lane, decode(bytes))
             {
-                heard.lock().push(receipt.block);
+                heard.lock().push(availability_vote.block);
             }
         });
-        // One liar, within its budget. With more keys than `RECEIPTS_KEPT`, each is signed afresh.
+        // One liar, within its budget. With more keys than `AVAILABILITY_VOTES_KEPT`, each is
+        // signed afresh.
         let old = world.checker().saved();
         let mut replays = (1..2)
             .chain(0..1)
@@ -252,7 +260,7 @@ fn replayed_spreads_are_as_dear_as_asks() {
                     from: 0,
                     to: VICTIM,
                     lane: Lane::Bulk,
-                    bytes: spread(truth, period),
+                    bytes: delivery(truth, period),
                 });
             }
             world.run_for(100).await;

@@ -1,7 +1,7 @@
-//! Liars who try to stop the relay log, or to keep a validator out of it, for good.
+//! Liars who try to stop the relay chain, or to keep a validator out of it, for good.
 
 use lattice_adversary::Behaviour::{NeverFinalize, ReplayNonces};
-use lattice_consensus::wire::LogMessage;
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
 use lattice_protocol::Entry;
 use lattice_sim::{Machine, Setup, World, simulate};
@@ -39,7 +39,7 @@ fn a_liar_who_replays_nonces_fences_nobody() {
         let seen = replayed.clone();
         world.net().tap(move |from, lane, message| {
             if (from, lane) == (0, Lane::Log)
-                && let Some(LogMessage::Entries(entries)) = LogMessage::decode(message)
+                && let Some(ConsensusMessage::Entries(entries)) = ConsensusMessage::decode(message)
                 && matches!(entries[..], [Entry::Nonce(_), Entry::Nonce(_)])
             {
                 seen.store(true, Relaxed);

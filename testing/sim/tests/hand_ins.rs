@@ -1,4 +1,4 @@
-//! Hand-ins that are meant to keep an honest block off the log, or that an outage holds up.
+//! Hand-ins that are meant to keep an honest block off the relay chain, or that an outage holds up.
 
 use bytes::Bytes;
 use futures::future::join_all;

@@ -20,7 +20,7 @@ fn is_throttled(world: &World) -> bool {
 }
 
 fn setup() -> Setup {
-    Setup { chains: vec![Conduct::Honest; CHAINS], pace_ms: 1000, ..Setup::new(1, 4) }
+    Setup { chains: vec![Conduct::Honest; CHAINS], block_time_ms: 1000, ..Setup::new(1, 4) }
 }
 
 #[test]

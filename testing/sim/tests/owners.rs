@@ -1,6 +1,6 @@
-//! Chains' owners who attack with orders alone.
+//! Chains' owners who attack with chain updates alone.
 
-use lattice_protocol::Order;
+use lattice_protocol::ChainUpdate;
 use lattice_sim::{Conduct, Setup, simulate};
 
 #[test]
@@ -16,9 +16,10 @@ fn owners_who_flood_and_hoard_hold_up_neither_blocks_nor_orders_of_another_chain
             let truth = producer.make(producer.tip(), None);
             producer.hand_in(&truth);
             let (name, producers) = (&producer.chain.name, producer.chain.producers.clone());
-            let order = Order::SetProducers { chain: name.clone(), sequence, producers };
+            let chain_update =
+                ChainUpdate::SetProducers { chain: name.clone(), sequence, producers };
             let handle = world.handle(0).unwrap();
-            handle.submit_order(producer.sign(order)).unwrap();
+            handle.submit_chain_update(producer.sign(chain_update)).unwrap();
             let is_obeyed = || handle.state().chain(name).unwrap().sequence > sequence;
             world
                 .expect("both are final", 3000, |w| w.checker().is_final(truth.id()) && is_obeyed())

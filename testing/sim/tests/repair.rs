@@ -1,10 +1,10 @@
 //! An operator wipes the next validator when repair says "done", so it must not say so early.
 
 use lattice_net::Lane;
-use lattice_protocol::{BlockId, Header, Order, decode, encode};
+use lattice_protocol::{BlockId, ChainUpdate, Header, decode, encode};
 use lattice_sim::{Fate, Packet, Setup, Truth, World, simulate};
 use lattice_validator::{
-    Record,
+    BlockRecord,
     wire::{Found, Message, Query},
 };
 use parking_lot::Mutex;
@@ -144,9 +144,10 @@ fn a_saved_block_outlives_its_producers_key() {
     simulate(&Setup::new(10, 4), async |world| {
         let (truth, producer) = (saved_only(world).await, world.producers[0].clone());
         let (chain, successor) = (producer.chain.name.clone(), world.registrar.identity().public());
-        let order = Order::SetProducers { chain, sequence: 0, producers: vec![successor] };
+        let chain_update =
+            ChainUpdate::SetProducers { chain, sequence: 0, producers: vec![successor] };
         let handle = world.handle(0).unwrap();
-        handle.submit_order(producer.sign(order)).unwrap();
+        handle.submit_chain_update(producer.sign(chain_update)).unwrap();
         let replaced = |_: &World| handle.state().chains().all(|chain| chain.sequence == 1);
         world.expect("the key is replaced", 10_000, replaced).await;
 
@@ -208,7 +209,7 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
         let over = Arc::new(Mutex::new(false));
         let is_over = over.clone();
         let send = forge(world, move |from, to, message| match (from, to, message) {
-            (_, 2 | 5, Message::Spread(_) | Message::Chunk { .. }) => Forgery::Loss,
+            (_, 2 | 5, Message::ChunkDelivery(_) | Message::Chunk { .. }) => Forgery::Loss,
             (LIAR, VICTIM, Message::Chunk { block, .. }) => {
                 Forgery::Swap(Message::Lack { block, whole: false })
             }
@@ -317,7 +318,12 @@ fn outlasts_an_endless_inventory(invented: usize) {
             (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block) }) => {
                 let record = headers.get(&block).map(|header| {
                     let header = producer.sign(header.clone());
-                    Box::new(Record { header, proof: None, timeline: None, kept_until_ms: None })
+                    Box::new(BlockRecord {
+                        header,
+                        proof: None,
+                        timeline: None,
+                        kept_until_ms: None,
+                    })
                 });
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }

@@ -80,11 +80,12 @@ fn vote_in(lane: Lane, message: &[u8]) -> Option<About> {
     }
 }
 
-/// The log stalls in a view whose leader has proposed, and the leader then forgets that it did.
+/// The relay chain stalls in a view whose leader has proposed, and the leader then forgets that it
+/// did.
 fn forgets_in_a_stalled_view(wiped: bool) {
     const VIEW: u64 = 6;
     simulate(&Setup::new(3, 4), async |world| {
-        let leader = Rotation::new(world.roster()).leader(VIEW);
+        let leader = Rotation::new(world.validator_set()).leader(VIEW);
         let proposals = Arc::new(AtomicU64::new(0));
         let counted = proposals.clone();
         world.net().surrender(move |&Packet { from, lane, ref bytes, .. }| {

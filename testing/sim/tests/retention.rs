@@ -64,7 +64,10 @@ fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
         sleep_until(world, day_over_ms - 40_000).await;
         world.run_for((day_over_ms - 5000).saturating_sub(world.now_ms())).await;
         let holders = (2..7).filter(|&one| world.holds(one, &truth)).count();
-        world.require(holders == world.roster().committee().data_chunks(), "just enough hold it");
+        world.require(
+            holders == world.validator_set().thresholds().data_chunks(),
+            "just enough hold it",
+        );
         world.expect_intact(2, &truth).await;
         world.require(world.now_ms() < day_over_ms, "it is rebuilt in the day's last seconds");
 
@@ -97,13 +100,13 @@ fn a_clock_set_far_ahead_deletes_nothing() {
 }
 
 #[test]
-fn asking_for_receipts_keeps_no_chunk_past_its_day() {
+fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(13, 4) }, async |world| {
         let truth = world.finalize_one(0).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
         sleep_until(world, day_over_ms - HOUR_MS).await;
         let period = world.handle(1).unwrap().state().period();
-        let bytes = encode(&Message::AskReceipt { block: truth.id(), period }).into();
+        let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), period }).into();
         world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
         world.run_for(1000).await;
         world.require(world.holds(1, &truth), "it is held when it is asked for");

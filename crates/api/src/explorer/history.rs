@@ -1,13 +1,13 @@
 //! What the relay's state forgets and the explorer still shows: ended blocks, and their waits.
 
-use super::view::{Block, Step};
+use super::view::{Block, ExplorerStep};
 use lattice_protocol::{ChainName, RulingKind};
 use lattice_relay::Ruled;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
 
 const BLOCKS_PER_CHAIN: usize = 12;
-/// Waits are summed up over slices of log time, for ten minutes.
+/// Waits are summed up over slices of relay time, for ten minutes.
 const SLICE_MS: u64 = 2000;
 const SPAN_MS: u64 = 600_000;
 
@@ -34,9 +34,9 @@ impl History {
     pub fn record(&mut self, rulings: &[Ruled]) {
         for Ruled { ruling, header, timeline } in rulings {
             let stage = match ruling.kind {
-                RulingKind::Final => Step::Final,
-                RulingKind::Invalid => Step::Invalid,
-                RulingKind::Orphaned => Step::Orphaned,
+                RulingKind::Final => ExplorerStep::Final,
+                RulingKind::Invalid => ExplorerStep::Invalid,
+                RulingKind::Orphaned => ExplorerStep::Orphaned,
                 RulingKind::Upheld => continue,
             };
             let ended_ms = timeline.ended_ms.unwrap_or(timeline.included_ms);
@@ -46,7 +46,7 @@ impl History {
             blocks.retain(|block| block.id != id);
             blocks.push_front(Block { id, number, stage, checks: None, wait_ms: Some(wait_ms) });
             blocks.truncate(BLOCKS_PER_CHAIN);
-            if stage == Step::Final {
+            if stage == ExplorerStep::Final {
                 self.count(ended_ms / SLICE_MS * SLICE_MS, wait_ms, timeline.claims.into());
             }
         }

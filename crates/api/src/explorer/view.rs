@@ -1,7 +1,7 @@
 //! Everything on the explorer's page but one block's timeline.
 
 use super::history::{History, Waits};
-use lattice_protocol::{BlockId, ChainName, Digest, Roster, ValidatorIndex, Verdict};
+use lattice_protocol::{BlockId, ChainName, Digest, ValidatorIndex, ValidatorSet, Verdict};
 use lattice_relay::{Pending, State};
 use lattice_validator::Handle;
 use serde::Serialize;
@@ -12,7 +12,7 @@ const ENDED_DISPUTES: usize = 32;
 /// A stage, with `included` split at the draw.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Step {
+pub enum ExplorerStep {
     Included,
     Checking,
     Disputed,
@@ -32,7 +32,7 @@ pub struct Checks {
 pub struct Block {
     pub id: BlockId,
     pub number: u64,
-    pub stage: Step,
+    pub stage: ExplorerStep,
     /// Until it has ended.
     #[serde(flatten)]
     pub checks: Option<Checks>,
@@ -41,14 +41,14 @@ pub struct Block {
 }
 
 impl Block {
-    fn pending(roster: &Roster, block: &Pending) -> Self {
+    fn pending(validator_set: &ValidatorSet, block: &Pending) -> Self {
         let stage = match block {
-            _ if block.is_disputed() => Step::Disputed,
-            Pending { approved: true, .. } => Step::Approved,
-            Pending { beacon: Some(_), .. } => Step::Checking,
-            _ => Step::Included,
+            _ if block.is_disputed() => ExplorerStep::Disputed,
+            Pending { approved: true, .. } => ExplorerStep::Approved,
+            Pending { beacon: Some(_), .. } => ExplorerStep::Checking,
+            _ => ExplorerStep::Included,
         };
-        let (approvals, need) = (block.approvers().count(), roster.needs().at(block.level));
+        let (approvals, need) = (block.approvers().count(), validator_set.needs().at(block.level));
         let checks = Some(Checks { approvals, need });
         Self { id: block.id, number: block.header.body.number, stage, checks, wait_ms: None }
     }
@@ -109,34 +109,35 @@ pub struct View {
 
 impl View {
     pub fn new(validator: &Handle, history: &History) -> Self {
-        let (roster, state, status) = (validator.roster(), validator.state(), validator.status());
+        let (validator_set, state, status) =
+            (validator.validator_set(), validator.state(), validator.status());
         let standing = |index| match index {
             _ if state.is_disabled(index) => "disabled",
-            _ if index != validator.index() && !validator.log().seems_live(index) => "down",
+            _ if index != validator.index() && !validator.consensus().seems_live(index) => "down",
             _ if state.is_quiet(index) => "quiet",
             _ => "live",
         };
         Self {
-            genesis: roster.hash(),
+            genesis: validator_set.hash(),
             validator: validator.index(),
             height: state.height(),
             time_ms: state.time_ms(),
             lag_ms: status.lag_ms,
             synced: status.synced,
-            two_thirds: roster.committee().two_thirds(),
-            validators: roster.committee().indices().map(standing).collect(),
-            chains: chains(roster, &state, history),
+            two_thirds: validator_set.thresholds().two_thirds(),
+            validators: validator_set.thresholds().indices().map(standing).collect(),
+            chains: chains(validator_set, &state, history),
             waits: history.waits(),
             disputes: disputes(&state),
         }
     }
 }
 
-fn chains(roster: &Roster, state: &State, history: &History) -> Vec<Chain> {
+fn chains(validator_set: &ValidatorSet, state: &State, history: &History) -> Vec<Chain> {
     let mut pending: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for block in state.pending() {
         let blocks = pending.entry(&block.header.body.chain).or_default();
-        blocks.insert(0, Block::pending(roster, block));
+        blocks.insert(0, Block::pending(validator_set, block));
     }
     let lanes = state.chains().map(|chain| {
         let mut blocks = pending.remove(&chain.name).unwrap_or_default();

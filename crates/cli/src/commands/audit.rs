@@ -1,5 +1,5 @@
 use anyhow::{Context, ensure};
-use lattice_drill::{Record, Report, audit::Evidence, report};
+use lattice_drill::{HostRecord, Report, audit::Evidence, report};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -30,7 +30,7 @@ pub struct Outputs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let read = |path: &PathBuf| {
-        let read = || anyhow::Ok(serde_json::from_slice::<Record>(&fs::read(path)?)?);
+        let read = || anyhow::Ok(serde_json::from_slice::<HostRecord>(&fs::read(path)?)?);
         read().with_context(|| format!("cannot read the record {}", path.display()))
     };
     let mut records = args.records.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Outputs {
     /// Fails unless every promise and every `[expect]` line held.
-    pub fn judge(&self, records: &[Record]) -> anyhow::Result<()> {
+    pub fn judge(&self, records: &[HostRecord]) -> anyhow::Result<()> {
         let evidence = Evidence::new(records).context("there is no record")?;
         let report = Report::new(&evidence);
         println!("{report}");

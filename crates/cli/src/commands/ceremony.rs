@@ -1,7 +1,7 @@
 use crate::secrets;
 use anyhow::{Context, ensure};
 use lattice_node::{
-    ceremony::{self, Card, Outcome, Patience, Plan},
+    ceremony::{self, Card, Outcome, Plan, Timeouts},
     files, keyfile, logs,
 };
 use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
@@ -15,11 +15,11 @@ use std::{
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    step: Step,
+    step: CeremonyStep,
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum CeremonyStep {
     /// Gather validators' cards into a plan, and print its fingerprint. Anybody may do this
     Plan(Gather),
     /// Print a plan, to check who is in it before attending
@@ -39,8 +39,8 @@ struct Gather {
     #[arg(long)]
     registrar: PublicKey,
     /// The least time between two relay blocks. Hundreds of validators want about 1000
-    #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..=30_000))]
-    pace_ms: u32,
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..=30_000))]
+    block_time_ms: u32,
     #[command(flatten)]
     caps: super::caps::Caps,
     /// What `lattice keygen --validator` printed, one file for each validator
@@ -75,10 +75,10 @@ struct Attend {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
-        Step::Plan(gather) => println!("{}", plan(gather)?),
-        Step::Show(meeting) => show(&Plan::load(&meeting.folder, meeting.plan)?),
-        Step::Attend(args) => println!("{}", attend(args)?),
-        Step::Verify(Meeting { folder, plan }) => {
+        CeremonyStep::Plan(gather) => println!("{}", plan(gather)?),
+        CeremonyStep::Show(meeting) => show(&Plan::load(&meeting.folder, meeting.plan)?),
+        CeremonyStep::Attend(args) => println!("{}", attend(args)?),
+        CeremonyStep::Verify(Meeting { folder, plan }) => {
             let outcome = ceremony::observe(&Plan::load(&folder, plan)?, &folder)?;
             describe(&outcome);
             println!("{}", outcome.genesis.to_json());
@@ -95,14 +95,17 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
             Err(error) => eprintln!("left out {}: {error:#}", path.display()),
         }
     }
-    let plan =
-        Plan::new(gather.caps.apply(Params::paced(gather.pace_ms)), gather.registrar, cards)?;
+    let plan = Plan::new(
+        gather.caps.apply(Params::with_block_time(gather.block_time_ms)),
+        gather.registrar,
+        cards,
+    )?;
     plan.save(&gather.folder)?;
-    let committee = plan.committee();
+    let thresholds = plan.thresholds();
     eprintln!(
         "planned {} validators, of whom {} must attend",
-        committee.size(),
-        committee.quorum()
+        thresholds.size(),
+        thresholds.quorum()
     );
     Ok(plan.fingerprint())
 }
@@ -130,12 +133,12 @@ fn attend(args: Attend) -> anyhow::Result<Digest> {
     let plan = Plan::load(&args.meeting.folder, args.meeting.plan)?;
     let (seed, passphrase): (Seed, _) = secrets::unlock(&args.key)?;
     let home = files::folder_of(&args.key);
-    let patience = Patience {
+    let timeout = Timeouts {
         for_all: Duration::from_secs(args.wait_s),
         for_quorum: Duration::from_secs(args.timeout_s),
     };
     let folders = (args.meeting.folder.as_path(), &*home.join("notebook"));
-    let (outcome, keys) = ceremony::attend(&plan, &seed, folders, patience)?;
+    let (outcome, keys) = ceremony::attend(&plan, &seed, folders, timeout)?;
     let path = home.join("validator.key");
     if path.exists() {
         let old: ValidatorKeys = keyfile::read(&path, passphrase.as_deref())?;

@@ -1,6 +1,6 @@
 use super::audit::{Outputs, write};
 use anyhow::{Context, bail, ensure};
-use lattice_drill::{Hosts, Record, Run, Scenario, Tuning};
+use lattice_drill::{HostRecord, Hosts, Run, Scenario, Tuning};
 use std::path::{Path, PathBuf};
 
 /// Play a scenario with one process for each validator, and audit what happened
@@ -29,25 +29,27 @@ pub struct Args {
 #[command(next_help_heading = "In place of what fits this machine")]
 pub struct Fit {
     /// The least time between two relay blocks
-    #[arg(long, env = "LATTICE_PACE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
-    pace_ms: Option<u32>,
-    /// How long, beyond the pace, a leader is waited for
-    #[arg(long, env = "LATTICE_PATIENCE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
-    patience_ms: Option<u32>,
+    #[arg(long = "pace-ms", value_name = "PACE_MS", env = "LATTICE_PACE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    block_time_ms: Option<u32>,
+    /// How long, beyond the block time, a leader is waited for
+    #[arg(long = "patience-ms", value_name = "PATIENCE_MS", env = "LATTICE_PATIENCE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    leader_timeout_ms: Option<u32>,
     /// How long saved blocks are kept [default: 24 hours]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1000..1 << 48))]
     retention_ms: Option<u64>,
     /// Each validator's threads for checks
     #[arg(long, env = "LATTICE_CHECKERS")]
     checkers: Option<usize>,
-    /// Each validator's threads for the network, the log and the API
+    /// Each validator's threads for the network, the relay chain and the API
     #[arg(long, env = "LATTICE_THREADS")]
     threads: Option<usize>,
 }
 
 impl From<Fit> for Tuning {
-    fn from(Fit { pace_ms, patience_ms, retention_ms, checkers, threads }: Fit) -> Self {
-        Self { pace_ms, patience_ms, retention_ms, checkers, threads }
+    fn from(
+        Fit { block_time_ms, leader_timeout_ms, retention_ms, checkers, threads }: Fit,
+    ) -> Self {
+        Self { block_time_ms, leader_timeout_ms, retention_ms, checkers, threads }
     }
 }
 
@@ -99,7 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         run.leave().await;
         anyhow::Ok(record)
     };
-    let record: Record = tokio::runtime::Runtime::new()?.block_on(async {
+    let record: HostRecord = tokio::runtime::Runtime::new()?.block_on(async {
         let stop = lattice_node::stop_signal()?;
         tokio::select! {
             record = play => record,

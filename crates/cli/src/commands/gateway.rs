@@ -36,8 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let token = token.map(|token| token.trim().to_owned());
     ensure!(token.as_deref() != Some(""), "the token is empty");
-    let (roster, producer) = (network::roster(&args.genesis)?, secrets::read(&args.key)?);
-    let config = gateway::Config { roster, chain: args.chain, producer, data: args.data, token };
+    let (validator_set, producer) =
+        (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
+    let config =
+        gateway::Config { validator_set, chain: args.chain, producer, data: args.data, token };
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await.with_context(|| {
             format!("cannot listen on {}; free that port, or give another to --listen", args.listen)

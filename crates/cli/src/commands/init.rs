@@ -33,11 +33,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "{} exists, and a validator is founded only once. If its disk is lost, just start it",
         path.display()
     );
-    let roster = read_genesis(&args.home.join("genesis.json"))?;
-    roster.genesis().check_possession()?;
-    let Identity { roster, me, .. } =
-        Identity::new(roster, secrets::read(&args.home.join("validator.key"))?)?;
-    let member = &roster.genesis().validators[usize::from(me)];
+    let validator_set = read_genesis(&args.home.join("genesis.json"))?;
+    validator_set.genesis().check_possession()?;
+    let Identity { validator_set, me, .. } =
+        Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
+    let member = &validator_set.genesis().validators[usize::from(me)];
     let config = Config {
         genesis: "genesis.json".into(),
         keys: "validator.key".into(),

@@ -46,7 +46,11 @@ fn describe(status: &BlockStatus) -> anyhow::Result<String> {
     }
     let Some(timeline) = &status.timeline else { return Ok(text) };
     let [first, second] = timeline.backers;
-    writeln!(text, "  backers   {first} and {second}, with {} receipts", timeline.receipts)?;
+    writeln!(
+        text,
+        "  backers   {first} and {second}, with {} receipts",
+        timeline.availability_votes
+    )?;
     writeln!(text, "  included  at relay height {}", timeline.height)?;
     let steps = [
         ("drawn", timeline.drawn_ms),
@@ -63,9 +67,9 @@ fn describe(status: &BlockStatus) -> anyhow::Result<String> {
 }
 
 async fn overview(client: &Client, output: Output) -> anyhow::Result<()> {
-    let committee = client.roster().committee();
+    let thresholds = client.validator_set().thresholds();
     let ask = async |at| (at, client.status(at).await.ok());
-    let all = stream::iter(committee.indices()).map(ask).buffered(ASKED_AT_ONCE);
+    let all = stream::iter(thresholds.indices()).map(ask).buffered(ASKED_AT_ONCE);
     let all: Vec<_> = waiting(|| "asking every validator".into(), all.collect()).await;
     let those = |wanted: Option<bool>| -> Vec<_> {
         let fits = all.iter().filter(|(_, status)| status.as_ref().map(|s| s.synced) == wanted);
@@ -78,7 +82,7 @@ async fn overview(client: &Client, output: Output) -> anyhow::Result<()> {
         None => Vec::new(),
     };
     let mut text = format!("relay height {}, {:.1} s old\n", status.height, status.relay_age_s);
-    let (size, quorum) = (committee.size(), committee.quorum());
+    let (size, quorum) = (thresholds.size(), thresholds.quorum());
     writeln!(text, "{} of {size} validators are synced; the log needs {quorum}", synced.len())?;
     for (label, list) in
         [("not synced", &behind), ("silent", &silent), ("disabled", &status.disabled)]

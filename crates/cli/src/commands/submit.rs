@@ -84,5 +84,5 @@ async fn draft(
             Runner::default().run(&rules, parent.head, bundle.clone().into())?.head
         }
     };
-    Ok(Draft::new(client.roster(), key, info.name, parent, info.rules, head, bundle.into()))
+    Ok(Draft::new(client.validator_set(), key, info.name, parent, info.rules, head, bundle.into()))
 }

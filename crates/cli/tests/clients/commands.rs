@@ -50,7 +50,7 @@ pub fn a_chain_lives_by_commands_alone(net: &Devnet, _: &str) {
     assert!(net.prints(&["status", id]).starts_with("new #1 is final"));
     assert!(net.prints(&["status"]).contains("of 4 validators are synced"));
 
-    // A gateway follows its chain's orders without a restart.
+    // A gateway follows chain updates without a restart.
     let port = free_port();
     let _gateway = net.start_gateway("new", "new-gateway", port, &["--key", "second.key"]);
     let send = |bundle| post(&format!("http://127.0.0.1:{port}"), "new", "wait=final", bundle);

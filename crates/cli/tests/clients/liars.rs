@@ -10,7 +10,7 @@ use axum::{
 };
 use futures::future::join_all;
 use lattice_client::{Client, Code, Draft, Undelivered, wire::Stage};
-use lattice_protocol::{Digest, Genesis, Head, Roster, SigningKey, Tip};
+use lattice_protocol::{Digest, Genesis, Head, SigningKey, Tip, ValidatorSet};
 use serde_json::{Value, json};
 use std::{
     convert::Infallible,
@@ -91,12 +91,20 @@ impl Producer {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(Roster::new(self.genesis.clone()).unwrap())
+        Client::new(ValidatorSet::new(self.genesis.clone()).unwrap())
     }
 
     fn claiming(&self, parent: Tip, head: Head, bundle: &str) -> Draft {
         let (client, bundle) = (self.client(), bundle.to_string().into());
-        Draft::new(client.roster(), &self.key, self.chain.clone(), parent, self.rules, head, bundle)
+        Draft::new(
+            client.validator_set(),
+            &self.key,
+            self.chain.clone(),
+            parent,
+            self.rules,
+            head,
+            bundle,
+        )
     }
 
     pub fn draft(&self, parent: Tip, bundle: &str) -> Draft {

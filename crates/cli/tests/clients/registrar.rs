@@ -8,29 +8,37 @@ use lattice_executor::toy;
 
 pub fn the_registrar_limits_and_suspends_a_chain(net: &Devnet, chain: &str) {
     let (registrar, owner) = (text(&net.notice["registrar"]), net.key(chain));
-    let order =
+    let chain_update =
         |verb, key, more: &[&'static str]| [&["chain", verb, chain, "--key", key], more].concat();
     let send = |bundle: &[u8]| post(net.gateway(chain), chain, "wait=final", bundle);
     let bundle = net.file("limited.bundle", b"more than nine bytes");
     let submit = ["submit", chain, &bundle, "--key", owner];
 
-    net.refuses(&order("limits", owner, &["--burst=17"]), "the chain's burst is 16");
-    net.refuses(&order("limits", registrar, &["--fuel=999000000000"]), "network's cap on fuel is");
-    assert_eq!(net.json(&order("limits", registrar, &["--burst=17"]))["allowance"]["burst"], 17);
-    let lowered = net.json(&order("limits", registrar, &["--bundle-bytes=9", "--from=1"]));
+    net.refuses(&chain_update("limits", owner, &["--burst=17"]), "the chain's burst is 16");
+    net.refuses(
+        &chain_update("limits", registrar, &["--fuel=999000000000"]),
+        "network's cap on fuel is",
+    );
+    assert_eq!(
+        net.json(&chain_update("limits", registrar, &["--burst=17"]))["allowance"]["burst"],
+        17
+    );
+    let lowered = net.json(&chain_update("limits", registrar, &["--bundle-bytes=9", "--from=1"]));
     assert_eq!(lowered["limits"]["bundle_bytes"], 9);
     net.refuses(&submit, "1 to 9");
-    net.refuses(&order("limits", owner, &["--bundle-bytes=10"]), "limit on a bundle is 9");
-    assert!(net.prints(&order("limits", owner, &["--bundle-bytes=8"])).contains("8 a bundle"));
+    net.refuses(&chain_update("limits", owner, &["--bundle-bytes=10"]), "limit on a bundle is 9");
+    assert!(
+        net.prints(&chain_update("limits", owner, &["--bundle-bytes=8"])).contains("8 a bundle")
+    );
 
-    net.refuses(&order("suspend", owner, &[]), "registrar");
-    assert_eq!(net.json(&order("suspend", registrar, &[]))["suspended"], true);
+    net.refuses(&chain_update("suspend", owner, &[]), "registrar");
+    assert_eq!(net.json(&chain_update("suspend", registrar, &[]))["suspended"], true);
     net.refuses(&submit, "suspended");
     until("the status shows it", || net.prints(&["status"]).contains("suspended").then_some(()));
     // The gateway learns of it a little later. Until then it finds the bundle too large.
     until("the gateway says so", || (send(b"more than nine bytes").status == 403).then_some(()));
     send(b"short").problem(403, "suspended");
-    net.prints(&order("resume", registrar, &[]));
+    net.prints(&chain_update("resume", registrar, &[]));
     let block =
         until("the gateway takes a block", || Some(send(b"short")).filter(|a| a.status != 403));
     assert_eq!(block.json()["stage"], "final");

@@ -1,6 +1,6 @@
 //! Seeing one block through to its end. `plan` decides; this file carries its steps out.
 
-mod inquest;
+mod diagnosis;
 mod lineage;
 mod plan;
 #[cfg(test)]
@@ -13,13 +13,13 @@ use crate::{
     remote::Upload,
     wire::{HEARTBEAT, Stage},
 };
+use diagnosis::Leads;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use inquest::Leads;
 use lattice_protocol::{
-    BlockId, Candidate, MAX_BUNDLE_BYTES, Proof, Roster, RulingKind, ValidatorIndex,
+    BlockId, Candidate, MAX_BUNDLE_BYTES, Proof, RulingKind, ValidatorIndex, ValidatorSet,
 };
 use lineage::{Fate, Own};
-use plan::{NUDGED, Patience, Plan, Step};
+use plan::{DeliveryStep, Plan, REBROADCAST_TO, Timeouts};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -87,17 +87,17 @@ impl Client {
         result
     }
 
-    fn patience(&self, draft: &Draft) -> Patience {
-        let pace = Duration::from_millis(self.roster().params().pace_ms.into());
+    fn timeout(&self, draft: &Draft) -> Timeouts {
+        let block_time = Duration::from_millis(self.validator_set().params().block_time_ms.into());
         let silence = self.silence();
         let (saving, including) = self.with_times(&draft.header.body.chain, |times| {
             (times.saving.typical(), times.including.typical())
         });
         let saving = saving.unwrap_or(Duration::from_millis(400)).mul_f64(weight(draft));
-        Patience {
+        Timeouts {
             silence,
             saving: saving * 2 + silence + HEARTBEAT,
-            including: including.unwrap_or(pace * 2).mul_f64(1.5) + pace + silence,
+            including: including.unwrap_or(block_time * 2).mul_f64(1.5) + block_time + silence,
         }
     }
 }
@@ -112,7 +112,7 @@ enum Event {
     Grouped(Result<(), Error>),
     Checked(Result<Option<String>, ()>),
     Inquired,
-    /// This validator says that the log will not take the candidate.
+    /// This validator says that the relay chain will not take the candidate.
     Lapsed(ValidatorIndex),
     Ended(Box<Result<Proof, Undelivered>>),
     Nothing,
@@ -159,7 +159,7 @@ impl<'a> Delivery<'a> {
             draft,
             own,
             start: Instant::now(),
-            plan: Plan::new(client.patience(draft)),
+            plan: Plan::new(client.timeout(draft)),
             tasks: FuturesUnordered::new(),
             hints,
             candidate: None,
@@ -219,11 +219,13 @@ impl<'a> Delivery<'a> {
         let chain = &self.draft.header.body.chain;
         for step in self.plan.step(&self.client.group(chain), parent, self.start.elapsed()) {
             match step {
-                Step::HandIn { to, team } => to.iter().for_each(|&to| self.hand_in(to, &team)),
-                Step::Frozen(backer) => self.client.0.peers.lock().down(backer),
-                Step::Nudge => self.nudge(),
-                Step::Neglected => self.blame(),
-                Step::Inquire => self.inquire(parent),
+                DeliveryStep::HandIn { to, team } => {
+                    to.iter().for_each(|&to| self.hand_in(to, &team))
+                }
+                DeliveryStep::Frozen(backer) => self.client.0.peers.lock().down(backer),
+                DeliveryStep::Rebroadcast => self.rebroadcast(),
+                DeliveryStep::Neglected => self.blame(),
+                DeliveryStep::Inquire => self.inquire(parent),
             }
         }
         self.own.set_blocked(parent == Fate::Blocked || self.plan.is_blocked());
@@ -310,7 +312,7 @@ impl<'a> Delivery<'a> {
                 }
             }
             (_, Some(Code::TooSlow)) if self.candidate.is_none() && now > SLOW_FOR => {
-                let enough = client.roster().committee().two_thirds().min(SLOW_WITNESSES);
+                let enough = client.validator_set().thresholds().two_thirds().min(SLOW_WITNESSES);
                 if self.plan.saying(error.code()) as usize >= enough {
                     return Err(Undelivered::Refused(error.to_string()));
                 }
@@ -328,8 +330,9 @@ impl<'a> Delivery<'a> {
             let heard = || drop(hints.try_send(Hint::Heard(to)));
             let upload = Upload { bundle: draft.bundle.clone(), wary };
             let candidate = client.hand_in_watched(to, &draft.header, &team, upload, heard).await?;
-            let (roster, id) = (client.roster().clone(), draft.id());
-            let checked = blocking(move || is_saved(&roster, id, &candidate).then_some(candidate));
+            let (validator_set, id) = (client.validator_set().clone(), draft.id());
+            let checked =
+                blocking(move || is_saved(&validator_set, id, &candidate).then_some(candidate));
             checked.await.map(Box::new).ok_or_else(|| Error::lie("a false certificate"))
         };
         self.tasks.push(attempt.map(move |answer| Event::Answer(to, answer)).boxed());
@@ -343,9 +346,9 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn nudge(&mut self) {
+    fn rebroadcast(&mut self) {
         let (client, Some(candidate)) = (self.client, &self.candidate) else { return };
-        for to in client.some(NUDGED) {
+        for to in client.some(REBROADCAST_TO) {
             let candidate = candidate.clone();
             let offer = async move { client.post(to, "/v1/candidates", &candidate).await };
             let heard = move |answer: Result<_, Error>| match answer.err().and_then(|e| e.code()) {
@@ -370,8 +373,8 @@ impl<'a> Delivery<'a> {
             admission: self.chain_unknown || self.plan.objections() >= 2,
         };
         let ended = |ending| Event::Ended(Box::new(ending));
-        let inquest = self.client.inquest(self.draft, leads);
-        self.tasks.push(inquest.map(move |end| end.map_or(Event::Inquired, ended)).boxed());
+        let diagnosis = self.client.diagnosis(self.draft, leads);
+        self.tasks.push(diagnosis.map(move |end| end.map_or(Event::Inquired, ended)).boxed());
         if !self.chain_unknown && !self.plan.seems_included() {
             self.regroup();
         }
@@ -396,11 +399,11 @@ impl<'a> Delivery<'a> {
 }
 
 /// Whether `candidate` shows that block `id` is backed twice and saved.
-pub fn is_saved(roster: &Roster, id: BlockId, candidate: &Candidate) -> bool {
+pub fn is_saved(validator_set: &ValidatorSet, id: BlockId, candidate: &Candidate) -> bool {
     let [first, second] = &candidate.backings;
     candidate.header.body.id() == id
-        && candidate.header.check(roster).is_ok()
+        && candidate.header.check(validator_set).is_ok()
         && first.body.validator != second.body.validator
-        && candidate.backings.iter().all(|b| b.body.block == id && b.check(roster).is_ok())
-        && candidate.saved.check(roster, &id).is_ok()
+        && candidate.backings.iter().all(|b| b.body.block == id && b.check(validator_set).is_ok())
+        && candidate.saved.check(validator_set, &id).is_ok()
 }

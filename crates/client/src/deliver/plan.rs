@@ -16,10 +16,10 @@ const WIDEN_BY: usize = 2;
 /// the pace slackens.
 const BRISK_STEPS: u32 = 3;
 const LONGEST_STEP: Duration = Duration::from_secs(8);
-/// Validators that are offered a saved block at each nudge.
-pub(super) const NUDGED: usize = 3;
-/// A saved block is offered to the log this often before it is handed in again.
-const NUDGES_PER_ROUND: u32 = 4;
+/// Validators that are offered a saved block at each rebroadcast.
+pub(super) const REBROADCAST_TO: usize = 3;
+/// A saved block is offered to the relay chain this often before it is handed in again.
+const REBROADCASTS_PER_ROUND: u32 = 4;
 
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(2);
@@ -29,7 +29,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long things take before they are overdue.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Patience {
+pub(crate) struct Timeouts {
     /// For a backer's acknowledgement, and beyond each heartbeat.
     pub silence: Duration,
     pub saving: Duration,
@@ -37,12 +37,12 @@ pub(crate) struct Patience {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Step {
+pub(crate) enum DeliveryStep {
     /// `team` is everyone at work, these among them.
     HandIn { to: Vec<ValidatorIndex>, team: Vec<ValidatorIndex> },
-    /// Offer the saved block to the log through validators that did not back it.
-    Nudge,
-    /// Its backers have not got it onto the log in time.
+    /// Offer the saved block to the relay chain through validators that did not back it.
+    Rebroadcast,
+    /// Its backers have not got it onto the relay chain in time.
     Neglected,
     /// It answers no more.
     Frozen(ValidatorIndex),
@@ -76,13 +76,13 @@ enum Phase {
 }
 
 pub(crate) struct Plan {
-    patience: Patience,
+    timeout: Timeouts,
     backers: BTreeMap<ValidatorIndex, Backer>,
     /// Those who say that the block is included. It cannot be proven, so it only slows retries.
     witnesses: BTreeSet<ValidatorIndex>,
-    /// Backers that have given a certificate, and so should be seeing it onto the log.
+    /// Backers that have given a certificate, and so should be seeing it onto the relay chain.
     sponsors: usize,
-    /// Those who say that the log will not take the candidate, since it was last saved.
+    /// Those who say that the relay chain will not take the candidate, since it was last saved.
     doubters: BTreeSet<ValidatorIndex>,
     /// When a block that waits for its parent was last offered.
     offered_at: Duration,
@@ -98,9 +98,9 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub fn new(patience: Patience) -> Self {
+    pub fn new(timeout: Timeouts) -> Self {
         Self {
-            patience,
+            timeout,
             backers: BTreeMap::new(),
             witnesses: BTreeSet::new(),
             sponsors: 0,
@@ -112,13 +112,13 @@ impl Plan {
             stepped_at: Duration::ZERO,
             steps: 0,
             paused_until: Duration::ZERO,
-            inquire_at: (patience.saving + patience.including) * 2,
+            inquire_at: (timeout.saving + timeout.including) * 2,
             inquiries: 0,
         }
     }
 
     pub fn heard(&mut self, backer: ValidatorIndex, now: Duration) {
-        let until = now + crate::wire::HEARTBEAT + self.patience.silence * 2;
+        let until = now + crate::wire::HEARTBEAT + self.timeout.silence * 2;
         if let Some(backer) = self.backers.get_mut(&backer)
             && !matches!(backer.doing, Doing::Resting(_))
         {
@@ -161,7 +161,7 @@ impl Plan {
         }
     }
 
-    /// `witness` says that the block is on the log.
+    /// `witness` says that the block is on the relay chain.
     pub fn included(&mut self, witness: ValidatorIndex) {
         self.witnesses.insert(witness);
     }
@@ -205,18 +205,23 @@ impl Plan {
     pub fn laggards(&self, now: Duration) -> Vec<ValidatorIndex> {
         let late = |backer: &Backer| {
             !matches!(backer.doing, Doing::Resting(_))
-                && now >= backer.asked_at + self.patience.saving
+                && now >= backer.asked_at + self.timeout.saving
         };
         self.backers.iter().filter(|(_, backer)| late(backer)).map(|(&index, _)| index).collect()
     }
 
     /// What to do now. `group` has the best records first.
-    pub fn step(&mut self, group: &[ValidatorIndex], parent: Fate, now: Duration) -> Vec<Step> {
+    pub fn step(
+        &mut self,
+        group: &[ValidatorIndex],
+        parent: Fate,
+        now: Duration,
+    ) -> Vec<DeliveryStep> {
         let mut steps = Vec::new();
         for (&index, backer) in &mut self.backers {
             if matches!(backer.doing, Doing::Working(until) if until <= now) {
                 backer.doing = Doing::Silent;
-                steps.push(Step::Frozen(index));
+                steps.push(DeliveryStep::Frozen(index));
             }
         }
         // Without a certificate, two liars must not stop the hand-ins. Those of a block that is
@@ -235,13 +240,18 @@ impl Plan {
         if now >= self.inquire_at && (adrift || self.objections() >= 2) {
             self.inquire_at = now + doubled(FIRST_REST * 2, self.inquiries).min(LONGEST_STEP / 2);
             self.inquiries += 1;
-            steps.push(Step::Inquire);
+            steps.push(DeliveryStep::Inquire);
         }
         steps
     }
 
-    fn hand(&mut self, group: &[ValidatorIndex], parent: Fate, now: Duration) -> Option<Step> {
-        // Only a chain's oldest block knocks at a closed door, and it is first in when room is short.
+    fn hand(
+        &mut self,
+        group: &[ValidatorIndex],
+        parent: Fate,
+        now: Duration,
+    ) -> Option<DeliveryStep> {
+        // Only a chain's oldest block tries a backer that has refused, and it is first in when room is short.
         let crowded = parent == Fate::Unsaved && self.saying(Some(Code::Busy)) >= 2;
         if parent == Fate::Blocked || crowded {
             self.stepped_at = now;
@@ -256,7 +266,7 @@ impl Plan {
         }
         let mut wanted = AT_WORK.saturating_sub(team.len());
         let slack = self.steps.saturating_sub(BRISK_STEPS - 1);
-        let span = doubled(self.patience.saving, slack).min(LONGEST_STEP.max(self.patience.saving));
+        let span = doubled(self.timeout.saving, slack).min(LONGEST_STEP.max(self.timeout.saving));
         // A block queued behind its parent is not overdue, and more copies would not help it.
         if now >= self.stepped_at + span && parent != Fate::Unsaved {
             (self.stepped_at, self.steps) = (now, self.steps + 1);
@@ -272,7 +282,7 @@ impl Plan {
         for &index in &to {
             let old = self.backers.get(&index);
             let backer = Backer {
-                doing: Doing::Working(now + self.patience.silence),
+                doing: Doing::Working(now + self.timeout.silence),
                 asked: old.map_or(0, |backer| backer.asked) + 1,
                 asked_at: now,
                 accepted: false,
@@ -283,36 +293,40 @@ impl Plan {
         team.retain(|index| group.contains(index));
         team.truncate(MAX_TEAM - to.len());
         team.extend(&to);
-        (!to.is_empty()).then_some(Step::HandIn { to, team })
+        (!to.is_empty()).then_some(DeliveryStep::HandIn { to, team })
     }
 
-    fn wait(&mut self, parent: Fate, now: Duration) -> Vec<Step> {
+    fn wait(&mut self, parent: Fate, now: Duration) -> Vec<DeliveryStep> {
         // Two censors can save a block between them and then sit on it. The sign is that the third
         // backer, who lacks their signatures, does not finish with them.
         let lonely = (1..AT_WORK).contains(&self.sponsors) && !self.seems_included();
-        if lonely && now >= self.saved_at + self.patience.silence / 4 {
-            self.sponsors += NUDGED;
-            return vec![Step::Nudge];
+        if lonely && now >= self.saved_at + self.timeout.silence / 4 {
+            self.sponsors += REBROADCAST_TO;
+            return vec![DeliveryStep::Rebroadcast];
         }
         if parent < Fate::Included {
             // Its turn has not come. If it has lapsed, it should be saved anew before it does.
             self.stepped_at = now;
             if now >= self.offered_at + LONGEST_STEP / 2 {
                 self.offered_at = now;
-                return vec![Step::Nudge];
+                return vec![DeliveryStep::Rebroadcast];
             }
         }
         let span = match self.seems_included() {
             true => LONGEST_STEP / 2,
-            false => doubled(self.patience.including, self.steps / 2).min(LONGEST_STEP / 2),
+            false => doubled(self.timeout.including, self.steps / 2).min(LONGEST_STEP / 2),
         };
         if now < self.stepped_at + span {
             return Vec::new();
         }
         (self.stepped_at, self.steps) = (now, self.steps + 1);
-        if self.steps <= NUDGES_PER_ROUND {
+        if self.steps <= REBROADCASTS_PER_ROUND {
             let neglected = self.steps == 1 && !self.seems_included();
-            return neglected.then_some(Step::Neglected).into_iter().chain([Step::Nudge]).collect();
+            return neglected
+                .then_some(DeliveryStep::Neglected)
+                .into_iter()
+                .chain([DeliveryStep::Rebroadcast])
+                .collect();
         }
         // Its certificate or its backers may have lapsed, and its witnesses may have lied.
         self.witnesses.clear();

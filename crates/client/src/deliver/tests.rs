@@ -1,6 +1,6 @@
 use super::{
     lineage::Fate,
-    plan::{Patience, Plan, Step},
+    plan::{DeliveryStep, Plan, Timeouts},
 };
 use crate::Code;
 use std::time::Duration;
@@ -17,14 +17,14 @@ struct Play {
     now: u64,
     parent: Fate,
     frozen: Vec<u16>,
-    steps: Vec<(u64, Step)>,
+    steps: Vec<(u64, DeliveryStep)>,
 }
 
 impl Play {
     fn new() -> Self {
-        let patience = Patience { silence: ms(200), saving: ms(1000), including: ms(800) };
+        let timeout = Timeouts { silence: ms(200), saving: ms(1000), including: ms(800) };
         let (frozen, steps) = (Vec::new(), Vec::new());
-        Self { plan: Plan::new(patience), now: 0, parent: Fate::Final, frozen, steps }
+        Self { plan: Plan::new(timeout), now: 0, parent: Fate::Final, frozen, steps }
     }
 
     /// Whom it asks, and when, before `end`. Backers that are not frozen send heartbeats.
@@ -39,7 +39,7 @@ impl Play {
             self.now += 10;
         }
         let asked = self.steps[seen..].iter().filter_map(|(at, step)| match step {
-            Step::HandIn { to, .. } => Some((*at, to.clone())),
+            DeliveryStep::HandIn { to, .. } => Some((*at, to.clone())),
             _ => None,
         });
         asked.collect()
@@ -49,7 +49,7 @@ impl Play {
         self.plan.failed(backer, code, retry_after.map(ms), ms(self.now));
     }
 
-    fn times(&self, wanted: &Step) -> Vec<u64> {
+    fn times(&self, wanted: &DeliveryStep) -> Vec<u64> {
         self.steps.iter().filter(|(_, step)| step == wanted).map(|(at, _)| *at).collect()
     }
 }
@@ -61,8 +61,8 @@ fn a_dead_backer_is_replaced_at_once_and_a_frozen_one_soon() {
     assert_eq!(play.until(10), [(0, vec![10, 11, 12])]);
     play.fail(10, None, None);
     assert_eq!(play.until(900), [(10, vec![13]), (200, vec![14])]);
-    assert_eq!(play.times(&Step::Frozen(11)), [200]);
-    let last = Step::HandIn { to: vec![14], team: vec![12, 13, 14] };
+    assert_eq!(play.times(&DeliveryStep::Frozen(11)), [200]);
+    let last = DeliveryStep::HandIn { to: vec![14], team: vec![12, 13, 14] };
     assert_eq!(play.times(&last), [200], "only those at work share the spreading");
 }
 
@@ -99,13 +99,13 @@ fn busy_backers_are_left_alone_for_as_long_as_they_ask() {
 }
 
 #[test]
-fn one_backer_can_neither_pause_a_delivery_nor_start_an_inquest() {
+fn one_backer_can_neither_pause_a_delivery_nor_start_an_diagnosis() {
     for code in [Code::Busy, Code::UnknownChain, Code::AlreadyIncluded] {
         let mut play = Play::new();
         play.until(10);
         play.fail(10, Some(code), Some(u64::MAX));
         assert_eq!(play.until(900), [(10, vec![13])], "{code:?}");
-        assert_eq!(play.times(&Step::Inquire), [0; 0]);
+        assert_eq!(play.times(&DeliveryStep::Inquire), [0; 0]);
     }
 }
 
@@ -118,7 +118,7 @@ fn a_saved_block_is_nudged_before_it_is_sent_again() {
     assert_eq!(play.until(3000), []);
     play.parent = Fate::Included;
     let again = play.until(11_500);
-    assert_eq!(play.times(&Step::Nudge), [3790, 4590, 6190, 7790]);
+    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [3790, 4590, 6190, 7790]);
     assert_eq!(again, [(10_990, vec![13, 14, 15])]);
 }
 
@@ -137,8 +137,8 @@ fn a_block_that_two_backers_saved_without_the_third_is_nudged_at_once() {
     play.until(100);
     [10, 11].into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
     play.until(1000);
-    assert_eq!(play.times(&Step::Nudge), [150, 900]);
-    assert_eq!(play.times(&Step::Neglected), [900]);
+    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [150, 900]);
+    assert_eq!(play.times(&DeliveryStep::Neglected), [900]);
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn a_lapsed_candidate_is_handed_in_again_while_its_parent_is_still_waiting() {
     play.until(100);
     (10..13).for_each(|backer| play.plan.saved(backer, ms(100)));
     assert!(play.until(4200).is_empty());
-    assert!(play.steps.iter().any(|(_, step)| *step == Step::Nudge));
+    assert!(play.steps.iter().any(|(_, step)| *step == DeliveryStep::Rebroadcast));
     play.plan.lapsed(1, ms(4200));
     assert!(play.until(4300).is_empty(), "one may be lying");
     play.plan.lapsed(2, ms(4300));

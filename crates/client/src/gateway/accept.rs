@@ -68,7 +68,7 @@ impl Gateway {
         let status = match known {
             Some(status) => status,
             None => match self.client.block(id).await {
-                // Nobody may be seeing it onto the log, and its child would wait for ever.
+                // Nobody may be seeing it onto the relay chain, and its child would wait for ever.
                 Ok(status) if status.stage < Stage::Included => return Err(unknown()),
                 Ok(status) => status,
                 Err(error) if error.code() == Some(Code::UnknownBlock) => return Err(unknown()),
@@ -104,7 +104,8 @@ impl Gateway {
             })?;
             return Ok(Some(BlockStatus::ruled(&proof)));
         }
-        // An earlier run, or another producer, may have blocks on the log that are not final.
+        // An earlier run, or another producer, may have blocks on the relay chain that are not
+        // final.
         let Some(mut tip) = included.filter(|tip| tip.number >= number).map(|tip| tip.id) else {
             return Ok(None);
         };
@@ -124,11 +125,11 @@ impl Gateway {
         parent: Tip,
         post: Post,
     ) -> Result<BlockStatus, Problem> {
-        let (roster, header) = (self.client.roster().clone(), child.header.clone());
+        let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let same = move |header: &Header| {
             header.parent == parent.id
                 && post.head.is_none_or(|head| head == header.head)
-                && describes(&roster, header, &post.bundle)
+                && describes(&validator_set, header, &post.bundle)
         };
         if blocking(move || same(&header)).await {
             return Ok(child);
@@ -179,8 +180,9 @@ impl Gateway {
                 }
             }
         };
-        let (roster, key, chain) =
-            (self.client.roster().clone(), self.key.clone(), self.chain.clone());
-        Ok(blocking(move || Draft::new(&roster, &key, chain, parent, hash, head, bundle)).await)
+        let (validator_set, key, chain) =
+            (self.client.validator_set().clone(), self.key.clone(), self.chain.clone());
+        Ok(blocking(move || Draft::new(&validator_set, &key, chain, parent, hash, head, bundle))
+            .await)
     }
 }

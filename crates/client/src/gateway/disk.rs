@@ -9,7 +9,7 @@
 
 use crate::{Draft, draft::describes, wire::BlockStatus};
 use lattice_protocol::{
-    ChainName, Header, Roster, SignedHeader, Tip, decode, encode,
+    ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
     format::{GATEWAY_DISK, UnknownVersion},
 };
 use parking_lot::Mutex;
@@ -48,7 +48,7 @@ pub(super) struct Found {
 
 pub(super) struct Disk {
     root: PathBuf,
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     /// The number in `final`.
     final_number: Mutex<u64>,
     _lock: File,
@@ -57,14 +57,16 @@ pub(super) struct Disk {
 impl Disk {
     pub fn open(
         root: &Path,
-        roster: Arc<Roster>,
+        validator_set: Arc<ValidatorSet>,
         chain: &ChainName,
     ) -> Result<(Self, Found), DiskError> {
         for folder in ["queue", "dead"] {
             fs::create_dir_all(root.join(folder)).map_err(at(root))?;
         }
-        let _lock = claim(root, &format!("{} {} {chain}\n", GATEWAY_DISK.version, roster.hash()))?;
-        let disk = Self { root: root.to_owned(), roster, final_number: Mutex::new(0), _lock };
+        let _lock =
+            claim(root, &format!("{} {} {chain}\n", GATEWAY_DISK.version, validator_set.hash()))?;
+        let disk =
+            Self { root: root.to_owned(), validator_set, final_number: Mutex::new(0), _lock };
         let mut found = Found::default();
         // Losing either of these costs only an answer that the network can give again.
         for path in disk.list("dead")? {
@@ -146,7 +148,8 @@ impl Disk {
         let parts: Option<(SignedHeader, bytes::Bytes)> =
             decode(&fs::read(path).map_err(at(path))?).ok();
         let whole = parts.filter(|(header, bundle)| {
-            header.check(&self.roster).is_ok() && describes(&self.roster, &header.body, bundle)
+            header.check(&self.validator_set).is_ok()
+                && describes(&self.validator_set, &header.body, bundle)
         });
         let (header, bundle) = whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
         Ok(Draft { header, bundle })

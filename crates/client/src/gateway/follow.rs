@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A look that hangs on frozen validators is given up, and the next asks others.
 const LOOK_TIME: Duration = Duration::from_secs(10);
-/// Relay blocks in which what an earlier run had on its way may still reach the log.
+/// Relay blocks in which what an earlier run had on its way may still reach the relay chain.
 const SETTLING_HEIGHTS: u32 = 4;
 
 impl Gateway {
@@ -29,8 +29,8 @@ impl Gateway {
     /// Notes the network's status, and whether its log is moving.
     pub(super) async fn pulse(&self) {
         let Ok(status) = self.client.network_status().await else { return };
-        let params = self.client.roster().params();
-        let longest_gap_ms = 2000 + 2 * (params.pace_ms + params.patience_ms);
+        let params = self.client.validator_set().params();
+        let longest_gap_ms = 2000 + 2 * (params.block_time_ms + params.leader_timeout_ms);
         self.change(|ledger| {
             if status.synced && status.relay_age_s * 1000.0 <= longest_gap_ms.into() {
                 ledger.heard = Some(Instant::now());
@@ -50,16 +50,18 @@ impl Gateway {
         }
     }
 
-    /// The data directory may be empty or old, so nothing is built before the log has been asked.
+    /// The data directory may be empty or old, so nothing is built before the relay chain has been
+    /// asked.
     async fn learn_tip(&self) {
-        let pace = Duration::from_millis(self.client.roster().params().pace_ms.into());
+        let block_time =
+            Duration::from_millis(self.client.validator_set().params().block_time_ms.into());
         let mut settled = false;
         loop {
             match self.client.certain_chain(&self.chain).await {
                 Ok(terms) if settled => return self.change(|ledger| ledger.adopt(terms)),
                 Ok(_) => {
                     let backers = self.client.prepare(&self.chain);
-                    let _ = tokio::join!(backers, sleep(pace * SETTLING_HEIGHTS));
+                    let _ = tokio::join!(backers, sleep(block_time * SETTLING_HEIGHTS));
                     settled = true;
                 }
                 Err(error) => {
@@ -81,7 +83,11 @@ impl Gateway {
                 info = client.certain_chain(chain).await?;
             }
             self.change(|ledger| {
-                if ledger.terms.as_ref().is_ok_and(|terms| terms.orders() <= info.orders()) {
+                if ledger
+                    .terms
+                    .as_ref()
+                    .is_ok_and(|terms| terms.chain_updates() <= info.chain_updates())
+                {
                     ledger.adopt(info);
                 }
             });

@@ -45,7 +45,7 @@ pub(super) struct Ledger {
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
-    /// When the log was last seen to be moving.
+    /// When the relay chain was last seen to be moving.
     pub heard: Option<Instant>,
     /// The network's status, and when it was given.
     pub network: (NodeStatus, Instant),
@@ -112,7 +112,7 @@ impl Ledger {
         }
     }
 
-    /// The newest block on the log, unless that is one of those alive here.
+    /// The newest block on the relay chain, unless that is one of those alive here.
     fn foundation(&self, terms: &ChainInfo) -> Tip {
         let finalized = self.finalized.unwrap_or(terms.finalized);
         let included = terms.included;
@@ -120,7 +120,7 @@ impl Ledger {
         if foreign { included } else { finalized }
     }
 
-    /// The default parent. `None` while blocks alive here are at odds with the log: their
+    /// The default parent. `None` while blocks alive here are at odds with the relay chain: their
     /// deliveries will settle that.
     pub fn newest(&self, terms: &ChainInfo) -> Option<Tip> {
         let base = self.foundation(terms);
@@ -139,7 +139,7 @@ impl Ledger {
             true => info.included != base,
             false => !known(info.included),
         };
-        moved || !known(info.finalized) || info.orders() != terms.orders()
+        moved || !known(info.finalized) || info.chain_updates() != terms.chain_updates()
     }
 
     pub fn adopt(&mut self, terms: ChainInfo) {

@@ -15,7 +15,7 @@ pub use disk::DiskError;
 
 use crate::{Client, blocking, http};
 use disk::Disk;
-use lattice_protocol::{ChainName, Roster, Seed, SigningKey};
+use lattice_protocol::{ChainName, Seed, SigningKey, ValidatorSet};
 use ledger::Ledger;
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 use tokio::{
@@ -27,7 +27,7 @@ use tokio::{
 const STAGE_BACKLOG: usize = 256;
 
 pub struct Config {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub chain: ChainName,
     pub producer: Seed,
     pub data: PathBuf,
@@ -63,16 +63,16 @@ struct Gateway {
 
 /// Resumes from the data directory and serves. It returns only if it cannot start.
 pub async fn serve(config: Config, listener: TcpListener) -> Result<(), Error> {
-    let Config { roster, chain, producer, data, token } = config;
+    let Config { validator_set, chain, producer, data, token } = config;
     let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    let (network, name) = (roster.clone(), chain.clone());
+    let (network, name) = (validator_set.clone(), chain.clone());
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
     let gateway = Arc::new(Gateway {
-        client: Client::new(roster),
+        client: Client::new(validator_set),
         chain,
         key: SigningKey::new(&producer),
         disk: Arc::new(disk),

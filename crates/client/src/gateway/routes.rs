@@ -158,7 +158,7 @@ async fn post_block(
 }
 
 impl Gateway {
-    /// An order or a recovery that the poster has just seen must not be news to the gateway.
+    /// A chain update or a recovery that the poster has just seen must not be news to the gateway.
     async fn catch_up(&self) {
         let stalled = self.ledger.borrow().readiness().is_err();
         let _ = tokio::join!(self.look(), OptionFuture::from(stalled.then(|| self.pulse())));
@@ -166,7 +166,7 @@ impl Gateway {
 
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
         if self.ledger.borrow().status(id).is_none() {
-            // A repeat of a block that an earlier run got onto the log.
+            // A repeat of a block that an earlier run got onto the relay chain.
             return crate::http::Reads::block(self, id, stage, limit).await.ok();
         }
         self.until(limit, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= stage)).await;

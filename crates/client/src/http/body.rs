@@ -1,6 +1,6 @@
-//! Large bodies, in and out, each on a seat and against a deadline.
+//! Large bodies, in and out, each on a permit and against a deadline.
 
-use super::{Limits, Seat};
+use super::{Limits, Permit};
 use crate::{Code, Problem};
 use axum::{
     body::{Body, HttpBody},
@@ -20,20 +20,24 @@ pub fn declared_length(body: &Body) -> Option<u64> {
     body.size_hint().exact()
 }
 
-/// Reads a body of at most `limit` bytes. Keep the seat for as long as the bytes.
-pub async fn receive(limits: &Limits, body: Body, limit: usize) -> Result<(Bytes, Seat), Problem> {
-    let seat = limits.uploads.take(0)?;
-    Ok((receive_on(&seat, body, limit).await?, seat))
+/// Reads a body of at most `limit` bytes. Keep the permit for as long as the bytes.
+pub async fn receive(
+    limits: &Limits,
+    body: Body,
+    limit: usize,
+) -> Result<(Bytes, Permit), Problem> {
+    let permit = limits.uploads.take(0)?;
+    Ok((receive_on(&permit, body, limit).await?, permit))
 }
 
-/// Like [`receive`], on an empty seat that the caller has taken.
-pub async fn receive_on(seat: &Seat, body: Body, limit: usize) -> Result<Bytes, Problem> {
+/// Like [`receive`], on an empty permit that the caller has taken.
+pub async fn receive_on(permit: &Permit, body: Body, limit: usize) -> Result<Bytes, Problem> {
     let too_large = || Code::TooLarge.because(format!("the body may have at most {limit} bytes"));
     let size = declared_length(&body).unwrap_or(limit as u64);
     if size > limit as u64 {
         return Err(too_large());
     }
-    // The seat grows with what arrives, so that promising a large body costs the server nothing.
+    // The permit grows with what arrives, so that promising a large body costs the server nothing.
     let size = size as usize;
     let read = async {
         let (mut pieces, mut all) = (body.into_data_stream(), Vec::new());
@@ -45,21 +49,21 @@ pub async fn receive_on(seat: &Seat, body: Body, limit: usize) -> Result<Bytes, 
             }
             if needed > all.capacity() {
                 let capacity = size.min(needed * 2);
-                seat.grow(capacity - all.capacity())?;
+                permit.grow(capacity - all.capacity())?;
                 all.reserve_exact(capacity - all.len());
             }
             all.extend_from_slice(&piece);
         }
         Ok(Bytes::from(all))
     };
-    let read = seat.hold(timeout(TRANSFER_TIME, read)).await?;
+    let read = permit.hold(timeout(TRANSFER_TIME, read)).await?;
     let too_slow = || format!("a body may take at most {} s", TRANSFER_TIME.as_secs());
     read.map_err(|_| Code::SlowRequest.because(too_slow()))?
 }
 
 /// Answers with `bytes`. A client that reads slowly holds only copies of a few pieces for long.
 pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
-    let seat = limits.downloads.take(bytes.len())?;
+    let permit = limits.downloads.take(bytes.len())?;
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".to_string()),
         (header::CONTENT_LENGTH, bytes.len().to_string()),
@@ -72,7 +76,7 @@ pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
             }
             Some(())
         };
-        let _ = seat.hold(timeout(TRANSFER_TIME, feed)).await;
+        let _ = permit.hold(timeout(TRANSFER_TIME, feed)).await;
     });
     let body = Body::from_stream(futures::stream::poll_fn(move |cx| queue.poll_recv(cx)));
     Ok((headers, body).into_response())

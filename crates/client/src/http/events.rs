@@ -4,7 +4,7 @@
 //! The stream reads final blocks one by one as the client takes them, so it misses none, and a
 //! slow client costs no memory.
 
-use super::{Path, Query, Seat, Site};
+use super::{Path, Permit, Query, Site};
 use crate::{Code, Problem, wire::BlockStatus};
 use axum::{
     extract::State,
@@ -52,7 +52,7 @@ pub(super) async fn chain_events(
         number.ok_or_else(|| Code::BadRequest.because("Last-Event-ID is a block's number"))
     });
     let after = last.transpose()?.or(options.after);
-    let seat = site.limits.streams.take(1)?;
+    let permit = site.limits.streams.take(1)?;
     let newest = site.reads.chain(&name).await?.finalized.number;
     let mut next = after.map_or(newest.max(1), |after| after.saturating_add(1));
     if next <= newest
@@ -74,7 +74,7 @@ pub(super) async fn chain_events(
     });
     let both = stream::select(finals.chain(stream::iter([None])), stages.map(|s| Some(event(&s))));
     let until_finals_end = both.scan((), |(), event| std::future::ready(event));
-    Ok(event_stream(seat, until_finals_end))
+    Ok(event_stream(permit, until_finals_end))
 }
 
 async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {
@@ -95,9 +95,12 @@ fn event(status: &BlockStatus) -> Event {
     Event::default().event(status.stage.name()).data(data)
 }
 
-/// Sends `events` for as long as it keeps `seat`.
-pub fn event_stream(seat: Seat, events: impl Stream<Item = Event> + Send + 'static) -> Response {
-    let evicted = async move { seat.hold(std::future::pending::<()>()).await };
+/// Sends `events` for as long as it keeps `permit`.
+pub fn event_stream(
+    permit: Permit,
+    events: impl Stream<Item = Event> + Send + 'static,
+) -> Response {
+    let evicted = async move { permit.hold(std::future::pending::<()>()).await };
     let events = events.take_until(evicted).map(Ok::<_, Infallible>);
     Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response()
 }

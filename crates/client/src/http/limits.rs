@@ -1,26 +1,26 @@
-//! The seats that anyone may ask for.
+//! The permits that anyone may ask for.
 
-use super::Seats;
+use super::Permits;
 use std::{fmt::Write, time::Duration};
 
-/// A server's seats, apart from its connections.
+/// A server's permits, apart from its connections.
 pub struct Limits {
     /// Bytes of request bodies.
-    pub uploads: Seats,
+    pub uploads: Permits,
     /// Bytes of bundles on their way out.
-    pub downloads: Seats,
+    pub downloads: Permits,
     /// Requests that wait for something.
-    pub waits: Seats,
-    pub streams: Seats,
+    pub waits: Permits,
+    pub streams: Permits,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            uploads: Seats::new("upload_bytes", 128 << 20, Duration::from_secs(2)),
-            downloads: Seats::new("download_bytes", 128 << 20, Duration::from_secs(2)),
-            waits: Seats::new("waits", 1024, Duration::from_millis(100)),
-            streams: Seats::new("streams", 256, Duration::from_millis(100)),
+            uploads: Permits::new("upload_bytes", 128 << 20, Duration::from_secs(2)),
+            downloads: Permits::new("download_bytes", 128 << 20, Duration::from_secs(2)),
+            waits: Permits::new("waits", 1024, Duration::from_millis(100)),
+            streams: Permits::new("streams", 256, Duration::from_millis(100)),
         }
     }
 }
@@ -34,7 +34,7 @@ impl Limits {
         let mut text = String::new();
         for (family, (name, kind)) in families.into_iter().enumerate() {
             let _ = writeln!(text, "# TYPE http_seats_{name} {kind}");
-            for (of, readings) in all.map(Seats::readings) {
+            for (of, readings) in all.map(Permits::readings) {
                 let _ = writeln!(text, "http_seats_{name}{{of=\"{of}\"}} {}", readings[family]);
             }
         }

@@ -5,14 +5,14 @@ mod body;
 mod events;
 mod extract;
 mod limits;
+mod permits;
 mod routes;
-mod seats;
 mod serve;
 
 pub use body::{declared_length, receive, receive_on, send};
 pub use events::event_stream;
 pub use extract::{Path, Query};
 pub use limits::Limits;
+pub use permits::{Permit, Permits};
 pub use routes::{Binary, Reads, Site};
-pub use seats::{Seat, Seats};
 pub use serve::{Caller, Connection, serve, serve_over};

@@ -99,7 +99,7 @@ impl Site {
     }
 
     /// Runs a read that may take long.
-    async fn seated<T>(
+    async fn admitted<T>(
         &self,
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
@@ -183,7 +183,7 @@ async fn block(
     Query(wait): Query<Wait>,
 ) -> Result<Json<BlockStatus>, Problem> {
     let until = until.unwrap_or(Stage::Final).min(Stage::Final);
-    site.seated(site.reads.block(id, until, wait.time())).await.map(Json)
+    site.admitted(site.reads.block(id, until, wait.time())).await.map(Json)
 }
 
 /// The bundle of any saved block, rebuilt if need be.
@@ -195,7 +195,7 @@ async fn bundle(
     Extension(caller): Extension<Caller>,
     Path(id): Path<BlockId>,
 ) -> Result<Response, Problem> {
-    send(&site.limits, site.seated(site.reads.bundle(id, caller)).await?)
+    send(&site.limits, site.admitted(site.reads.bundle(id, caller)).await?)
 }
 
 /// A block's finality proof, for `lattice verify`.
@@ -206,7 +206,7 @@ async fn proof(
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
 ) -> Result<Json<Proof>, Problem> {
-    Ok(Json(only_final(site.seated(site.reads.ruling(id, wait.time())).await?)?))
+    Ok(Json(only_final(site.admitted(site.reads.ruling(id, wait.time())).await?)?))
 }
 
 /// The proof of a block's end: final, invalid or orphaned.
@@ -217,7 +217,7 @@ async fn ruling(
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
 ) -> Result<Json<Proof>, Problem> {
-    site.seated(site.reads.ruling(id, wait.time())).await.map(Json)
+    site.admitted(site.reads.ruling(id, wait.time())).await.map(Json)
 }
 
 /// A chain's tips, backers and terms.
@@ -227,7 +227,7 @@ async fn chain(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
 ) -> Result<Json<ChainInfo>, Problem> {
-    site.seated(site.reads.chain(&name)).await.map(Json)
+    site.admitted(site.reads.chain(&name)).await.map(Json)
 }
 
 /// A chain's module and limits.
@@ -238,7 +238,7 @@ async fn rules(
     Path(name): Path<ChainName>,
     Query(At { number }): Query<At>,
 ) -> Result<Response, Problem> {
-    let rules = site.seated(site.reads.rules(&name, number)).await?;
+    let rules = site.admitted(site.reads.rules(&name, number)).await?;
     let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
         .into_response())
@@ -256,10 +256,10 @@ async fn final_block(
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
-    site.seated(site.reads.final_block(&name, number, wait.time())).await.map(Json)
+    site.admitted(site.reads.final_block(&name, number, wait.time())).await.map(Json)
 }
 
-/// The log's height, and whether the answers here are current.
+/// The relay chain's height, and whether the answers here are current.
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "The status", body = NodeStatus)))]
 async fn status(State(site): State<Site>) -> Json<NodeStatus> {

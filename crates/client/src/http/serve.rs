@@ -1,6 +1,6 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
-use super::{Seat, Seats};
+use super::{Permit, Permits};
 use crate::Problem;
 use axum::Router;
 use hyper::{
@@ -58,7 +58,7 @@ impl From<IpAddr> for Caller {
 
 /// The connection that a request came on. [`serve`] puts it among each request's extensions.
 #[derive(Clone)]
-pub struct Connection(Arc<Seat>);
+pub struct Connection(Arc<Permit>);
 
 impl Connection {
     /// No other connection can take this one's place while the result lives. It is for requests
@@ -69,7 +69,7 @@ impl Connection {
     }
 }
 
-struct Reservation(Arc<Seat>);
+struct Reservation(Arc<Permit>);
 
 impl Drop for Reservation {
     fn drop(&mut self) {
@@ -96,7 +96,7 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     router: Router,
 ) -> Infallible {
     let most = most_connections();
-    let seats = Seats::new("connections", most, Duration::ZERO);
+    let permits = Permits::new("connections", most, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
     loop {
         // An evicted connection keeps its file until its task has ended.
@@ -112,15 +112,15 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let seat = match seats.take_for(caller, 1) {
-            Ok(seat) => Arc::new(seat),
+        let permit = match permits.take_for(caller, 1) {
+            Ok(permit) => Arc::new(permit),
             Err(problem) => {
                 let _ = turn_away(stream, &problem);
                 continue;
             }
         };
         let _ = stream.set_nodelay(true);
-        let (routes, active) = (TowerToHyperService::new(router.clone()), seat.clone());
+        let (routes, active) = (TowerToHyperService::new(router.clone()), permit.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(caller);
             request.extensions_mut().insert(Connection(active.clone()));
@@ -138,7 +138,7 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
                 linger(parts.io.into_inner()).await;
             }
         };
-        connections.spawn(CALLER.scope(caller, async move { drop(seat.hold(life).await) }));
+        connections.spawn(CALLER.scope(caller, async move { drop(permit.hold(life).await) }));
     }
 }
 

@@ -41,7 +41,7 @@ async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(),
         }
         _ => {
             let candidate = client.hand_in(0, &draft.header, &[0, 1], draft.bundle.clone()).await?;
-            if is_saved(&truth.roster, id, &candidate) {
+            if is_saved(&truth.validator_set, id, &candidate) {
                 assert_eq!(candidate.header, draft.header);
             }
         }
@@ -53,7 +53,7 @@ async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(),
 async fn no_answer_makes_the_client_panic_or_believe_a_lie() {
     panics();
     let validators = Validators::start().await;
-    let (client, mut answered) = (Client::new(validators.roster.clone()), [0; QUESTIONS]);
+    let (client, mut answered) = (Client::new(validators.validator_set.clone()), [0; QUESTIONS]);
     for question in 0..QUESTIONS {
         ask(&client, &validators, question).await.unwrap();
     }
@@ -78,7 +78,8 @@ async fn deliveries_among_liars_report_only_the_truth() {
     };
     for rng in inputs(3) {
         *validators.mood.lock() = Mood::Truthful;
-        let clients: Vec<_> = (0..16).map(|_| Client::new(validators.roster.clone())).collect();
+        let clients: Vec<_> =
+            (0..16).map(|_| Client::new(validators.validator_set.clone())).collect();
         for client in &clients {
             client.prepare(&draft.header.body.chain).await.unwrap();
         }
@@ -94,7 +95,8 @@ async fn deliveries_among_liars_report_only_the_truth() {
     }
     println!("{deliveries} deliveries met {} false answers", validators.lies.lock());
     *validators.mood.lock() = Mood::Truthful;
-    let proof = Client::new(validators.roster.clone()).deliver(draft, progress).await.unwrap();
+    let proof =
+        Client::new(validators.validator_set.clone()).deliver(draft, progress).await.unwrap();
     is_true(&validators, &proof);
     assert_eq!(panics(), 0);
 }
@@ -102,7 +104,7 @@ async fn deliveries_among_liars_report_only_the_truth() {
 #[tokio::test]
 async fn the_client_hangs_up_on_an_answer_without_end() {
     let validators = Validators::start().await;
-    let (client, draft) = (Client::new(validators.roster.clone()), &validators.draft);
+    let (client, draft) = (Client::new(validators.validator_set.clone()), &validators.draft);
     // Anyone can make up a header and ask a gateway for its bundle, and a liar can vouch for it.
     let made_up = Header { bundle_bytes: u32::MAX, ..draft.header.body.clone() };
     for (status, question) in [(503, "status"), (200, "status"), (200, "hand-in"), (200, "bundle")]
@@ -122,12 +124,12 @@ async fn the_client_hangs_up_on_an_answer_without_end() {
 #[tokio::test]
 async fn a_backer_cannot_put_its_own_signature_on_the_saved_block() {
     let validators = Validators::start().await;
-    let (roster, draft) = (&validators.roster, &validators.draft);
+    let (validator_set, draft) = (&validators.validator_set, &validators.draft);
     if let HandInStep::Saved(candidate) = &mut *validators.saved.lock() {
         let stranger = SigningKey::new(&Seed([2; 32]));
-        candidate.header = SignedHeader::new(roster, &stranger, draft.header.body.clone());
+        candidate.header = SignedHeader::new(validator_set, &stranger, draft.header.body.clone());
     }
-    let client = Client::new(roster.clone());
+    let client = Client::new(validator_set.clone());
     let candidate = client.hand_in(0, &draft.header, &[0], draft.bundle.clone()).await.unwrap();
     assert_eq!(candidate.header, draft.header, "the log would refuse it");
 }

@@ -114,13 +114,13 @@ fn spoil_pair(rng: &mut StdRng, pairs: &mut Vec<(String, String)>) {
     }
 }
 
-/// Sends `request`, judges what comes back within `patience`, and returns its status.
-async fn exchange(gateway: SocketAddr, request: &[u8], patience: Duration) -> Option<u16> {
+/// Sends `request`, judges what comes back within `time_limit`, and returns its status.
+async fn exchange(gateway: SocketAddr, request: &[u8], time_limit: Duration) -> Option<u16> {
     let (mut stream, mut answer) = (TcpStream::connect(gateway).await.unwrap(), Vec::new());
     // A long run must not fill the machine with sockets in TIME_WAIT.
     stream.set_zero_linger().unwrap();
     _ = stream.write_all(request).await;
-    let ended = timeout(patience, stream.read_to_end(&mut answer)).await;
+    let ended = timeout(time_limit, stream.read_to_end(&mut answer)).await;
     let (answer, request) = (String::from_utf8_lossy(&answer), String::from_utf8_lossy(request));
     let (head, body) = answer.split_once("\r\n\r\n")?;
     let status = head[9..12].parse().unwrap();
@@ -160,7 +160,7 @@ async fn no_request_harms_the_gateway_or_gets_past_its_token() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let config = gateway::Config {
-            roster: truth.roster.clone(),
+            validator_set: truth.validator_set.clone(),
             chain: truth.draft.header.body.chain.clone(),
             producer: PRODUCER,
             data: data.path().into(),

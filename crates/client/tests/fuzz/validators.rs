@@ -7,7 +7,7 @@ use lattice_client::{
     wire::{BlockStatus, ChainInfo, HandInStep, NodeStatus, RulesInfo, ValidatorStatus},
 };
 use lattice_protocol::{
-    Entry, Head, Params, Proof, Registration, Roster, Rules, Seed, SigningKey, Tickets, deal,
+    Entry, Head, Params, Proof, Registration, Rules, Seed, SigningKey, Tickets, ValidatorSet, deal,
 };
 use lattice_relay::{
     State,
@@ -36,7 +36,7 @@ pub enum Mood {
 }
 
 pub struct Validators {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub rules: Rules,
     pub draft: Draft,
     pub proof: Proof,
@@ -51,15 +51,15 @@ fn found(url: &str, rules: Rules) -> Net {
     let chains = vec![Registration::new(chain(0), producer.public(), rules)];
     let place = |_| (String::new(), url.to_owned());
     let founded = deal(&mut StdRng::seed_from_u64(0), 4, Params::default(), chains, place);
-    let roster = Roster::new(founded.genesis).unwrap();
+    let validator_set = ValidatorSet::new(founded.genesis).unwrap();
     let tickets = (0..).zip(&founded.validators);
     let mut net = Net {
-        tickets: tickets.map(|(v, keys)| Tickets::new(roster.clone(), keys, v)).collect(),
-        state: State::genesis(&roster).unwrap(),
+        tickets: tickets.map(|(v, keys)| Tickets::new(validator_set.clone(), keys, v)).collect(),
+        state: State::genesis(&validator_set).unwrap(),
         keys: founded.validators.into(),
         registrar: SigningKey::new(&founded.registrar),
         producer,
-        roster,
+        validator_set,
     };
     net.step(&net.books_due());
     net
@@ -86,7 +86,8 @@ impl Validators {
         let origin = net.state.chain(&chain(0)).unwrap().included;
         let head = Head(lattice_executor::toy::head(0, origin.head.0, &[0; 300]));
         let bundle = vec![0; 300].into();
-        let draft = Draft::new(&net.roster, &net.producer, chain(0), origin, hash, head, bundle);
+        let draft =
+            Draft::new(&net.validator_set, &net.producer, chain(0), origin, hash, head, bundle);
         let candidate = Box::new(net.candidate(draft.header.body.clone()));
         net.step(&[Entry::Candidate(candidate.clone())]);
         let serial = net.state.next_serial() - 1;
@@ -115,7 +116,7 @@ impl Validators {
         };
         Self {
             proof: net.proof(&ruled, 0),
-            roster: net.roster,
+            validator_set: net.validator_set,
             mood: Mutex::new(Mood::Truthful),
             lies: Mutex::new(0),
             saved: Mutex::new(HandInStep::Saved(candidate)),

@@ -2,9 +2,9 @@
 
 use super::{
     News,
-    desk::Note,
+    bridge::Note,
     ports::{Channel, Inlet, Outlet, Port},
-    record::Record,
+    record::VoteRecord,
     scheme::Voice,
     time::EngineTime,
 };
@@ -22,7 +22,7 @@ use commonware_runtime::{
 use commonware_storage::journal::segmented::variable::{self, Journal};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use lattice_net::{Envelope, Runtime};
-use lattice_protocol::{EngineDigest, Roster};
+use lattice_protocol::{EngineDigest, ValidatorSet};
 use lattice_store::disk::{SimDisk, WithDisk};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -51,21 +51,21 @@ pub struct Launcher<E> {
     pub shared: Arc<Shared>,
     pub voice: Voice,
     pub time: EngineTime,
-    pub follower: mpsc::UnboundedSender<News>,
+    pub importer: mpsc::UnboundedSender<News>,
     pub launched: u64,
 }
 
 impl<E: Runtime> Launcher<E> {
-    pub async fn launch(&mut self, record: &Record) -> Result<Instance, Error> {
+    pub async fn launch(&mut self, record: &VoteRecord) -> Result<Instance, Error> {
         self.launched += 1;
         let context = self.context.child("run").with_attribute("instance", self.launched);
         // Its journal is in memory, and made anew from the record.
         let memory = WithDisk::with_dial(context, SimDisk::new(0), self.time.clone());
-        let floor = replay(memory.child("replay"), &self.shared.roster, record).await?;
+        let floor = replay(memory.child("replay"), &self.shared.validator_set, record).await?;
 
-        let (desk, notes) = mpsc::unbounded_channel();
-        let (shared, follower) = (self.shared.clone(), self.follower.clone());
-        let port = Port { shared, voice: self.voice.clone(), desk, follower };
+        let (bridge, notes) = mpsc::unbounded_channel();
+        let (shared, importer) = (self.shared.clone(), self.importer.clone());
+        let port = Port { shared, voice: self.voice.clone(), bridge, importer };
         let open = |channel| {
             let (sender, receiver) = mpsc::channel(INLET);
             (sender, (Outlet(port.clone(), channel), Inlet(self.voice.clone(), receiver)))
@@ -84,11 +84,11 @@ fn page_cache() -> CacheRef {
 /// Writes the engine's journal from the record, and says where the engine is to start.
 async fn replay(
     memory: impl Runtime,
-    roster: &Roster,
-    record: &Record,
+    validator_set: &ValidatorSet,
+    record: &VoteRecord,
 ) -> Result<Floor<Voice, EngineDigest>, Error> {
     let failed = |cause: &dyn std::fmt::Display| Error::Replay(cause.to_string());
-    let size = roster.committee().size();
+    let size = validator_set.thresholds().size();
     let config = variable::Config {
         partition: JOURNAL.into(),
         compression: None,
@@ -102,12 +102,12 @@ async fn replay(
     }
     journal.sync_all().await.map_err(|e| failed(&e))?;
     let Some(certificate) = &record.finalization else {
-        return Ok(Floor::Genesis(roster.hash().0.into()));
+        return Ok(Floor::Genesis(validator_set.hash().0.into()));
     };
     // The engine would panic on a bad floor.
     let finalization = wire::finalization(certificate);
     let block = wire::About::read(certificate).and_then(|about| about.payload);
-    if !block.is_some_and(|block| finalization.finalizes(roster, &block)) {
+    if !block.is_some_and(|block| finalization.finalizes(validator_set, &block)) {
         return Err(failed(&"it is of another network"));
     }
     Decode::decode_cfg(finalization.0, &size).map(Floor::Finalized).map_err(|e| failed(&e))
@@ -137,14 +137,14 @@ fn config(
         page_cache: page_cache(),
         leader_timeout: ms(timing.leader_ms()),
         certification_timeout: ms(timing.certification_ms()),
-        timeout_retry: ms(timing.patience_ms.div_ceil(2)),
+        timeout_retry: ms(timing.leader_timeout_ms.div_ceil(2)),
         view_retention: ViewDelta::new(4),
         // Early time-outs must be on for the schedule to pass over leaders. See `sign_of_life`.
         skip: SkipPolicy::Enabled {
             timeout: Duration::from_secs(365 * 24 * 3600),
             budget: SkipBudget::Fixed(NZU64!(64)),
         },
-        fetch_timeout: NonZeroDuration::new_panic(ms(timing.patience_ms.div_ceil(2))),
+        fetch_timeout: NonZeroDuration::new_panic(ms(timing.leader_timeout_ms.div_ceil(2))),
         fetch_retry_delay: ms(100),
         forward: ForwardPolicy::Disabled,
     }

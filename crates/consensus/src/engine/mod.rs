@@ -1,6 +1,7 @@
-//! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a gate on signing.
+//! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a signer on
+//! signing.
 
-mod desk;
+mod bridge;
 mod instance;
 mod ports;
 pub(crate) mod record;
@@ -10,18 +11,18 @@ mod scheme;
 mod time;
 
 use crate::{Error, handle::Shared};
+use bridge::{Bridge, Note};
 use commonware_utils::channel::oneshot;
-use desk::{Desk, Note};
 use instance::Launcher;
 use lattice_net::{Inbox, Runtime};
 use lattice_protocol::{Digest, EngineDigest, Finalization, ValidatorKeys};
-use record::{Record, RecordFile};
+use record::{RecordFile, VoteRecord};
 use scheme::Voice;
 use std::sync::Arc;
 use time::EngineTime;
 use tokio::sync::mpsc;
 
-/// What the follower is told.
+/// What the importer is told.
 pub enum News {
     Question(Question),
     Finalization {
@@ -65,7 +66,7 @@ pub enum Standing {
     Signing(u64),
 }
 
-/// The follower's line to the desk.
+/// The importer's line to the bridge.
 pub struct Engine(mpsc::UnboundedSender<Note>);
 
 impl Engine {
@@ -85,7 +86,7 @@ pub async fn found(context: impl Runtime) -> Result<(), Error> {
     if file.exists() {
         return Err(Error::Founded);
     }
-    file.write(&Record::first()).await
+    file.write(&VoteRecord::first()).await
 }
 
 pub async fn start(
@@ -94,26 +95,26 @@ pub async fn start(
     keys: &ValidatorKeys,
     inbox: Inbox,
 ) -> Result<(Engine, mpsc::UnboundedReceiver<News>), Error> {
-    let voice = Voice::new(&shared.roster, shared.me, keys).ok_or(Error::Keys)?;
+    let voice = Voice::new(&shared.validator_set, shared.me, keys).ok_or(Error::Keys)?;
     let file = RecordFile::open(context.child("record")).await?;
     let record = file.read().await?;
-    let (follower, news) = mpsc::unbounded_channel();
+    let (importer, news) = mpsc::unbounded_channel();
     let mut launcher = Launcher {
         context: context.child("simplex"),
         time: EngineTime::new(context.current()),
         shared,
         voice,
-        follower: follower.clone(),
+        importer: importer.clone(),
         launched: 0,
     };
     let instance = launcher.launch(&record).await?;
     let (engine, orders) = mpsc::unbounded_channel();
     context.child("desk").spawn(move |context| async move {
-        let desk = Desk::new(context, launcher, instance, record);
-        let ended = desk.run(file, orders, inbox).await;
+        let bridge = Bridge::new(context, launcher, instance, record);
+        let ended = bridge.run(file, orders, inbox).await;
         let why =
             ended.map_or_else(|error| error.to_string(), |()| "the network has closed".into());
-        let _ = follower.send(News::Failed(why));
+        let _ = importer.send(News::Failed(why));
     });
     Ok((Engine(engine), news))
 }

@@ -1,6 +1,6 @@
 //! The traits through which the engine talks to the world. Each only passes the word on.
 
-use super::{News, Question, desk::Note, scheme::Voice};
+use super::{News, Question, bridge::Note, scheme::Voice};
 use crate::{handle::Shared, wire::Kind};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -29,19 +29,19 @@ use std::{io, num::NonZeroUsize, sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
 
 /// The two queues are unbounded because losing a vote's note would break R10. Their readers never
-/// wait, and the engine says only a few things for each message that the desk lets in.
+/// wait, and the engine says only a few things for each message that the bridge lets in.
 #[derive(Clone)]
 pub struct Port {
     pub shared: Arc<Shared>,
     pub voice: Voice,
-    pub desk: mpsc::UnboundedSender<Note>,
-    pub follower: mpsc::UnboundedSender<News>,
+    pub bridge: mpsc::UnboundedSender<Note>,
+    pub importer: mpsc::UnboundedSender<News>,
 }
 
 impl Port {
     fn note(&self, note: Note) -> Feedback {
-        // The desk is gone only when the validator is stopping.
-        let _ = self.desk.send(note);
+        // The bridge is gone only when the validator is stopping.
+        let _ = self.bridge.send(note);
         Feedback::Ok
     }
 
@@ -50,7 +50,7 @@ impl Port {
         question: impl FnOnce(oneshot::Sender<T>) -> Question,
     ) -> oneshot::Receiver<T> {
         let (reply, answer) = oneshot::channel();
-        let _ = self.follower.send(News::Question(question(reply)));
+        let _ = self.importer.send(News::Question(question(reply)));
         answer
     }
 
@@ -93,7 +93,7 @@ impl Relay for Port {
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
 
-    /// The follower has spread the block already, when it built it.
+    /// The importer has spread the block already, when it built it.
     fn broadcast(&mut self, _: EngineDigest, _: Self::Plan) -> Feedback {
         Feedback::Ok
     }
@@ -218,7 +218,7 @@ impl CheckedSender for Addressed<'_> {
         let message = Bytes::from(message.into().coalesce());
         Unreliable::new(match channel {
             Channel::Votes => port.note(Note::Vote(message)),
-            // The engine also reports every certificate, and the desk takes them from there.
+            // The engine also reports every certificate, and the bridge takes them from there.
             Channel::Certificates => Feedback::Ok,
             Channel::Resolver => {
                 let peers = named.iter().filter_map(|key| port.index(key)).collect();

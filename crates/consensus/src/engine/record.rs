@@ -25,7 +25,7 @@ const NOTARIZED_VIEWS: usize = 16;
 
 /// Votes and certificates are in the engine's encoding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Record {
+pub struct VoteRecord {
     /// The first view in which it may sign. `None` while it is fenced (R12).
     pub signs_from: Option<u64>,
     /// The view of `finalization`. It will never again vote in that view or an earlier one.
@@ -42,7 +42,7 @@ struct InView {
     certified: bool,
 }
 
-impl Record {
+impl VoteRecord {
     pub fn first() -> Self {
         Self { signs_from: Some(1), ..Self::default() }
     }
@@ -79,8 +79,8 @@ impl Record {
         }
     }
 
-    /// Keeps the record short while views are notarized and not finalized. The log goes on from
-    /// the newest notarized view, so it is enough never to sign in the forgotten ones again.
+    /// Keeps the record short while views are notarized and not finalized. The relay chain goes on
+    /// from the newest notarized view, so it is enough never to sign in the forgotten ones again.
     /// Returns how many they are.
     pub fn forget_old_views(&mut self) -> usize {
         let mut notarized = self.views.iter().rev().filter(|(_, view)| view.certified);
@@ -150,14 +150,14 @@ impl RecordFile {
     /// A record that is missing or damaged reads as a fenced one (R12). One that is intact but
     /// makes no sense is an error: if a bad release fenced a third of the validators, the network
     /// would stop for good.
-    pub async fn read(&self) -> Result<Record, Error> {
+    pub async fn read(&self) -> Result<VoteRecord, Error> {
         let stored = match self.0.read().await {
             Err(lattice_store::Error::Damaged) => None,
             stored => stored?,
         };
-        let mut record: Record = match stored {
+        let mut record: VoteRecord = match stored {
             Some(bytes) => decode(&bytes).map_err(|_| Error::Unreadable(VOTE_RECORD))?,
-            None => Record::default(),
+            None => VoteRecord::default(),
         };
         if self.0.is_damaged() {
             record.fence();
@@ -166,7 +166,7 @@ impl RecordFile {
     }
 
     /// Resolves once `record` is synced. One write at a time.
-    pub fn write(&self, record: &Record) -> impl Future<Output = Result<(), Error>> + use<> {
+    pub fn write(&self, record: &VoteRecord) -> impl Future<Output = Result<(), Error>> + use<> {
         let (register, bytes) = (self.0.clone(), encode(record));
         async move { Ok(register.write(bytes.into()).await?) }
     }
@@ -175,7 +175,7 @@ impl RecordFile {
 #[cfg(test)]
 #[test]
 fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
-    let mut record = Record::first();
+    let mut record = VoteRecord::first();
     for view in 1..=100 {
         record.add_vote(About { view, kind: Kind::Nullify, payload: None }, &Bytes::new());
         record.add_certified(view);

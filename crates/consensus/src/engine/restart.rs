@@ -1,12 +1,12 @@
 //! R11: a starting validator asks a quorum what it has signed, and every peer can tell it.
 
-use super::{record::Record, scheme::Voice};
+use super::{record::VoteRecord, scheme::Voice};
 use crate::wire::{self, About, Kind, Shown};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::simplex::types::{Attributable, Certificate, Vote};
 use commonware_parallel::Sequential;
-use lattice_protocol::{Committee, EngineDigest, Roster, Signers, ValidatorIndex};
+use lattice_protocol::{EngineDigest, Signers, Thresholds, ValidatorIndex, ValidatorSet};
 use rand_core::CryptoRng;
 use std::sync::Arc;
 
@@ -43,8 +43,13 @@ impl Sightings {
         }
     }
 
-    pub fn note_certificate(&mut self, roster: &Roster, about: About, certificate: &Bytes) {
-        let Some(parsed) = wire::certificate(roster, certificate) else { return };
+    pub fn note_certificate(
+        &mut self,
+        validator_set: &ValidatorSet,
+        about: About,
+        certificate: &Bytes,
+    ) {
+        let Some(parsed) = wire::certificate(validator_set, certificate) else { return };
         let seen = Arc::new((about.view, certificate.clone()));
         for signer in wire::signers(&parsed) {
             keep_newer(&mut self.certificates[usize::from(signer)][about.kind as usize], &seen);
@@ -67,11 +72,11 @@ fn keep_newer(slot: &mut Option<Seen>, seen: &Seen) {
 
 /// The starting validator's side.
 pub struct Handshake {
-    committee: Committee,
+    thresholds: Thresholds,
     me: ValidatorIndex,
     voice: Voice,
     /// The record as it was found on disk.
-    found: Record,
+    found: VoteRecord,
     answered: Signers,
     /// When each peer is next asked, and the wait after that.
     asks: Vec<(u64, u64)>,
@@ -81,10 +86,15 @@ pub struct Handshake {
 }
 
 impl Handshake {
-    pub fn new(committee: Committee, me: ValidatorIndex, voice: Voice, found: Record) -> Self {
-        let wait_ms = ASK_AGAIN_MS + ASK_AGAIN_MS_PER_PEER * committee.size() as u64;
-        let (answered, asks) = (Signers::from_iter([me]), vec![(0, wait_ms); committee.size()]);
-        Self { committee, me, voice, found, answered, asks, quorum_ms: None, claimed: Vec::new() }
+    pub fn new(
+        thresholds: Thresholds,
+        me: ValidatorIndex,
+        voice: Voice,
+        found: VoteRecord,
+    ) -> Self {
+        let wait_ms = ASK_AGAIN_MS + ASK_AGAIN_MS_PER_PEER * thresholds.size() as u64;
+        let (answered, asks) = (Signers::from_iter([me]), vec![(0, wait_ms); thresholds.size()]);
+        Self { thresholds, me, voice, found, answered, asks, quorum_ms: None, claimed: Vec::new() }
     }
 
     /// The peers to ask now.
@@ -127,12 +137,15 @@ impl Handshake {
     }
 
     pub fn is_over(&mut self, now_ms: u64, connected: impl Fn(u16) -> bool) -> bool {
-        if self.answered.len() < self.committee.quorum() {
+        if self.answered.len() < self.thresholds.quorum() {
             return false;
         }
         let quorum_ms = *self.quorum_ms.get_or_insert(now_ms);
         now_ms.abs_diff(quorum_ms) >= GRACE_MS
-            || self.committee.indices().all(|peer| self.answered.contains(peer) || !connected(peer))
+            || self
+                .thresholds
+                .indices()
+                .all(|peer| self.answered.contains(peer) || !connected(peer))
     }
 
     /// The newest genuine finalization that any peer showed, if it is above our floor.
@@ -162,7 +175,7 @@ impl Handshake {
         rng: &mut impl CryptoRng,
         encoded: &Bytes,
     ) -> Option<Certificate<Voice, EngineDigest>> {
-        let certificate = Certificate::decode_cfg(encoded.clone(), &self.committee.size()).ok()?;
+        let certificate = Certificate::decode_cfg(encoded.clone(), &self.thresholds.size()).ok()?;
         certificate.verify(rng, &self.voice, &Sequential).then_some(certificate)
     }
 

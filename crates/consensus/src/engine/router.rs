@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_net::To;
-use lattice_protocol::{Committee, Signers, ValidatorIndex};
+use lattice_protocol::{Signers, Thresholds, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// About this many validators echo each certificate to the first collectors, so that a hostile
@@ -39,7 +39,7 @@ struct Waiting {
 }
 
 pub struct Router {
-    committee: Committee,
+    thresholds: Thresholds,
     me: ValidatorIndex,
     timing: Timing,
     waiting: BTreeMap<(u64, Kind), Waiting>,
@@ -57,12 +57,12 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(committee: Committee, me: ValidatorIndex, timing: Timing) -> Self {
+    pub fn new(thresholds: Thresholds, me: ValidatorIndex, timing: Timing) -> Self {
         let (waiting, collected, certified, newest) = Default::default();
         let mut usual = Usual::default();
-        usual.observe(timing.patience_ms * 2);
+        usual.observe(timing.leader_timeout_ms * 2);
         Self {
-            committee,
+            thresholds,
             me,
             timing,
             waiting,
@@ -103,16 +103,16 @@ impl Router {
     }
 
     fn wait_ms(&self, attempt: u32) -> u64 {
-        let first_ms = self.usual.overdue_ms(RETRY_LEAST_MS, self.timing.patience_ms * 2 / 3);
-        (first_ms << attempt.min(8)).min(self.timing.patience_ms.max(first_ms))
+        let first_ms = self.usual.overdue_ms(RETRY_LEAST_MS, self.timing.leader_timeout_ms * 2 / 3);
+        (first_ms << attempt.min(8)).min(self.timing.leader_timeout_ms.max(first_ms))
     }
 
     /// How much longer than usual the engine should wait. Slow votes show a slow network, but so
     /// slow that nothing is notarized shows only as failed views. The first few are put down to
     /// their leaders.
     pub fn stretch_percent(&self) -> u32 {
-        let slow = self.usual.overdue_ms(0, 2 * self.timing.patience_ms) * 200;
-        let slow = (slow / self.timing.patience_ms).max(100) as u32;
+        let slow = self.usual.overdue_ms(0, 2 * self.timing.leader_timeout_ms) * 200;
+        let slow = (slow / self.timing.leader_timeout_ms).max(100) as u32;
         let rises = self.failures.saturating_sub(2).min(MAX_RISES);
         let most = (LONGEST_LEADER_MS * 100 / self.timing.leader_ms()).max(400) as u32;
         (0..rises).fold(slow, |percent, _| percent * 3 / 2).min(most)
@@ -173,9 +173,9 @@ impl Router {
         }
         let first = schedule.collectors(about.view, 0);
         // More votes than the hostile can send mean that honest validators are waiting for us.
-        let to = if first.contains(&self.me) || votes > self.committee.faulty() {
+        let to = if first.contains(&self.me) || votes > self.thresholds.faulty() {
             To::Others
-        } else if lot % (self.committee.size() as u64) < ECHOES {
+        } else if lot % (self.thresholds.size() as u64) < ECHOES {
             self.others(first)
         } else {
             return Sends::new();
@@ -231,11 +231,11 @@ impl Router {
             sends.push((to, EngineMessage::Vote { vote: waiting.vote.clone(), again: true }));
             // A timer that fires late shows a machine short of CPU, which retries would starve more.
             let late_ms = (now_ms - waiting.due_ms).saturating_sub(TIMER_SLACK_MS);
-            let respite_ms = (late_ms * 16).min(2 * self.timing.patience_ms);
+            let respite_ms = (late_ms * 16).min(2 * self.timing.leader_timeout_ms);
             if late_ms > 0 {
                 // Then the wait so far is no work of silent collectors, and time-outs should grow.
                 let waited_ms = now_ms.saturating_sub(waiting.sent_ms);
-                self.usual.observe(waited_ms.min(2 * self.timing.patience_ms));
+                self.usual.observe(waited_ms.min(2 * self.timing.leader_timeout_ms));
             }
             waiting.due_ms = now_ms + self.wait_ms(waiting.attempt) + respite_ms;
             self.waiting.insert(slot, waiting);
@@ -247,8 +247,8 @@ impl Router {
 #[cfg(test)]
 #[test]
 fn a_long_run_of_failed_views_leaves_the_wait_for_a_leader_short() {
-    let timing = Timing { pace_ms: 700, patience_ms: 1400 };
-    let router = Router { failures: 1000, ..Router::new(Committee::new(5), 0, timing) };
+    let timing = Timing { block_time_ms: 700, leader_timeout_ms: 1400 };
+    let router = Router { failures: 1000, ..Router::new(Thresholds::new(5), 0, timing) };
     let wait_ms = timing.leader_ms() * u64::from(router.stretch_percent()) / 100;
     assert!((9000..=10_000).contains(&wait_ms), "{wait_ms}");
 }

@@ -1,4 +1,4 @@
-//! The engine's signatures: those of [`EngineScheme`], behind a gate, and cheaper to check.
+//! The engine's signatures: those of [`EngineScheme`], behind a signer, and cheaper to check.
 
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_consensus::simplex::{scheme::Namespace, types::Subject};
@@ -18,7 +18,7 @@ use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set, union_unique};
 #[cfg(doc)]
 use lattice_protocol::EngineScheme;
-use lattice_protocol::{BlsSignature, Roster, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{BlsSignature, ValidatorIndex, ValidatorKeys, ValidatorSet};
 use rand_core::CryptoRng;
 use std::{
     fmt,
@@ -32,26 +32,31 @@ type Multisig = Generic<PublicKey, MinSig, Namespace>;
 
 struct Inner {
     multisig: Multisig,
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     keys: ValidatorKeys,
     signs_from: AtomicU64,
 }
 
-/// Clones share the keys and the gate. The engine makes one for every view.
+/// Clones share the keys and the signer. The engine makes one for every view.
 #[derive(Clone)]
 pub struct Voice(Arc<Inner>);
 
 impl Voice {
     /// It signs nothing until it is opened.
-    pub fn new(roster: &Arc<Roster>, me: ValidatorIndex, keys: &ValidatorKeys) -> Option<Self> {
-        let all = roster.engine_keys()?.clone();
-        let multisig = Multisig::signer(&roster.namespace(), all, keys.engine_key())?;
+    pub fn new(
+        validator_set: &Arc<ValidatorSet>,
+        me: ValidatorIndex,
+        keys: &ValidatorKeys,
+    ) -> Option<Self> {
+        let all = validator_set.engine_keys()?.clone();
+        let multisig = Multisig::signer(&validator_set.namespace(), all, keys.engine_key())?;
         let mine = multisig.signer_index()?.get() == u32::from(me);
-        let (roster, keys, signs_from) = (roster.clone(), keys.clone(), AtomicU64::new(u64::MAX));
-        mine.then(|| Self(Arc::new(Inner { multisig, roster, keys, signs_from })))
+        let (validator_set, keys, signs_from) =
+            (validator_set.clone(), keys.clone(), AtomicU64::new(u64::MAX));
+        mine.then(|| Self(Arc::new(Inner { multisig, validator_set, keys, signs_from })))
     }
 
-    /// Lets it sign in `view` and later (R11, R12). The gate is here, and not at the network,
+    /// Lets it sign in `view` and later (R11, R12). The signer is here, and not at the network,
     /// because the engine puts its own votes into the certificates that it assembles.
     pub fn open_from(&self, view: u64) {
         self.0.signs_from.store(view, Ordering::SeqCst);
@@ -71,11 +76,12 @@ impl Voice {
     }
 
     fn holds<D: Digest>(&self, subject: Subject<D>, certificate: &Certificate<MinSig>) -> bool {
-        let (roster, Certificate { signers, signature }) = (&self.0.roster, certificate);
-        let fits = signers.len() == roster.committee().size();
+        let (validator_set, Certificate { signers, signature }) =
+            (&self.0.validator_set, certificate);
+        let fits = signers.len() == validator_set.thresholds().size();
         let signers = signers.iter().map(|signer| signer.get() as ValidatorIndex).collect();
         fits && ours(signature)
-            .is_some_and(|sum| sum.is_quorums(roster, &signers, &self.message(subject)))
+            .is_some_and(|sum| sum.is_quorums(validator_set, &signers, &self.message(subject)))
     }
 
     /// Adds up votes and checks only their sum, which is all that a certificate claims. Checking
@@ -85,7 +91,7 @@ impl Voice {
         subject: Subject<D>,
         votes: impl Iterator<Item = &'a Attestation<Self>> + Clone,
     ) -> Option<Certificate<MinSig>> {
-        let count = self.0.roster.committee().size() as u32;
+        let count = self.0.validator_set.thresholds().size() as u32;
         let signers = Signers::new(count, votes.clone().map(|vote| vote.signer)).ok()?;
         let votes: Vec<_> = votes.map(|vote| ours(&vote.signature)).collect::<Option<_>>()?;
         let certificate = Certificate { signers, signature: theirs(BlsSignature::sum(votes)?)? };
@@ -159,7 +165,7 @@ impl Scheme for Voice {
         };
         let signer =
             self.0.multisig.signer_index().filter(|_| self.signs_in(round.view().get()))?;
-        let vote = BlsSignature::vote(&self.0.roster, &self.0.keys, &self.message(subject));
+        let vote = BlsSignature::vote(&self.0.validator_set, &self.0.keys, &self.message(subject));
         Some(Attestation { signer, signature: theirs(vote)? })
     }
 

@@ -20,13 +20,13 @@ fn rng() -> ChaCha8Rng {
 /// One validator's voice, the library's scheme, and everybody's encoded vote on view 7.
 fn network(size: u16) -> (Voice, EngineScheme, Vec<bytes::Bytes>) {
     let founded = deal(&mut rng(), size, Params::default(), Vec::new(), |_| Default::default());
-    let roster = Roster::new(founded.genesis).unwrap();
-    let (namespace, all) = (roster.namespace(), roster.engine_keys().unwrap());
+    let validator_set = ValidatorSet::new(founded.genesis).unwrap();
+    let (namespace, all) = (validator_set.namespace(), validator_set.engine_keys().unwrap());
     let vote = |keys: &ValidatorKeys| {
         let scheme = EngineScheme::signer(&namespace, all.clone(), keys.engine_key()).unwrap();
         scheme.sign(subject(7)).unwrap().encode()
     };
-    let voice = Voice::new(&roster, 0, &founded.validators[0]).unwrap();
+    let voice = Voice::new(&validator_set, 0, &founded.validators[0]).unwrap();
     let votes = founded.validators.iter().map(vote).collect();
     (voice, EngineScheme::verifier(&namespace, all.clone()), votes)
 }

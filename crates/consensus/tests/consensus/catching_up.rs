@@ -1,7 +1,7 @@
 //! Coming back from behind.
 
 use crate::net::{Net, run};
-use lattice_consensus::{Mode, wire::LogMessage};
+use lattice_consensus::{Mode, wire::ConsensusMessage};
 use lattice_net::Lane;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ async fn work(net: &Net, count: usize) {
 
 /// Validator 3 spoils the last byte of every block and snapshot that it serves.
 fn serve_lies(net: &Net) {
-    net.meddle(|from, _, lane, message| match LogMessage::decode(&message) {
-        Some(LogMessage::Finals { .. } | LogMessage::Snapshot { .. })
+    net.meddle(|from, _, lane, message| match ConsensusMessage::decode(&message) {
+        Some(ConsensusMessage::Finals { .. } | ConsensusMessage::Snapshot { .. })
             if from == 3 && lane == Lane::Log =>
         {
             let mut bytes = message.to_vec();
@@ -37,7 +37,7 @@ fn an_isolated_validator_gets_every_height_within_a_second_or_two() {
         net.advance(1, 2000).await;
         assert_eq!(net.world().runs[2].starts, [0]);
         assert_eq!(net.modes(2).last_chunk(), Some(&[Mode::Voting, Mode::Behind, Mode::Voting]));
-        assert_eq!(net.log(2).header(20).await, net.log(0).header(20).await);
+        assert_eq!(net.consensus(2).header(20).await, net.consensus(0).header(20).await);
     });
 }
 
@@ -83,13 +83,13 @@ fn damaged_blocks_and_snapshots_are_fetched_again() {
         (0..20).for_each(|_| assert!(net.disks[2].flip_bit_in("log-blocks")));
         let mut missed = 0;
         for height in 1..70 {
-            if net.log(2).block(height).await.is_none() {
+            if net.consensus(2).block(height).await.is_none() {
                 missed += 1;
                 net.sleep(100).await;
             }
             assert_eq!(
-                net.log(2).block(height).await.unwrap().0,
-                net.log(0).block(height).await.unwrap().0
+                net.consensus(2).block(height).await.unwrap().0,
+                net.consensus(0).block(height).await.unwrap().0
             );
         }
         assert!(missed > 0);
@@ -111,7 +111,7 @@ fn greedy_peers_share_one_budget_and_a_modest_one_goes_first() {
             }
             Some(message)
         });
-        let want = LogMessage::WantFinals { from }.encode();
+        let want = ConsensusMessage::WantFinals { from }.encode();
         for round in 0..200 {
             (1..12).for_each(|greedy| net.inject(greedy, 0, Lane::Log, want.clone()));
             match round {
@@ -137,12 +137,14 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
         // Only the liar is asked, and it answers each request just in time.
         let asked = Arc::new(Mutex::new(Vec::new()));
         let heard = asked.clone();
-        net.meddle(move |_, to, lane, message| match LogMessage::decode(&message) {
-            Some(LogMessage::WantSnapshot { piece, .. }) if lane == Lane::Log => {
+        net.meddle(move |_, to, lane, message| match ConsensusMessage::decode(&message) {
+            Some(ConsensusMessage::WantSnapshot { piece, .. }) if lane == Lane::Log => {
                 heard.lock().extend((to == 3).then_some(piece));
                 None
             }
-            Some(LogMessage::WantFinals { .. } | LogMessage::WantBlock(_)) if lane == Lane::Log => {
+            Some(ConsensusMessage::WantFinals { .. } | ConsensusMessage::WantBlock(_))
+                if lane == Lane::Log =>
+            {
                 None
             }
             _ => Some(message),
@@ -157,7 +159,7 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
             }
             furthest = piece;
             let bytes = vec![0; 1 << 20].into();
-            let drip = LogMessage::Snapshot { height: 9999, piece, pieces: 100, bytes };
+            let drip = ConsensusMessage::Snapshot { height: 9999, piece, pieces: 100, bytes };
             net.inject(3, 2, Lane::Log, drip.encode());
         }
         assert!((1..40).contains(&furthest), "it took {furthest} pieces");

@@ -39,7 +39,7 @@ fn a_log_that_got_ahead_of_the_clocks_carries_on_and_lets_them_gain_on_it() {
         for _ in 0..50 {
             net.time_an_entry(0, 1000).await;
         }
-        // Rate limits and timers go by log time, so it must not stand still either.
+        // Rate limits and timers go by relay time, so it must not stand still either.
         let gained_ms = lead_before_ms - lead_ms(net);
         assert!((1..(net.now_ms() - began_ms) as i64 / 2).contains(&gained_ms), "{gained_ms}");
     });

@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Metrics, Runner, Spawner, Supervisor, deterministic};
 use lattice_consensus::{
-    Config, Log, Mode, Rotation, Update,
+    Config, Consensus, Mode, Rotation, Update,
     wire::{self, About, EngineMessage, Kind},
 };
-use lattice_net::{Envelope, Job, Lane, Links, To, Urgency, Workers, now_ms};
+use lattice_net::{Envelope, Lane, Links, To, Urgency, WorkerJob, Workers, now_ms};
 use lattice_protocol::{
-    ChainName, Digest, Entry, Limits, Nonce, Order, PART_BYTES, Params, Part, Registration, Roster,
-    Rules, Seed, Signed, SignedOrder, SigningKey, ValidatorIndex, ValidatorKeys, deal,
+    ChainName, ChainUpdate, Digest, Entry, Limits, Nonce, PART_BYTES, Params, Part, Registration,
+    Rules, Seed, Signed, SignedChainUpdate, SigningKey, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, deal,
 };
 use lattice_relay::State;
 use lattice_store::disk::{SimDisk, WithDisk};
@@ -32,7 +33,7 @@ type Meddler = Box<dyn FnMut(ValidatorIndex, ValidatorIndex, Lane, Bytes) -> Opt
 #[derive(Default)]
 pub struct Run {
     inboxes: Option<[mpsc::Sender<Envelope>; 2]>,
-    pub log: Option<Log>,
+    pub consensus: Option<Consensus>,
     pub state: Option<Arc<State>>,
     pub modes: Vec<Mode>,
     /// The heights of its `Update::State`s.
@@ -56,11 +57,12 @@ pub struct World {
 }
 
 impl World {
-    fn witness(&mut self, roster: &Roster, from: ValidatorIndex, message: &[u8]) {
+    fn witness(&mut self, validator_set: &ValidatorSet, from: ValidatorIndex, message: &[u8]) {
         let (encoded, signers) = match EngineMessage::decode(message) {
             Some(EngineMessage::Vote { vote, .. }) => (vote, vec![from]),
             Some(EngineMessage::Certificate(bytes)) => {
-                let signers = wire::signers(&wire::certificate(roster, &bytes).unwrap()).collect();
+                let signers =
+                    wire::signers(&wire::certificate(validator_set, &bytes).unwrap()).collect();
                 (bytes, signers)
             }
             _ => return,
@@ -75,7 +77,13 @@ impl World {
         }
     }
 
-    fn update(&mut self, roster: &Roster, me: ValidatorIndex, update: Update, now_ms: u64) {
+    fn update(
+        &mut self,
+        validator_set: &ValidatorSet,
+        me: ValidatorIndex,
+        update: Update,
+        now_ms: u64,
+    ) {
         let run = &mut self.runs[usize::from(me)];
         match update {
             Update::State(state) => {
@@ -85,11 +93,11 @@ impl World {
             Update::Finalized(block) => {
                 let (height, digest) = (block.header.height, block.header.digest());
                 assert_eq!(height, run.state.as_ref().unwrap().height() + 1);
-                assert_eq!(block.seal.verify(roster), Ok(&block.header));
+                assert_eq!(block.finality_certificate.verify(validator_set), Ok(&block.header));
                 assert_eq!(block.state.root(), block.header.state);
                 assert_eq!(self.finals.entry(height).or_insert((digest, now_ms)).0, digest);
                 run.state = Some(block.state.clone());
-                run.log.as_ref().unwrap().archived(height);
+                run.consensus.as_ref().unwrap().archived(height);
             }
             Update::Mode(mode) => run.modes.push(mode),
             Update::Failed(why) => run.failed = Some(why),
@@ -102,7 +110,7 @@ type Flight = (u64, ValidatorIndex, ValidatorIndex, Lane, Bytes);
 struct Wire {
     context: deterministic::Context,
     me: ValidatorIndex,
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     world: Arc<Mutex<World>>,
     flights: mpsc::UnboundedSender<Flight>,
 }
@@ -111,12 +119,14 @@ impl Links for Wire {
     fn send(&self, to: To, lane: Lane, message: Bytes) {
         let mut world = self.world.lock();
         if lane == Lane::Engine {
-            world.witness(&self.roster, self.me, &message);
+            world.witness(&self.validator_set, self.me, &message);
         }
         let peers = match to {
             To::One(peer) => vec![peer],
             To::Some(peers) => peers,
-            To::Others => self.roster.committee().indices().filter(|&p| p != self.me).collect(),
+            To::Others => {
+                self.validator_set.thresholds().indices().filter(|&p| p != self.me).collect()
+            }
         };
         for peer in peers {
             if world.frozen.contains(&self.me) {
@@ -142,7 +152,7 @@ impl Links for Wire {
 struct Inline;
 
 impl Workers for Inline {
-    fn submit(&self, _: Urgency, job: Job) {
+    fn submit(&self, _: Urgency, job: WorkerJob) {
         job();
     }
 
@@ -153,7 +163,7 @@ impl Workers for Inline {
 
 pub struct Net {
     pub context: deterministic::Context,
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     pub rotation: Rotation,
     pub keys: Vec<ValidatorKeys>,
     registrar: Seed,
@@ -185,8 +195,9 @@ pub fn run(size: ValidatorIndex, seed: u64, test: impl AsyncFnOnce(&mut Net)) {
 impl Net {
     async fn found(context: deterministic::Context, size: ValidatorIndex, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let founded = deal(&mut rng, size, Params::paced(100), Vec::new(), |_| Default::default());
-        let roster = Roster::new(founded.genesis).unwrap();
+        let founded =
+            deal(&mut rng, size, Params::with_block_time(100), Vec::new(), |_| Default::default());
+        let validator_set = ValidatorSet::new(founded.genesis).unwrap();
         let disks: Vec<_> = (0..size).map(|i| SimDisk::new(seed << 16 | u64::from(i))).collect();
         for (index, disk) in disks.iter().enumerate() {
             let founding = context.child("founding").with_attribute("validator", index);
@@ -212,11 +223,11 @@ impl Net {
             }
         });
         let (rotation, keys, registrar) =
-            (Rotation::new(&roster), founded.validators, founded.registrar);
+            (Rotation::new(&validator_set), founded.validators, founded.registrar);
         let (skews_ms, tasks) = (vec![0; size.into()], BTreeMap::new());
         Self {
             context,
-            roster,
+            validator_set,
             rotation,
             keys,
             registrar,
@@ -236,38 +247,39 @@ impl Net {
 
     pub fn start(&mut self, me: ValidatorIndex) {
         let index = usize::from(me);
-        let ((engine, engine_inbox), (log, log_inbox)) = (mpsc::channel(4096), mpsc::channel(4096));
-        self.world().runs[index] = Run { inboxes: Some([engine, log]), ..Run::default() };
-        let (roster, world) = (self.roster.clone(), self.world.clone());
+        let ((engine, engine_inbox), (consensus, consensus_inbox)) =
+            (mpsc::channel(4096), mpsc::channel(4096));
+        self.world().runs[index] = Run { inboxes: Some([engine, consensus]), ..Run::default() };
+        let (validator_set, world) = (self.validator_set.clone(), self.world.clone());
         let config = Config {
             policy: Default::default(),
             links: Arc::new(Wire {
                 context: self.context.child("links"),
                 me,
-                roster: roster.clone(),
+                validator_set: validator_set.clone(),
                 world: world.clone(),
                 flights: self.flights.clone(),
             }),
-            roster: roster.clone(),
+            validator_set: validator_set.clone(),
             keys: self.keys[index].clone(),
             me,
             workers: Arc::new(Inline),
             engine_inbox,
-            log_inbox,
+            consensus_inbox,
         };
         self.started += 1;
         let context = self.context.child("validator").with_attribute("run", self.started);
         let context = WithDisk::new(context, self.disks[index].clone());
         self.clocks.insert(me, context.child("clock"));
         let task = context.with_skew_ms(self.skews_ms[index]).spawn(move |context| async move {
-            let (log, mut updates) =
+            let (consensus, mut updates) =
                 match lattice_consensus::start(context.child("log"), config).await {
                     Ok(started) => started,
                     Err(error) => return world.lock().runs[index].failed = Some(error.to_string()),
                 };
-            world.lock().runs[index].log = Some(log);
+            world.lock().runs[index].consensus = Some(consensus);
             while let Some(update) = updates.recv().await {
-                world.lock().update(&roster, me, update, now_ms(context.inner()));
+                world.lock().update(&validator_set, me, update, now_ms(context.inner()));
             }
         });
         assert!(self.tasks.insert(me, task).is_none(), "validator {me} is running");
@@ -301,8 +313,8 @@ impl Net {
         now_ms(&self.context)
     }
 
-    pub fn log(&self, validator: ValidatorIndex) -> Log {
-        self.world().runs[usize::from(validator)].log.clone().expect("it has started")
+    pub fn consensus(&self, validator: ValidatorIndex) -> Consensus {
+        self.world().runs[usize::from(validator)].consensus.clone().expect("it has started")
     }
 
     pub fn state(&self, validator: ValidatorIndex) -> Option<Arc<State>> {
@@ -332,7 +344,7 @@ impl Net {
         world.signed.range(all).next_back().map_or(0, |((_, view, _), _)| *view)
     }
 
-    /// The sum of one of the log's counters over all running validators.
+    /// The sum of one of the relay chain's counters over all running validators.
     pub fn counted(&self, name: &str) -> u64 {
         let (metrics, prefix) = (self.context.encode(), format!("validator_log_{name}_total"));
         let lines = metrics.lines().filter(|line| line.starts_with(&prefix));
@@ -343,11 +355,11 @@ impl Net {
     pub fn nonce(&self, validator: ValidatorIndex, number: u64) -> (Digest, Entry) {
         let body = Nonce { validator, number: self.now_ms(), nonce: Digest::of("test", &number) };
         let identity = self.keys[usize::from(validator)].seed.identity();
-        (body.nonce, Entry::Nonce(Signed::new(&self.roster, &identity, body)))
+        (body.nonce, Entry::Nonce(Signed::new(&self.validator_set, &identity, body)))
     }
 
     /// Registers a chain whose rules are padded to `bytes`, which makes for large relay blocks and
-    /// a large state. The limit is for each order.
+    /// a large state. The limit is for each chain update.
     pub async fn register_a_large_chain(
         &self,
         validator: ValidatorIndex,
@@ -358,19 +370,31 @@ impl Net {
         let module = lattice_executor::toy::padded(name.len() as _, bytes).into();
         let (chain, rules) = (name.parse::<ChainName>().unwrap(), Rules { module, limits });
         let mut registration = Registration::new(chain.clone(), key.public(), rules.clone());
-        let mut orders = Vec::new();
+        let mut chain_updates = Vec::new();
         if bytes > PART_BYTES {
             registration.rules.module.clear();
-            let upload = |(sequence, part)| Order::Upload { chain: chain.clone(), sequence, part };
-            orders.extend((0..).zip(Part::split(&rules)).map(upload));
+            let upload =
+                |(sequence, part)| ChainUpdate::Upload { chain: chain.clone(), sequence, part };
+            chain_updates.extend((0..).zip(Part::split(&rules)).map(upload));
             let (chain, sequence, module) =
-                (chain.clone(), orders.len() as u64, rules.module_hash());
-            orders.push(Order::UpgradeToStored { chain, sequence, module, limits, from_number: 1 });
+                (chain.clone(), chain_updates.len() as u64, rules.module_hash());
+            chain_updates.push(ChainUpdate::UpgradeToStored {
+                chain,
+                sequence,
+                module,
+                limits,
+                from_number: 1,
+            });
         }
-        for (done, order) in (0..).zip([Order::Register(registration)].into_iter().chain(orders)) {
-            let order = SignedOrder::new(&self.roster, &key, order);
-            self.state(validator).unwrap().check_order(&self.roster, &order).unwrap();
-            self.log(validator).submit(Entry::Order(Box::new(order)));
+        for (done, chain_update) in
+            (0..).zip([ChainUpdate::Register(registration)].into_iter().chain(chain_updates))
+        {
+            let chain_update = SignedChainUpdate::new(&self.validator_set, &key, chain_update);
+            self.state(validator)
+                .unwrap()
+                .check_chain_update(&self.validator_set, &chain_update)
+                .unwrap();
+            self.consensus(validator).submit(Entry::ChainUpdate(Box::new(chain_update)));
             let sequence = |net: &Self| Some(net.state(validator)?.chain(&chain)?.sequence);
             self.until("the order is final", limit_ms, |net| sequence(net) == Some(done)).await;
         }
@@ -379,7 +403,7 @@ impl Net {
     /// Has `validator` submit an entry, and returns how long it took to be final there.
     pub async fn time_an_entry(&self, validator: ValidatorIndex, limit_ms: u64) -> u64 {
         let (began_ms, (nonce, entry)) = (self.now_ms(), self.nonce(validator, self.now_ms()));
-        self.log(validator).submit(entry);
+        self.consensus(validator).submit(entry);
         let is_final = |net: &Self| net.state(validator).unwrap().nonce(validator) == Some(nonce);
         self.until("the entry is final", limit_ms, is_final).await;
         self.now_ms() - began_ms
@@ -393,7 +417,7 @@ impl Net {
     pub async fn until(&self, what: &str, limit_ms: u64, holds: impl Fn(&Self) -> bool) {
         let deadline_ms = self.now_ms() + limit_ms;
         while !holds(self) {
-            let all = self.roster.committee().indices();
+            let all = self.validator_set.thresholds().indices();
             let seen = all.map(|v| (v, self.height(v), self.mode(v), self.last_signed(v)));
             assert!(self.now_ms() < deadline_ms, "not in time: {what}: {:?}", Vec::from_iter(seen));
             self.sleep(LATENCY_MS).await;
@@ -413,6 +437,6 @@ impl Drop for Net {
     /// Each log's links point back at the world.
     fn drop(&mut self) {
         let mut world = self.world();
-        world.runs.iter_mut().for_each(|run| run.log = None);
+        world.runs.iter_mut().for_each(|run| run.consensus = None);
     }
 }

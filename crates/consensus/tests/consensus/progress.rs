@@ -1,13 +1,13 @@
-//! The log moves on, whoever is dead, frozen or hostile.
+//! The relay chain moves on, whoever is dead, frozen or hostile.
 
 use crate::net::{Net, run};
-use lattice_consensus::wire::{About, EngineMessage, Kind, LogMessage};
+use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
 use lattice_protocol::{Entry, RelayBlock, decode, encode};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
-/// `Params::paced(100)` waits this long for a leader.
+/// `Params::with_block_time(100)` waits this long for a leader.
 const LEADER_MS: u64 = 1200;
 
 /// The longest that any of `count` entries, submitted one after another, took to be final.
@@ -30,8 +30,8 @@ fn an_idle_log_beats_slowly_and_an_entry_makes_the_next_block() {
             let before = net.height(1);
             assert!(worst_entry_ms(net, 1, 15, 1000).await < 160);
             assert!(net.height(1) <= before + 16);
-            let (block, seal) = net.log(2).block(before + 2).await.unwrap();
-            assert_eq!(seal.verify(&net.roster), Ok(&block.header));
+            let (block, finality_certificate) = net.consensus(2).block(before + 2).await.unwrap();
+            assert_eq!(finality_certificate.verify(&net.validator_set), Ok(&block.header));
             assert!(matches!(block.entries[..], [Entry::Nonce(_)]));
             assert_eq!((net.counted("skipped"), net.counted("pulls")), (0, 0));
         });
@@ -63,8 +63,10 @@ fn dead_and_frozen_leaders_are_passed_over_without_a_time_out() {
         worst_entry_ms(net, 0, 8, 4 * LEADER_MS).await;
         assert!(worst_entry_ms(net, 0, 26, LEADER_MS).await < 250);
         assert!(net.counted("skipped") > 0);
-        assert!([3, 9, 5, 12].iter().all(|&gone| !net.log(0).seems_live(gone)));
-        assert!(net.log(0).leaders(5).iter().all(|&leader| net.log(0).seems_live(leader)));
+        assert!([3, 9, 5, 12].iter().all(|&gone| !net.consensus(0).seems_live(gone)));
+        assert!(
+            net.consensus(0).leaders(5).iter().all(|&leader| net.consensus(0).seems_live(leader))
+        );
         net.world().frozen.clear();
         net.advance(2, 3000).await;
     });
@@ -75,7 +77,7 @@ fn coming_leaders_that_freeze_together_cost_one_time_out_in_all() {
     run(16, 25, async |net| {
         net.advance(1, 3000).await;
         worst_entry_ms(net, 0, 8, 1000).await;
-        let coming = net.log(0).leaders(4);
+        let coming = net.consensus(0).leaders(4);
         net.world().frozen.extend(&coming);
         let submitter = (0..16).find(|validator| !coming.contains(validator)).unwrap();
         assert!(worst_entry_ms(net, submitter, 3, 6 * LEADER_MS).await < LEADER_MS + 300);
@@ -112,12 +114,12 @@ fn hostile_collectors_that_censor_and_show_certificates_to_few_only_slow_it() {
 fn a_leader_that_spoils_or_hides_its_block_loses_only_its_own_view() {
     run(4, 5, async |net| {
         net.advance(1, 3000).await;
-        net.meddle(|from, to, lane, message| match LogMessage::decode(&message) {
-            Some(LogMessage::Block { block, forward }) if lane == Lane::Log && from == 3 => {
+        net.meddle(|from, to, lane, message| match ConsensusMessage::decode(&message) {
+            Some(ConsensusMessage::Block { block, forward }) if lane == Lane::Log && from == 3 => {
                 let mut block: RelayBlock = decode(&block).unwrap();
                 block.entries.clear();
                 block.header.time_ms += u64::from(to);
-                Some(LogMessage::Block { block: encode(&block).into(), forward }.encode())
+                Some(ConsensusMessage::Block { block: encode(&block).into(), forward }.encode())
             }
             _ => Some(message),
         });
@@ -130,8 +132,8 @@ fn a_block_that_reaches_only_one_peer_is_pulled_in_time() {
     run(7, 6, async |net| {
         net.advance(1, 3000).await;
         let rotation = net.rotation.clone();
-        net.meddle(move |from, to, lane, message| match LogMessage::decode(&message) {
-            Some(LogMessage::Block { block, .. }) if lane == Lane::Log => {
+        net.meddle(move |from, to, lane, message| match ConsensusMessage::decode(&message) {
+            Some(ConsensusMessage::Block { block, .. }) if lane == Lane::Log => {
                 let leader = rotation.leader(decode::<RelayBlock>(&block).unwrap().header.view);
                 (from != leader || to == (leader + 1) % 7).then_some(message)
             }
@@ -145,13 +147,14 @@ fn a_block_that_reaches_only_one_peer_is_pulled_in_time() {
 #[test]
 fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
     for droppers in [0, 5] {
-        // Orders make a block of 64 KiB at most, which a leader of fewer sends to all by itself.
+        // Chain updates make a block of 64 KiB at most, which a leader of fewer sends to all by
+        // itself.
         run(37, 23, async |net| {
             net.advance(2, 3000).await;
             let copies = Arc::new(Mutex::new([0; 37]));
             let (sent, rotation) = (copies.clone(), net.rotation.clone());
-            net.meddle(move |from, _, lane, message| match LogMessage::decode(&message) {
-                Some(LogMessage::Block { block, .. })
+            net.meddle(move |from, _, lane, message| match ConsensusMessage::decode(&message) {
+                Some(ConsensusMessage::Block { block, .. })
                     if lane == Lane::Log && block.len() > 9999 =>
                 {
                     let view = decode::<RelayBlock>(&block).unwrap().header.view;
@@ -220,7 +223,7 @@ fn a_network_far_slower_than_the_time_outs_still_moves_and_then_recovers_its_spe
             net.world().delay_ms = 0;
             worst_entry_ms(net, 0, 25, 30 * LEADER_MS).await;
             // A leader that freezes costs one ordinary time-out again.
-            let next = net.log(0).leaders(3).into_iter().find(|&leader| leader != 0).unwrap();
+            let next = net.consensus(0).leaders(3).into_iter().find(|&leader| leader != 0).unwrap();
             net.world().frozen.insert(next);
             assert!(worst_entry_ms(net, 0, 3, 3 * LEADER_MS).await < LEADER_MS + 300);
         });

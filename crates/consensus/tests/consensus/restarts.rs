@@ -15,7 +15,7 @@ fn was_fenced(net: &Net, validator: u16) -> bool {
     net.modes(validator).contains(&Mode::Fenced)
 }
 
-/// Keeps the log busy for `count` blocks.
+/// Keeps the relay chain busy for `count` blocks.
 async fn work(net: &Net, count: usize) {
     for _ in 0..count {
         net.time_an_entry(0, 5000).await;
@@ -47,7 +47,7 @@ fn a_network_that_loses_power_everywhere_comes_back() {
             net.advance(1, 3000).await;
             for cut in 0..40 / u64::from(size) {
                 net.sleep(100).await;
-                net.log(0).submit(net.nonce(0, cut).1);
+                net.consensus(0).submit(net.nonce(0, cut).1);
                 // At every stage of the block that this causes.
                 net.sleep(8 + cut * u64::from(size)).await;
                 (0..size).for_each(|validator| net.crash(validator));
@@ -246,10 +246,10 @@ fn replayed_nonces_do_not_keep_a_validator_fenced() {
         }
         let mut old = Vec::new();
         for height in 1..=net.height(0) {
-            old.extend(net.log(0).block(height).await.unwrap().0.entries);
+            old.extend(net.consensus(0).block(height).await.unwrap().0.entries);
         }
         assert_eq!(old.len(), 2);
-        let replay = lattice_consensus::wire::LogMessage::Entries(old).encode();
+        let replay = lattice_consensus::wire::ConsensusMessage::Entries(old).encode();
         net.crash(6);
         net.disks[6].wipe();
         net.start(6);

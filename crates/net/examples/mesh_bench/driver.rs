@@ -1,6 +1,6 @@
 //! Starts the benchmark's processes, and reads their costs from the operating system.
 
-use super::node::{self, Join, Load, Order, Tally};
+use super::node::{self, Instruction, Join, Load, Tally};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use std::{
@@ -72,7 +72,7 @@ impl Drop for Process {
 }
 
 /// Gives everybody the order, and adds up the answers.
-fn ask(processes: &mut [Process], order: &Order) -> Result<Tally> {
+fn ask(processes: &mut [Process], order: &Instruction) -> Result<Tally> {
     let (order, mut sum) = (serde_json::to_string(order)? + "\n", Tally::default());
     for process in &mut *processes {
         process.child.stdin.as_ref().context("no stdin")?.write_all(order.as_bytes())?;
@@ -98,10 +98,10 @@ fn resident_mb(processes: &[Process]) -> Result<f64> {
 
 fn measure(processes: &mut [Process], name: &str, load: Load, seconds: u64) -> Result<()> {
     let before = cpu_seconds(processes)?;
-    let sent = ask(processes, &Order::Send(load, seconds))?.sent;
+    let sent = ask(processes, &Instruction::Send(load, seconds))?.sent;
     sleep(Duration::from_millis(700));
     let cpu = cpu_seconds(processes)? - before;
-    let Tally { received, mut vote_delays_us, .. } = ask(processes, &Order::Report)?;
+    let Tally { received, mut vote_delays_us, .. } = ask(processes, &Instruction::Report)?;
     vote_delays_us.sort();
     let vote_ms = |percent: usize| {
         vote_delays_us
@@ -157,7 +157,7 @@ pub fn main(join: Join) -> Result<()> {
     let (dir, start) = (tempfile::tempdir_in("/dev/shm")?, Instant::now());
     let started = (0..args.nodes).map(|index| Process::start(&args, index, dir.path()));
     let mut processes = started.collect::<Result<Vec<_>>>()?;
-    ask(&mut processes, &Order::Connect)?;
+    ask(&mut processes, &Instruction::Connect)?;
     let (cpu, mb) = (cpu_seconds(&processes)?, resident_mb(&processes)?);
     println!("connected in {:.1?}, {cpu:.0} CPU s, {mb:.0} MB", start.elapsed());
     for (name, load) in loads(args.nodes) {
@@ -169,7 +169,7 @@ pub fn main(join: Join) -> Result<()> {
     measure(&mut processes[..live], "frozen", FROZEN_LOAD, 4 * args.seconds)?;
     signal(&processes[live..], "-CONT")?;
     let start = Instant::now();
-    ask(&mut processes, &Order::Connect)?;
+    ask(&mut processes, &Instruction::Connect)?;
     println!("a frozen quarter rejoined in {:.1?}", start.elapsed());
 
     // Long enough for the others to have backed off.
@@ -183,7 +183,7 @@ pub fn main(join: Join) -> Result<()> {
     for index in processes.len()..args.nodes {
         processes.push(Process::start(&args, index, dir.path())?);
     }
-    ask(&mut processes, &Order::Connect)?;
+    ask(&mut processes, &Instruction::Connect)?;
     println!("they rejoined in {:.1?}", start.elapsed());
     Ok(())
 }

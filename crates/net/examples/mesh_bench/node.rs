@@ -30,7 +30,7 @@ pub struct Load {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Order {
+pub enum Instruction {
     Connect,
     /// Sends the load for this many seconds, with a timed vote every so often.
     Send(Load, u64),
@@ -73,13 +73,15 @@ async fn obey(Network { links, inboxes }: Network, me: usize, nodes: usize) -> a
     while let Some(order) = orders.next_line().await? {
         let mut answer = Tally::default();
         match serde_json::from_str(&order)? {
-            Order::Connect => {
+            Instruction::Connect => {
                 while !others.iter().all(|peer| links.connected(*peer)) {
                     sleep(Duration::from_millis(50)).await;
                 }
             }
-            Order::Send(load, seconds) => answer.sent = send(&*links, &others, load, seconds).await,
-            Order::Report => answer = std::mem::take(&mut tally.lock()),
+            Instruction::Send(load, seconds) => {
+                answer.sent = send(&*links, &others, load, seconds).await
+            }
+            Instruction::Report => answer = std::mem::take(&mut tally.lock()),
         }
         println!("{}", serde_json::to_string(&answer)?);
     }

@@ -208,7 +208,7 @@ impl<'a> Connection<'a> {
         }
         OUTGOING.with_borrow_mut(|record| {
             for _ in 0..TURN_BYTES / RECORD_BYTES {
-                if !self.seal_next(record) {
+                if !self.finalize_next(record) {
                     return Ok(());
                 }
                 let written = self.write_some(cx, record)?;
@@ -223,7 +223,7 @@ impl<'a> Connection<'a> {
     }
 
     /// Puts all that is due, or as much as fits, into one record. False if nothing is.
-    fn seal_next(&mut self, record: &mut Vec<u8>) -> bool {
+    fn finalize_next(&mut self, record: &mut Vec<u8>) -> bool {
         record.clear();
         record.resize(LENGTH_BYTES, 0);
         for (lane, intake) in Lane::ALL.into_iter().zip(&mut self.intakes) {

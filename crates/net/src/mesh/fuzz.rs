@@ -36,7 +36,7 @@ const LIAR: ValidatorIndex = 0;
 const HONEST: ValidatorIndex = 1;
 const VICTIM: ValidatorIndex = 2;
 /// Only there so that a broken mesh fails the test instead of hanging it.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const EDGES: [usize; 9] =
     [0, 1, MIN_PIECE_BYTES, RECORD_BYTES, 1 << 17, MAX_MESSAGE_BYTES, 1 << 24, 1 << 31, !0];
 
@@ -191,7 +191,7 @@ async fn connect(address: SocketAddr) -> TcpStream {
 async fn finish(mut stream: TcpStream) {
     _ = stream.shutdown().await;
     let mut sink = tokio::io::sink();
-    _ = timeout(PATIENCE, tokio::io::copy(&mut stream, &mut sink)).await.expect("a hang-up");
+    _ = timeout(TIMEOUT, tokio::io::copy(&mut stream, &mut sink)).await.expect("a hang-up");
 }
 
 impl Scene {
@@ -251,7 +251,7 @@ impl Scene {
         for (lane, inbox) in Lane::ALL.into_iter().zip(&mut self.victim.inboxes) {
             self.honest.links.send(To::One(VICTIM), lane, message.clone());
             loop {
-                match timeout(PATIENCE, inbox.recv()).await.expect("a message").unwrap() {
+                match timeout(TIMEOUT, inbox.recv()).await.expect("a message").unwrap() {
                     (LIAR, _) => lies += 1,
                     other => break assert_eq!(other, (HONEST, message.clone())),
                 }

@@ -3,7 +3,7 @@
 //! The key exchange takes a round trip and two signatures, and until it ends a member looks like
 //! any stranger. So each pair of members also shares a key, by Diffie-Hellman between their
 //! identity keys, and the greeting carries a MAC under it. That only decides who gets a place at
-//! the door. Who is at the other end of a session is still proven by the key exchange alone.
+//! the listener. Who is at the other end of a session is still proven by the key exchange alone.
 
 use super::Shared;
 use commonware_codec::Encode;

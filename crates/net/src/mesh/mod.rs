@@ -9,7 +9,6 @@
 
 mod cipher;
 mod connection;
-mod door;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -17,6 +16,7 @@ mod greeting;
 mod handshake;
 mod intake;
 mod line;
+mod listener;
 mod outbox;
 mod peer;
 
@@ -29,7 +29,7 @@ use commonware_runtime::{
     Metrics,
     telemetry::metrics::{Counter, Gauge, MetricsExt},
 };
-use lattice_protocol::{PublicKey, Roster, SigningKey, ValidatorIndex};
+use lattice_protocol::{PublicKey, SigningKey, ValidatorIndex, ValidatorSet};
 use line::Line;
 use peer::Peer;
 use std::{io, net::SocketAddr, sync::Arc, time::Instant};
@@ -53,10 +53,10 @@ pub struct Config {
 
 impl Config {
     /// The mesh of a genesis.
-    pub fn new(roster: &Roster, identity: SigningKey) -> Self {
-        let members = roster.genesis().validators.iter();
+    pub fn new(validator_set: &ValidatorSet, identity: SigningKey) -> Self {
+        let members = validator_set.genesis().validators.iter();
         let members = members.map(|member| (member.identity, member.address.clone())).collect();
-        Self { namespace: [&roster.namespace()[..], b"/mesh"].concat(), identity, members }
+        Self { namespace: [&validator_set.namespace()[..], b"/mesh"].concat(), identity, members }
     }
 }
 
@@ -101,7 +101,7 @@ pub fn start_over(
     let me = members.iter().position(|(key, _)| *key == identity.public());
     let me = me.ok_or(Error::NotAMember)? as ValidatorIndex;
     // The HTTP server takes up to a quarter of whatever is allowed.
-    allow_files((members.len() + door::files(members.len()) + SPARE_FILES) as u64 * 4 / 3)?;
+    allow_files((members.len() + listener::files(members.len()) + SPARE_FILES) as u64 * 4 / 3)?;
 
     let [a, b, c, d] = Lane::ALL.map(|_| Line::new());
     let shared = Arc::new(Shared {
@@ -114,7 +114,7 @@ pub fn start_over(
         metrics: MeshMetrics::new(&metrics.child("mesh")),
     });
     let mut tasks = JoinSet::new();
-    tasks.spawn(door::serve(shared.clone(), listener));
+    tasks.spawn(listener::serve(shared.clone(), listener));
     for index in shared.others() {
         tasks.spawn(peer::keep_connected(shared.clone(), index));
     }

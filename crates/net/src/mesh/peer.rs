@@ -32,7 +32,7 @@ use tokio::{
 
 /// Covers the first SYN and one repeat. After that the kernel would back off, and we do not.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Knocks can be replayed, so they cause at most one call or probe in this time.
+/// Reconnect requests can be replayed, so they cause at most one call or probe in this time.
 pub const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 /// The most between calls that get no answer, as nobody will say when a partition has healed. The
 /// least between calls that are refused, as the peer will call us when it starts.
@@ -85,7 +85,7 @@ impl Peer {
         self.waker.wake();
     }
 
-    pub fn knocked(&self) {
+    pub fn reconnected(&self) {
         self.called.notify_one();
     }
 
@@ -158,19 +158,19 @@ async fn keep_dialing(shared: &Shared, index: ValidatorIndex) {
     }
 }
 
-/// A knock on a connection that looks alive means that the peer may have lost it without a word.
-/// If so, its machine answers a probe with a reset.
+/// A reconnect request on a connection that looks alive means that the peer may have lost it
+/// without a word. If so, its machine answers a probe with a reset.
 async fn run_until_broken(mut connection: Connection<'_>, peer: &Peer) {
     let mut next_probe = Instant::now();
     loop {
-        let knock = async {
+        let reconnect = async {
             peer.called.notified().await;
             sleep_until(next_probe).await;
         };
         tokio::select! {
             biased;
             () = poll_fn(|cx| connection.poll(cx)) => return,
-            () = knock => connection.probe(),
+            () = reconnect => connection.probe(),
         }
         next_probe = Instant::now() + SHORTEST_PAUSE;
     }
@@ -181,7 +181,7 @@ async fn keep_answering(shared: &Shared, index: ValidatorIndex) {
     loop {
         let mut session = tokio::select! {
             session = peer.next_arrival() => session,
-            never = Box::pin(keep_knocking(shared, index)) => match never {},
+            never = Box::pin(keep_reconnecting(shared, index)) => match never {},
         };
         // A newer session means that the peer has lost the older one.
         loop {
@@ -195,18 +195,19 @@ async fn keep_answering(shared: &Shared, index: ValidatorIndex) {
     }
 }
 
-async fn keep_knocking(shared: &Shared, index: ValidatorIndex) -> Infallible {
+async fn keep_reconnecting(shared: &Shared, index: ValidatorIndex) -> Infallible {
     let (peer, mut backoff) = (&shared.peers[usize::from(index)], Backoff(Duration::ZERO));
     loop {
         let began = Instant::now();
-        let knock = async {
+        let reconnect = async {
             let mut stream = peer.connect().await?;
             stream.write_all(&greeting::write(shared, index)?).await?;
-            // The peer hangs up once it has heard. Until then another knock would be no use.
+            // The peer hangs up once it has heard. Until then another reconnect request would be no
+            // use.
             _ = timeout(handshake::TIMEOUT, stream.read_u8()).await?;
             io::Result::Ok(())
         };
-        match knock.await {
+        match reconnect.await {
             Ok(()) => sleep(backoff.after(None).max(MIDDLE_PAUSE)).await,
             Err(cause) => sleep_until(began + backoff.after(Some(&cause))).await,
         }

@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Room for a choice of the largest committee's logs.
+/// Room for a choice of the largest validator set's logs.
 const MAX_FILE_BYTES: u64 = 160 << 20;
 
 /// Reads a stranger's file, which may really be a pipe, a link or endless.

@@ -88,8 +88,8 @@ impl<'a> Founder<'a> {
         if !self.acks.is_empty() {
             bodies.push(Body::Acks(mem::take(&mut self.acks)));
         }
-        let committee = self.plan.committee();
-        let enough = if impatient { committee.quorum() } else { committee.size() };
+        let thresholds = self.plan.thresholds();
+        let enough = if impatient { thresholds.quorum() } else { thresholds.size() };
         if let Some(dealer) = self.dealer.take_if(|_| self.acked_by.len() >= enough) {
             bodies.push(Body::Log(dealer.finalize::<N3f1>().encode().into()));
         }
@@ -112,7 +112,7 @@ impl<'a> Founder<'a> {
     }
 
     pub(super) fn progress(&self) -> String {
-        format!("{} of {} hold our shares", self.acked_by.len(), self.plan.committee().size())
+        format!("{} of {} hold our shares", self.acked_by.len(), self.plan.thresholds().size())
     }
 
     /// A false share gets no ack, so its dealer must publish the true one or be left out.

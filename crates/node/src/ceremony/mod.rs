@@ -59,7 +59,7 @@ pub enum Error {
 
 /// How long a founder waits.
 #[derive(Clone, Copy, Debug)]
-pub struct Patience {
+pub struct Timeouts {
     /// For everybody. After this a quorum will do, and the others' shares are made public.
     pub for_all: Duration,
     /// For a quorum. After this it gives up, and may attend again later.
@@ -72,7 +72,7 @@ pub fn attend(
     plan: &Plan,
     seed: &Seed,
     (shared, notebook): (&Path, &Path),
-    patience: Patience,
+    timeout: Timeouts,
 ) -> Result<(Outcome, ValidatorKeys), Error> {
     let (mut shared, mut notebook) = (Folder::open(shared, plan)?, Folder::open(notebook, plan)?);
     let mut founder = Founder::new(plan, seed)?;
@@ -93,7 +93,7 @@ pub fn attend(
         if let Some(choice) = tally.choose() {
             shared.offer(&choice)?;
         }
-        for letter in founder.speak(began.elapsed() >= patience.for_all, tally.first()) {
+        for letter in founder.speak(began.elapsed() >= timeout.for_all, tally.first()) {
             notebook.post(&letter)?;
             shared.post(&letter)?;
         }
@@ -102,7 +102,7 @@ pub fn attend(
             return Ok((outcome, keys));
         }
         let progress = format!("{}, {}", founder.progress(), tally.progress());
-        if began.elapsed() >= patience.for_quorum {
+        if began.elapsed() >= timeout.for_quorum {
             return Err(Error::Unfinished(progress));
         }
         if progress != reported {

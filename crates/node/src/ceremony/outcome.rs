@@ -33,7 +33,7 @@ impl Outcome {
     /// `None` unless `choice` holds a quorum of sound logs.
     pub(super) fn of(plan: &Plan, choice: &[u8]) -> Option<Self> {
         let chosen: Vec<Vec<u8>> = decode(choice).ok()?;
-        if chosen.len() != plan.committee().quorum() {
+        if chosen.len() != plan.thresholds().quorum() {
             return None;
         }
         let mut logs = Logs::new(plan.round());
@@ -65,7 +65,7 @@ fn key(point: &G2) -> BlsKey {
 }
 
 fn among(plan: &Plan, keys: &Set<PublicKey>) -> Vec<ValidatorIndex> {
-    plan.committee().indices().filter(|&index| keys.position(&plan.key(index)).is_some()).collect()
+    plan.thresholds().indices().filter(|&index| keys.position(&plan.key(index)).is_some()).collect()
 }
 
 fn signed_log(plan: &Plan, bytes: &[u8]) -> Option<(PublicKey, DealerLog<MinSig, PublicKey>)> {
@@ -95,7 +95,7 @@ impl<'a> Tally<'a> {
             plan,
             logs: Logs::new(plan.round()),
             signed_logs: BTreeMap::new(),
-            too_few: plan.committee().quorum() - 1,
+            too_few: plan.thresholds().quorum() - 1,
             outcomes: Vec::new(),
             endorsers: BTreeMap::new(),
         }
@@ -143,14 +143,14 @@ impl<'a> Tally<'a> {
 
     /// Takes out the outcome that a quorum has endorsed. There can be only one.
     pub fn founded(&mut self) -> Option<Outcome> {
-        let quorum = self.plan.committee().quorum();
+        let quorum = self.plan.thresholds().quorum();
         let won = self.outcomes.iter().position(|(hash, _)| self.endorsements(hash) >= quorum)?;
         Some(self.outcomes.remove(won).1)
     }
 
     pub(super) fn progress(&self) -> String {
         let endorsements = self.first().map_or(0, |genesis| self.endorsements(&genesis));
-        let (logs, quorum) = (self.signed_logs.len(), self.plan.committee().quorum());
+        let (logs, quorum) = (self.signed_logs.len(), self.plan.thresholds().quorum());
         format!("{logs} logs and {endorsements} endorsements are in, {quorum} of each are needed")
     }
 

@@ -11,7 +11,7 @@ use commonware_cryptography::{
 };
 use commonware_utils::{N3f1, ordered::Set};
 use lattice_protocol::{
-    Committee, Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, ValidatorIndex, format,
+    Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, Thresholds, ValidatorIndex, format,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, num::NonZeroU32, path::Path};
@@ -90,8 +90,8 @@ impl Plan {
         self.terms.registrar
     }
 
-    pub fn committee(&self) -> Committee {
-        Committee::new(self.keys.len())
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds::new(self.keys.len())
     }
 
     pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
@@ -99,7 +99,7 @@ impl Plan {
         found.ok().map(|index| index as ValidatorIndex)
     }
 
-    /// The key generation's round. Its threshold is the committee's quorum.
+    /// The key generation's round. Its threshold is the validator set's quorum.
     pub fn round(&self) -> Info<MinSig, ed25519::PublicKey> {
         let all = Set::from_iter_dedup(self.keys.iter().cloned());
         let (mode, name) = (Mode::NonZeroCounter, &self.fingerprint.0);

@@ -31,7 +31,7 @@ struct Rogue<'a> {
 
 impl<'a> Rogue<'a> {
     fn new(plan: &'a Plan, seeds: &'a [Seed]) -> Self {
-        let chosen = (0..plan.committee().quorum()).map(|_| Scalar::random(rand::rng())).collect();
+        let chosen = (0..plan.thresholds().quorum()).map(|_| Scalar::random(rand::rng())).collect();
         Self { plan, seeds, me: seeds.len() as ValidatorIndex - 1, chosen }
     }
 
@@ -47,7 +47,7 @@ impl<'a> Rogue<'a> {
     /// Commits to chosen(x) − Z(x) · `others`, where Z is 1 at zero and 0 at each honest founder.
     fn commitment(&self, others: G2) -> Vec<u8> {
         let mut z = vec![Scalar::from_u64(1)];
-        for place in 1..=self.plan.committee().two_thirds() as u64 {
+        for place in 1..=self.plan.thresholds().two_thirds() as u64 {
             let (before, step) = (z.clone(), Scalar::from_u64(place).inv());
             z.push(Scalar::zero());
             before.into_iter().enumerate().for_each(|(k, term)| z[k + 1] -= &(term * &step));
@@ -60,7 +60,7 @@ impl<'a> Rogue<'a> {
     fn dealing(&self, commitment: &[u8]) -> Letter {
         let (plan, seed) = (self.plan, &self.seeds[usize::from(self.me)]);
         let encrypt = |to| letter::encrypt(plan, seed, to, &self.share(to).encode());
-        let shares = plan.committee().indices().map(encrypt).collect();
+        let shares = plan.thresholds().indices().map(encrypt).collect();
         let secret = Private::new(self.chosen[0].clone());
         let possession = possession::prove(plan, self.me, commitment, &secret);
         self.say(Body::Dealing { commitment: commitment.into(), possession, shares })
@@ -68,7 +68,7 @@ impl<'a> Rogue<'a> {
 
     /// The library's transcript of this round, so that the liars can ack without checking.
     fn transcript(&self) -> Transcript {
-        let all = Set::from_iter_dedup(self.plan.committee().indices().map(|v| self.plan.key(v)));
+        let all = Set::from_iter_dedup(self.plan.thresholds().indices().map(|v| self.plan.key(v)));
         let mut round = Transcript::new(b"_COMMONWARE_CRYPTOGRAPHY_BLS12381_DKG", Version::V0);
         round.commit(&self.plan.fingerprint().0[..]).commit(0_u64.encode());
         round.commit(None::<u8>.encode()).commit(all.encode()).commit(all.encode());
@@ -85,10 +85,10 @@ impl<'a> Rogue<'a> {
         let mut blind = round.fork(b"ack");
         blind.commit(dealer.clone()).commit(commitment);
         let mut log = [commitment, &[0, self.seeds.len() as u8]].concat();
-        self.plan.committee().indices().for_each(|v| log.extend(self.plan.key(v).encode()));
+        self.plan.thresholds().indices().for_each(|v| log.extend(self.plan.key(v).encode()));
         log.push(self.seeds.len() as u8);
-        for founder in self.plan.committee().indices() {
-            let is_liar = usize::from(founder) >= self.plan.committee().two_thirds();
+        for founder in self.plan.thresholds().indices() {
+            let is_liar = usize::from(founder) >= self.plan.thresholds().two_thirds();
             log.extend(match acks.get(&founder) {
                 _ if is_liar => [&[0], &blind.sign(&key(founder)).encode()[..]].concat(),
                 Some(ack) => [&[0], &ack[..]].concat(),
@@ -120,7 +120,7 @@ fn attack(size: usize, cancels: bool, revealed: ValidatorIndex) -> (Option<Outco
     let cards = seeds.iter().map(|seed| Card::new(seed, "a:1".into(), "http://a".into()));
     let plan = Plan::new(Params::default(), seeds[0].identity().public(), cards.collect()).unwrap();
     let mut founders: Vec<_> = seeds.iter().map(|s| Founder::new(&plan, s).unwrap()).collect();
-    let (rogue, honest) = (Rogue::new(&plan, &seeds), plan.committee().two_thirds());
+    let (rogue, honest) = (Rogue::new(&plan, &seeds), plan.thresholds().two_thirds());
 
     let mut dealings = round(&mut founders, &[]);
     dealings.truncate(honest);

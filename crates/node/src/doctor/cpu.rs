@@ -4,7 +4,7 @@
 use super::{Finding, Grade, millis};
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_executor::{Executor, Limits, toy};
-use lattice_protocol::{Committee, MAX_BUNDLE_BYTES};
+use lattice_protocol::{MAX_BUNDLE_BYTES, Thresholds};
 use rand::Rng;
 use std::{
     thread,
@@ -12,14 +12,14 @@ use std::{
 };
 
 const MEASURED_FOR: Duration = Duration::from_millis(500);
-/// Of the minute. The rest is for fetching and for the log.
+/// Of the minute. The rest is for fetching and for the relay chain.
 const FLOOD_BUDGET_S: f64 = 30.0;
 /// Backing and approvals each keep as much of the checkers' time.
 const DISPUTES_SHARE: f64 = 1.0 / 3.0;
 
-pub fn examine(committee: Committee, checkers: usize, rules_ms: u32) -> Finding {
+pub fn examine(thresholds: Thresholds, checkers: usize, rules_ms: u32) -> Finding {
     let advice = "give it more or faster cores, and raise `checkers` to match";
-    let Some(check) = measure(committee, checkers) else {
+    let Some(check) = measure(thresholds, checkers) else {
         return Finding::new(
             "cpu",
             Grade::Fail,
@@ -28,7 +28,7 @@ pub fn examine(committee: Committee, checkers: usize, rules_ms: u32) -> Finding 
         );
     };
     let cost_ms = millis(check) + f64::from(rules_ms);
-    let faulty = committee.faulty();
+    let faulty = thresholds.faulty();
     let flood_s = faulty as f64 * cost_ms / 1000.0 / (checkers as f64 * DISPUTES_SHARE);
     let found = format!(
         "{checkers} checkers each take {:.0} ms on 5 MiB, plus {rules_ms} ms of rules; \
@@ -40,8 +40,8 @@ pub fn examine(committee: Committee, checkers: usize, rules_ms: u32) -> Finding 
 }
 
 /// The time to prove, rebuild and run the largest bundle, with every checker at it at once.
-fn measure(committee: Committee, checkers: usize) -> Option<Duration> {
-    let code = Code::new(committee.size(), committee.data_chunks());
+fn measure(thresholds: Thresholds, checkers: usize) -> Option<Duration> {
+    let code = Code::new(thresholds.size(), thresholds.data_chunks());
     let mut bundle = vec![0; MAX_BUNDLE_BYTES as usize];
     rand::rng().fill_bytes(&mut bundle);
     toy::set_cost(&mut bundle, 0);

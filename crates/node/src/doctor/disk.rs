@@ -1,8 +1,8 @@
-//! Every vote and every receipt waits for a sync (R3, R10), and chunks stay for a day.
+//! Every vote and every availability vote waits for a sync (R3, R10), and chunks stay for a day.
 
 use super::{Finding, Grade, median, millis};
 use lattice_client::wire::ChainInfo;
-use lattice_protocol::Roster;
+use lattice_protocol::ValidatorSet;
 use std::{
     fs,
     io::{self, Write},
@@ -23,7 +23,7 @@ fn place(data: &Path) -> &Path {
     data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."))
 }
 
-pub fn sync_time(data: &Path, roster: &Roster) -> Finding {
+pub fn sync_time(data: &Path, validator_set: &ValidatorSet) -> Finding {
     let advice = "keep `data` on a local SSD that nothing else keeps busy";
     let times = match time_syncs(place(data)) {
         Ok(times) => times,
@@ -34,12 +34,15 @@ pub fn sync_time(data: &Path, roster: &Roster) -> Finding {
     };
     let worst = millis(times.iter().copied().max().unwrap_or_default());
     let usual = millis(median(times).unwrap_or_default());
-    let (pace, patience) = (roster.params().pace_ms.into(), roster.params().patience_ms.into());
+    let (block_time, leader_timeout) = (
+        validator_set.params().block_time_ms.into(),
+        validator_set.params().leader_timeout_ms.into(),
+    );
     let block = usual * SYNCS_PER_BLOCK;
     let found = format!("a sync takes {usual:.1} ms, and at worst {worst:.1} ms");
     Finding::new(
         "disk",
-        Grade::of(block > pace || worst > patience, block > patience),
+        Grade::of(block > block_time || worst > leader_timeout, block > leader_timeout),
         found,
         advice,
     )
@@ -59,18 +62,19 @@ fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
 }
 
 /// `chains` is what the validator says is registered. Without it, the genesis's are counted.
-pub fn space(data: &Path, roster: &Roster, chains: Option<Vec<ChainInfo>>) -> Finding {
+pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<ChainInfo>>) -> Finding {
     let advice = "add room; a validator whose disk is full stops";
     let free = match rustix::fs::statvfs(place(data)) {
         Ok(disk) => disk.f_bavail.saturating_mul(disk.f_frsize),
         Err(error) => return Finding::new("space", Grade::Warn, error.to_string(), advice),
     };
-    let founding = roster.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));
+    let founding = validator_set.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));
     let loads: Vec<_> = match chains {
         Some(chains) => chains.iter().map(|chain| (chain.limits, chain.interval_ms)).collect(),
         None => founding.collect(),
     };
-    let (retention_ms, parts) = (roster.params().retention_ms, roster.committee().data_chunks());
+    let (retention_ms, parts) =
+        (validator_set.params().retention_ms, validator_set.thresholds().data_chunks());
     let kept = loads.iter().map(|(limits, interval_ms)| {
         let blocks = retention_ms as f64 / f64::from(*interval_ms).max(1.0);
         blocks * f64::from(limits.bundle_bytes) / parts as f64

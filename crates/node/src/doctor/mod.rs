@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -55,25 +55,25 @@ impl Grade {
 
 /// Measures for a few seconds. `rules_ms` is what the costliest chain's rules take on a block.
 pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
-    let roster = read_genesis(&config.genesis)?;
+    let validator_set = read_genesis(&config.genesis)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let http = Http(reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?);
+    let http = Http(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?);
     let own = own_url(config.api);
     let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains"));
     let mut findings = vec![keys(config)];
-    findings.extend(runtime.block_on(peers::examine(config, &roster, &http)));
-    findings.extend(runtime.block_on(votes::examine(&own, &roster, &http)));
+    findings.extend(runtime.block_on(peers::examine(config, &validator_set, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, &http)));
     // Last, so that the validator is not judged under the doctor's own load.
-    findings.push(disk::sync_time(&config.data, &roster));
-    findings.push(disk::space(&config.data, &roster, chains));
-    findings.push(cpu::examine(roster.committee(), config.checker_count(), rules_ms));
+    findings.push(disk::sync_time(&config.data, &validator_set));
+    findings.push(disk::space(&config.data, &validator_set, chains));
+    findings.push(cpu::examine(validator_set.thresholds(), config.checker_count(), rules_ms));
     Ok(findings)
 }
 
 fn keys(config: &Config) -> Finding {
     let (grade, found) = match Identity::load(config) {
-        Ok(Identity { me, roster, .. }) => {
-            (Grade::Ok, format!("validator {me} of genesis {}", roster.hash()))
+        Ok(Identity { me, validator_set, .. }) => {
+            (Grade::Ok, format!("validator {me} of genesis {}", validator_set.hash()))
         }
         Err(error) => {
             let locked = matches!(error.downcast_ref(), Some(crate::keyfile::Error::Locked(_)));

@@ -1,9 +1,9 @@
 //! Whether the other validators can be reached from here, and whether our clocks agree.
 
-use super::{Finding, Grade, Http, PATIENCE, median, millis};
+use super::{Finding, Grade, Http, TIMEOUT, median, millis};
 use crate::Config;
 use futures::{StreamExt, stream};
-use lattice_protocol::{Digest, Roster};
+use lattice_protocol::{Digest, ValidatorSet};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tokio::{net::TcpStream, time::timeout};
 
@@ -12,38 +12,40 @@ const CLOCKS_ASKED: usize = 31;
 /// Voters refuse a relay block that is more than a second ahead of them.
 const CLOCK_LIMIT_MS: u64 = 1000;
 
-pub async fn examine(config: &Config, roster: &Roster, http: &Http) -> [Finding; 2] {
-    [reach(config, roster).await, clock(roster, http).await]
+pub async fn examine(config: &Config, validator_set: &ValidatorSet, http: &Http) -> [Finding; 2] {
+    [reach(config, validator_set).await, clock(validator_set, http).await]
 }
 
-async fn reach(config: &Config, roster: &Roster) -> Finding {
-    let members = (0..).zip(&roster.genesis().validators);
+async fn reach(config: &Config, validator_set: &ValidatorSet) -> Finding {
+    let members = (0..).zip(&validator_set.genesis().validators);
     let addresses =
         members.map(|(index, member)| config.peers.get(&index).unwrap_or(&member.address));
     let calls = stream::iter(addresses).map(connect).buffer_unordered(AT_ONCE);
     let times: Vec<_> = calls.filter_map(async |time| time).collect().await;
     let (reached, size, quorum) =
-        (times.len(), roster.committee().size(), roster.committee().quorum());
+        (times.len(), validator_set.thresholds().size(), validator_set.thresholds().quorum());
     let usual = millis(median(times).unwrap_or_default());
     let found = format!(
         "{reached} of {size} validators take a connection, usually in {usual:.1} ms; a quorum is {quorum}"
     );
     let thin = reached < (quorum + size).div_ceil(2);
-    let grade =
-        Grade::of(thin || usual * 4.0 > roster.params().patience_ms.into(), reached < quorum);
+    let grade = Grade::of(
+        thin || usual * 4.0 > validator_set.params().leader_timeout_ms.into(),
+        reached < quorum,
+    );
     let advice = "check the firewall and the route; list validators that have moved under `peers`";
     Finding::new("peers", grade, found, advice)
 }
 
 async fn connect(address: &String) -> Option<Duration> {
     let began = Instant::now();
-    timeout(PATIENCE, TcpStream::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
+    timeout(TIMEOUT, TcpStream::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
 }
 
-async fn clock(roster: &Roster, http: &Http) -> Finding {
+async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
     let advice = "keep the clock with NTP, for instance with chrony";
-    let asked = roster.committee().draw(&Digest(rand::random()), CLOCKS_ASKED);
-    let urls = asked.iter().filter_map(|&index| Some(&roster.member(index)?.api));
+    let asked = validator_set.thresholds().draw(&Digest(rand::random()), CLOCKS_ASKED);
+    let urls = asked.iter().filter_map(|&index| Some(&validator_set.member(index)?.api));
     let offsets = futures::future::join_all(urls.map(|url| offset_ms(http, url))).await;
     let offsets: Vec<_> = offsets.into_iter().flatten().collect();
     let answers = offsets.len();

@@ -2,7 +2,7 @@
 
 use super::{Finding, Grade, Http, Metrics};
 use lattice_client::wire::{NodeStatus, ValidatorStatus};
-use lattice_protocol::Roster;
+use lattice_protocol::ValidatorSet;
 use std::time::Duration;
 
 const WATCHED_FOR: Duration = Duration::from_secs(2);
@@ -34,10 +34,10 @@ pub const SYMPTOMS: [(&str, &str, &str); 5] = [
     ("lattice_chunks_shelf_damaged_total", "chunks failed their checksums", "check the disk"),
 ];
 
-/// 1 while the log does not rely on this validator's claims.
+/// 1 while the relay chain does not rely on this validator's claims.
 pub const QUIET: &str = "lattice_quiet";
 
-pub async fn examine(url: &str, roster: &Roster, http: &Http) -> Vec<Finding> {
+pub async fn examine(url: &str, validator_set: &ValidatorSet, http: &Http) -> Vec<Finding> {
     let metrics = async || {
         Some(Metrics::parse(&String::from_utf8_lossy(&http.bytes(url, "/metrics").await?)))
     };
@@ -51,7 +51,7 @@ pub async fn examine(url: &str, roster: &Roster, http: &Http) -> Vec<Finding> {
         let found = format!("it misses all of them: no validator answers at {url}");
         return vec![Finding::new("votes", Grade::Fail, found, "start it, or read its log")];
     };
-    let mut findings = vec![voting(roster, &status, &own)];
+    let mut findings = vec![voting(validator_set, &status, &own)];
     for (name, meaning, advice) in SYMPTOMS {
         let (total, earlier) = (after.get(name).unwrap_or(0.0), before.get(name).unwrap_or(0.0));
         if total > 0.0 {
@@ -64,12 +64,13 @@ pub async fn examine(url: &str, roster: &Roster, http: &Http) -> Vec<Finding> {
     findings
 }
 
-fn voting(roster: &Roster, status: &NodeStatus, own: &ValidatorStatus) -> Finding {
+fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStatus) -> Finding {
     let (height, lag_s, peers) = (status.height, status.relay_age_s, own.peers);
-    let (params, needed) = (roster.params(), roster.committee().quorum() - 1);
-    let stalled = lag_s * 1000.0 > f64::from(STALLED_WAITS * (params.pace_ms + params.patience_ms));
+    let (params, needed) = (validator_set.params(), validator_set.thresholds().quorum() - 1);
+    let stalled = lag_s * 1000.0
+        > f64::from(STALLED_WAITS * (params.block_time_ms + params.leader_timeout_ms));
     let (grade, found, advice) = match own.mode.as_str() {
-        _ if status.genesis != Some(roster.hash()) => (
+        _ if status.genesis != Some(validator_set.hash()) => (
             Grade::Fail,
             "what answers at `api` belongs to another network".into(),
             "stop it, or give this validator another port",

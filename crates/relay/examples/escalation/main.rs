@@ -26,11 +26,25 @@ const WORLDS: [World; 7] = [
 ];
 
 const LOGS: [Log; 4] = [
-    Log { name: "250 ms", pace_ms: 250, commit_ms: 300.0, hop_ms: 55.0, spread: 0.3, censors: 0.0 },
-    Log { name: "1 s", pace_ms: 1000, commit_ms: 400.0, hop_ms: 80.0, spread: 0.4, censors: 0.0 },
+    Log {
+        name: "250 ms",
+        block_time_ms: 250,
+        commit_ms: 300.0,
+        hop_ms: 55.0,
+        spread: 0.3,
+        censors: 0.0,
+    },
+    Log {
+        name: "1 s",
+        block_time_ms: 1000,
+        commit_ms: 400.0,
+        hop_ms: 80.0,
+        spread: 0.4,
+        censors: 0.0,
+    },
     Log {
         name: "1 s, congested",
-        pace_ms: 1000,
+        block_time_ms: 1000,
         commit_ms: 900.0,
         hop_ms: 250.0,
         spread: 0.6,
@@ -38,7 +52,7 @@ const LOGS: [Log; 4] = [
     },
     Log {
         name: "250 ms, censors",
-        pace_ms: 250,
+        block_time_ms: 250,
         commit_ms: 300.0,
         hop_ms: 55.0,
         spread: 0.3,

@@ -23,7 +23,7 @@ pub struct Material {
 impl Material {
     pub fn new() -> Self {
         // One endless period, so that a candidate suits every run.
-        let params = Params { period_heights: u64::MAX, ..Params::paced(1000) };
+        let params = Params { period_heights: u64::MAX, ..Params::with_block_time(1000) };
         let net = Net::at_genesis(600, CHAINS, params);
         let books = net.everyone().flat_map(|v| (0..3).map(move |number| (v, number)));
         let books = books.map(|(v, number)| net.book(v, number)).collect();

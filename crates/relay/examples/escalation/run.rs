@@ -29,7 +29,7 @@ pub struct World {
 
 pub struct Log {
     pub name: &'static str,
-    pub pace_ms: u64,
+    pub block_time_ms: u64,
     /// From a proposal until a validator sees it final.
     pub commit_ms: f64,
     /// One message's way. Delays are log-normal, with these medians and `spread` as sigma.
@@ -83,13 +83,13 @@ struct Run<'a> {
 }
 
 pub fn run(material: &Material, world: &World, log: &Log, tuning: Tuning) -> String {
-    let roster = &material.net.roster;
-    // All the logs share one genesis, and so its pace.
-    let is_fast = log.pace_ms <= u64::from(tuning.fast_pace_ms);
+    let validator_set = &material.net.validator_set;
+    // All the logs share one genesis, and so its block time.
+    let is_fast = log.block_time_ms <= u64::from(tuning.fast_pace_ms);
     let fast_pace_ms = if is_fast { u32::MAX } else { 0 };
-    let reserved_per_ms = tuning.reserved_per_ms * log.pace_ms as usize / 1000;
+    let reserved_per_ms = tuning.reserved_per_ms * log.block_time_ms as usize / 1000;
     let tuning = Tuning { fast_pace_ms, reserved_per_ms, ..tuning };
-    let state = State::genesis_tuned(roster, tuning).expect("toy chains");
+    let state = State::genesis_tuned(validator_set, tuning).expect("toy chains");
     let mut run = Run {
         material,
         world,
@@ -98,10 +98,10 @@ pub fn run(material: &Material, world: &World, log: &Log, tuning: Tuning) -> Str
         now_ms: 0,
         agenda: BTreeMap::new(),
         scheduled: 0,
-        state: state.apply(roster, 0, &material.books).expect("good books").state,
-        pool: Pool::new(roster.clone()),
+        state: state.apply(validator_set, 0, &material.books).expect("good books").state,
+        pool: Pool::new(validator_set.clone()),
         blocks: Vec::new(),
-        checkers: vec![Checker::default(); roster.committee().size()],
+        checkers: vec![Checker::default(); validator_set.thresholds().size()],
         most_honest_noted: 0,
     };
     run.after(0, Happening::Propose);
@@ -204,7 +204,7 @@ impl Run<'_> {
     }
 
     fn propose(&mut self) {
-        let empty = Pool::new(self.material.net.roster.clone());
+        let empty = Pool::new(self.material.net.validator_set.clone());
         let pool = if self.rng.random_bool(self.log.censors) { &empty } else { &self.pool };
         let applied = pool.build(&self.state, self.now_ms).1;
         self.state = applied.state;
@@ -231,17 +231,20 @@ impl Run<'_> {
         let noted = honest.filter(|&v| self.state.is_quiet(v)).count();
         self.most_honest_noted = self.most_honest_noted.max(noted);
         if self.blocks.len() < self.world.chains * BLOCKS || self.state.pending().next().is_some() {
-            self.after(self.log.pace_ms, Happening::Propose);
+            self.after(self.log.block_time_ms, Happening::Propose);
         }
     }
 
     fn include(&mut self, serial: Serial, beacon_ms: u64) {
         let pending = self.state.pending_at(serial).expect("just included").clone();
-        let (roster, beacon) = (&self.material.net.roster, self.material.beacon(pending.height));
+        let (validator_set, beacon) =
+            (&self.material.net.validator_set, self.material.beacon(pending.height));
         let claims = self.material.claims(serial).iter();
         self.blocks.push(Block {
             included: (pending.height, self.now_ms),
-            tranches: claims.map(|claim| claim.tranche(roster, &pending.id, &beacon)).collect(),
+            tranches: claims
+                .map(|claim| claim.tranche(validator_set, &pending.id, &beacon))
+                .collect(),
             ..Block::default()
         });
         self.after(

@@ -6,7 +6,8 @@ use crate::{
     testing::{Net, chain, rules},
 };
 use lattice_protocol::{
-    BeaconShare, Entry, Order, Receipt, Registration, RelayBlock, ValidatorIndex, Verdict,
+    AvailabilityVote, BeaconShare, ChainUpdate, Entry, Registration, RelayBlock, ValidatorIndex,
+    Verdict,
 };
 
 /// Enough validators for the draw to matter, and a multiple of three.
@@ -24,19 +25,23 @@ fn step(golden: &mut Golden, net: &mut Net, name: &str, entries: &[Entry]) -> Ap
 
 fn proof(golden: &mut Golden, net: &Net, name: &str, applied: &Applied) {
     let proof = net.proof(applied, 0);
-    proof.verify_ruling(&net.roster).unwrap();
-    golden.text(&format!("{name}: relay header digest"), proof.seal.headers[0].digest());
+    proof.verify_ruling(&net.validator_set).unwrap();
+    golden.text(
+        &format!("{name}: relay header digest"),
+        proof.finality_certificate.headers[0].digest(),
+    );
     golden.value(&format!("{name}: bytes"), &proof);
     golden.text(&format!("{name}: JSON"), serde_json::to_string(&proof).unwrap());
 }
 
-fn orders(golden: &mut Golden, net: &mut Net) {
+fn chain_updates(golden: &mut Golden, net: &mut Net) {
     let (key, name) = (net.producer.clone(), chain(1));
-    let register = Order::Register(Registration::new(name.clone(), key.public(), rules(1)));
-    let register = net.order(&net.registrar, register);
+    let register = ChainUpdate::Register(Registration::new(name.clone(), key.public(), rules(1)));
+    let register = net.chain_update(&net.registrar, register);
     step(golden, net, "register", &[register]);
     let producers = vec![net.identity(0).public()];
-    let change = net.order(&key, Order::SetProducers { chain: name, sequence: 0, producers });
+    let change =
+        net.chain_update(&key, ChainUpdate::SetProducers { chain: name, sequence: 0, producers });
     step(golden, net, "set producers", &[change]);
 }
 
@@ -44,13 +49,17 @@ fn finality(golden: &mut Golden, net: &mut Net) {
     let header = net.header(&chain(0), 0);
     golden.text("rules hash", header.rules);
     golden.text("block id", header.id());
-    golden.text("chunk of validator 0", net.roster.committee().chunk_of(&header.id(), 0));
-    golden.value("backers", &net.state.backers(&net.roster, &chain(0)));
-    golden.value("receipt", &Receipt::new(&net.roster, &net.keys[0], header.id(), 0));
+    golden.text("chunk of validator 0", net.validator_set.thresholds().chunk_of(&header.id(), 0));
+    golden.value("backers", &net.state.backers(&net.validator_set, &chain(0)));
+    golden
+        .value("receipt", &AvailabilityVote::new(&net.validator_set, &net.keys[0], header.id(), 0));
     let candidate = Entry::Candidate(Box::new(net.candidate(header)));
     step(golden, net, "candidate", &[candidate]);
     let (serial, height) = (net.state.next_serial() - 1, net.state.height());
-    golden.value("beacon share", &BeaconShare::new(&net.roster, &net.keys[0], height).unwrap());
+    golden.value(
+        "beacon share",
+        &BeaconShare::new(&net.validator_set, &net.keys[0], height).unwrap(),
+    );
     let beacon = net.beacon(height);
     golden.text("beacon seed", beacon.seed());
     step(golden, net, "beacon", &[Entry::Beacon(beacon)]);
@@ -71,7 +80,7 @@ fn dispute(golden: &mut Golden, net: &mut Net) {
     net.draw(serial);
     let against = |validator| net.votes(validator, &[(serial, Verdict::Invalid)]);
     let votes: Vec<_> =
-        net.everyone().take(net.roster.committee().two_thirds()).map(against).collect();
+        net.everyone().take(net.validator_set.thresholds().two_thirds()).map(against).collect();
     step(golden, net, "accusation", &votes[..1]);
     let applied = step(golden, net, "dispute", &votes[1..]);
     proof(golden, net, "proof of invalidity", &applied);
@@ -81,13 +90,13 @@ fn dispute(golden: &mut Golden, net: &mut Net) {
 fn ids_statements_roots_and_proofs_are_as_pinned() {
     let mut golden = Golden::default();
     let mut net = Net::at_genesis(VALIDATORS, 1, Default::default());
-    golden.text("genesis hash", net.roster.hash());
-    golden.bytes("genesis JSON", net.roster.genesis().to_json().as_bytes());
-    golden.value("member", &net.roster.genesis().validators[0]);
+    golden.text("genesis hash", net.validator_set.hash());
+    golden.bytes("genesis JSON", net.validator_set.genesis().to_json().as_bytes());
+    golden.value("member", &net.validator_set.genesis().validators[0]);
     golden.text("genesis state root", net.state.root());
     let books = net.books_due();
     step(&mut golden, &mut net, "books", &books);
-    orders(&mut golden, &mut net);
+    chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
     dispute(&mut golden, &mut net);
     golden.check("protocol.txt");

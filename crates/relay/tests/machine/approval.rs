@@ -14,7 +14,7 @@ fn one_relay_block_carries_beacon_claims_and_approvals_and_finalizes() {
     let (block, beacon) = (net.block(0), Entry::Beacon(net.beacon(2)));
     assert_eq!(net.state.awaited_beacons(), [2]);
     let applied = net.step(&[vec![beacon], net.checks(0, &block.backers)].concat());
-    assert_eq!(net.proof(&applied, 0).verify(&net.roster), Ok(block.id));
+    assert_eq!(net.proof(&applied, 0).verify(&net.validator_set), Ok(block.id));
     assert_eq!(net.state.chain(&chain(0)).unwrap().finalized, block.header.body.tip());
     assert_eq!((net.state.pending().count(), net.state.awaited_beacons().len()), (0, 0));
 }
@@ -41,14 +41,14 @@ fn a_certificate_takes_exactly_its_need_from_open_tranches() {
     net.draw(0);
     let (tranches, mut drawn) = (net.tranches(0), net.drawn(0));
     let outsider = net.everyone().find(|v| !drawn.contains(v)).unwrap();
-    assert_eq!(net.state.standing(&net.roster, &net.claim(outsider, 0)), Standing::Early);
+    assert_eq!(net.state.standing(&net.validator_set, &net.claim(outsider, 0)), Standing::Early);
     assert!(net.try_step(&[net.claim(outsider, 0)]).is_err());
     // Highest ticket first, but in some draws a lower level is still met on the way.
     drawn.sort_by_key(|&v| std::cmp::Reverse(tranches[usize::from(v)]));
     let level = |v: &ValidatorIndex| tranches[usize::from(*v)];
     let suffices = |some: &[ValidatorIndex]| {
         let up_to = |top| some.iter().filter(|v| level(v) <= top).count();
-        some.iter().map(level).any(|top| up_to(top) >= net.roster.needs().at(top))
+        some.iter().map(level).any(|top| up_to(top) >= net.validator_set.needs().at(top))
     };
     let need = (1..=drawn.len()).find(|&count| suffices(&drawn[..count])).unwrap();
     assert!(net.step(&net.checks(0, &drawn[..need - 1])).ruled.is_empty());

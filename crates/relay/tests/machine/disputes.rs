@@ -37,10 +37,10 @@ fn an_invalid_block_costs_its_backers_approvers_and_defenders_but_not_the_silent
     let (proof, orphaned) = (net.proof(&applied, 0), net.proof(&applied, 1));
     for offence in net.state.offences() {
         let json: Offence = serde_json::from_str(&serde_json::to_string(offence).unwrap()).unwrap();
-        assert_eq!(json.verify(&net.roster, &proof), Ok(()));
-        assert_eq!(offence.verify(&net.roster, &orphaned), Err(OffenceError::OtherRuling));
+        assert_eq!(json.verify(&net.validator_set, &proof), Ok(()));
+        assert_eq!(offence.verify(&net.validator_set, &orphaned), Err(OffenceError::OtherRuling));
         let framed = Offence { validator: honest[0], ..json };
-        assert_eq!(framed.verify(&net.roster, &proof), Err(OffenceError::NotOnLosingSide));
+        assert_eq!(framed.verify(&net.validator_set, &proof), Err(OffenceError::NotOnLosingSide));
     }
 
     let state = net.state.chain(&chain(0)).unwrap();
@@ -75,7 +75,7 @@ fn a_claim_or_a_signature_on_something_else_frames_nobody() {
     ];
     for evidence in frames {
         let offence = Offence { validator: 3, block, serial: 0, height: 3, evidence };
-        let verdict = offence.verify(&net.roster, &net.proof(&applied, 0));
+        let verdict = offence.verify(&net.validator_set, &net.proof(&applied, 0));
         assert_eq!(verdict, Err(OffenceError::NotOnLosingSide));
     }
 }
@@ -93,7 +93,9 @@ fn a_false_dispute_delays_a_certified_block_and_costs_its_supporters() {
     let applied = net.step(&votes(&net, [6], 0, Valid));
     assert_eq!(rulings(&applied), [(0, Upheld), (0, Final)]);
     assert_eq!(disabled(&net), [0, 1]);
-    assert!(net.state.offences().all(|o| o.verify(&net.roster, &net.proof(&applied, 0)).is_ok()));
+    assert!(
+        net.state.offences().all(|o| o.verify(&net.validator_set, &net.proof(&applied, 0)).is_ok())
+    );
     assert_eq!(rejection(&net, net.votes(2, &[(0, Invalid)])), Rejection::Obsolete);
 }
 
@@ -141,7 +143,7 @@ fn a_flood_is_one_dispute_for_each_accuser_and_the_real_one_comes_first() {
     let all = serials.map(|serial| (serial, Invalid));
     net.step(&[net.votes(0, &all)]);
     assert_eq!(net.state.pending().filter(|block| block.is_disputed()).count(), 1);
-    assert_eq!(net.state.standing(&net.roster, &net.votes(0, &all)), Standing::Early);
+    assert_eq!(net.state.standing(&net.validator_set, &net.votes(0, &all)), Standing::Early);
     assert_eq!(rejection(&net, net.votes(5, &[(4, Valid)])), Rejection::Awaits("an accusation"));
     for accuser in 1..5 {
         net.step(&[net.votes(accuser, &[(accuser.into(), Invalid)])]);

@@ -29,7 +29,7 @@ fn small_networks_ask_everyone_at_once() {
 fn a_shortfall_is_met_by_one_prompt_raise_which_is_given_time_to_show() {
     let mut net = drawn_block();
     let first = net.block(0).level;
-    let few = net.drawn(0)[..net.roster.needs().at(first) - 6].to_vec();
+    let few = net.drawn(0)[..net.validator_set.needs().at(first) - 6].to_vec();
     net.step(&claims(&net, 0, &few));
     assert_eq!(net.block(0).level, first, "claims are still coming in");
     net.step(&Vec::from_iter(few.iter().map(|&v| net.approval(v, 0))));
@@ -45,7 +45,7 @@ fn empty_blocks_and_gaps_in_the_log_raise_nothing_and_note_nobody() {
     let (level, drawn) = (net.block(0).level, net.drawn(0));
     net.idle(1500);
     net.step(&claims(&net, 0, &drawn));
-    net.state = net.state.apply(&net.roster, 3_600_000, &[]).unwrap().state;
+    net.state = net.state.apply(&net.validator_set, 3_600_000, &[]).unwrap().state;
     net.idle(750);
     assert_eq!((net.block(0).level, net.block(0).timeline().quiet), (level, 0));
     // Censors go on for long enough to make every claim quiet.
@@ -82,7 +82,7 @@ fn no_shows_are_noted_but_not_punished_and_answers_clear_them() {
     let noted = |net: &Net| Vec::from_iter(net.everyone().filter(|&v| net.state.is_quiet(v)));
     assert!(noted(&net).len() > 10 && noted(&net).iter().all(|&v| v < 49));
     assert_eq!(net.state.offences().count(), 0);
-    assert!(net.state.expected_answerers(&net.roster) <= 150 - noted(&net).len());
+    assert!(net.state.expected_answerers(&net.validator_set) <= 150 - noted(&net).len());
     for turn in 0..24 {
         let serial = net.include(&chain(turn % 12));
         net.approve(serial);
@@ -102,7 +102,7 @@ fn the_first_level_follows_a_quarter_vanishing_within_one_round() {
         let checks = net.state.pending().flat_map(|b| net.checks(b.serial, &live(b.serial)));
         net.step(&Vec::from_iter(checks));
     }
-    let expected = net.state.expected_answerers(&net.roster);
+    let expected = net.state.expected_answerers(&net.validator_set);
     assert!((105..135).contains(&expected), "{expected}");
     let serial = net.include(&chain(0));
     assert!(net.block(serial).level > healthy);
@@ -112,7 +112,7 @@ fn the_first_level_follows_a_quarter_vanishing_within_one_round() {
 fn liars_who_claim_one_after_another_put_off_a_raise_only_for_a_while() {
     let one_short = |net: &Net| {
         let mut honest = net.drawn(0);
-        while net.roster.needs().certified(tranches_of(net, &honest)).is_some() {
+        while net.validator_set.needs().certified(tranches_of(net, &honest)).is_some() {
             honest.pop();
         }
         honest
@@ -142,17 +142,17 @@ fn tranches_of(net: &Net, validators: &[ValidatorIndex]) -> Vec<Level> {
 fn the_forecast_is_the_lowest_level_with_claims_to_spare_and_nobody_above_it_is_noted() {
     let mut net = drawn_block();
     let (level, drawn) = (net.block(0).level, net.drawn(0));
-    let forecast = |net: &Net| net.state.forecast(&net.roster, &net.block(0));
+    let forecast = |net: &Net| net.state.forecast(&net.validator_set, &net.block(0));
     assert_eq!(forecast(&net), level, "until the claims are in, all are needed");
     net.step(&claims(&net, 0, &drawn));
-    let lowest = net.roster.needs().exceeded(tranches_of(&net, &drawn), 2).unwrap();
+    let lowest = net.validator_set.needs().exceeded(tranches_of(&net, &drawn), 2).unwrap();
     assert_eq!(forecast(&net), lowest);
 
     let tranches = net.tranches(0);
     let mut by_ticket = drawn;
     by_ticket.sort_by_key(|&v| tranches[usize::from(v)]);
     let certifies = |&count: &usize| {
-        net.roster.needs().certified(tranches_of(&net, &by_ticket[..count])).is_some()
+        net.validator_set.needs().certified(tranches_of(&net, &by_ticket[..count])).is_some()
     };
     let needed = (1..).find(certifies).unwrap();
     let (first, last) = by_ticket[..needed].split_at(needed - 1);

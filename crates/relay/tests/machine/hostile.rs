@@ -1,5 +1,5 @@
-//! A third of the validators attack at random, and choose which entries the log sees. Every relay
-//! block is checked against the promises; then the attack stops, and everything must end.
+//! A third of the validators attack at random, and choose which entries the relay chain sees. Every
+//! relay block is checked against the promises; then the attack stops, and everything must end.
 
 use crate::entry;
 use lattice_protocol::*;
@@ -30,10 +30,10 @@ struct World {
 
 impl World {
     fn is_malicious(&self, validator: ValidatorIndex) -> bool {
-        usize::from(validator) < self.net.roster.committee().faulty()
+        usize::from(validator) < self.net.validator_set.thresholds().faulty()
     }
 
-    /// What the honest owe the log, as it stands.
+    /// What the honest owe the relay chain, as it stands.
     fn honest_entries(&self) -> Vec<Entry> {
         let (net, mut entries) = (&self.net, self.net.books_due());
         entries.extend(net.state.awaited_beacons().iter().map(|&h| Entry::Beacon(net.beacon(h))));
@@ -55,7 +55,8 @@ impl World {
     fn new_block(&mut self) -> Option<Entry> {
         let (net, name) = (&self.net, chain(self.rng.random_range(0..CHAINS)));
         let mut candidate = net.candidate(net.header(&name, self.rng.random()));
-        let (id, group) = (candidate.header.body.id(), net.state.backers(&net.roster, &name));
+        let (id, group) =
+            (candidate.header.body.id(), net.state.backers(&net.validator_set, &name));
         let allies: Vec<_> = group.into_iter().filter(|&v| self.is_malicious(v)).collect();
         if self.rng.random_bool(0.15) {
             candidate.backings = allies.first_chunk()?.map(|ally| net.backing(ally, id));
@@ -66,7 +67,7 @@ impl World {
 
     fn hostile_entries(&mut self) -> Vec<Entry> {
         let (net, rng, mut entries) = (&self.net, &mut self.rng, Vec::new());
-        let allies = Vec::from_iter(0..net.roster.committee().faulty() as ValidatorIndex);
+        let allies = Vec::from_iter(0..net.validator_set.thresholds().faulty() as ValidatorIndex);
         for block in net.state.pending() {
             let (serial, ally) = (block.serial, *allies.choose(rng).unwrap());
             if self.invalid.contains(&block.id) {
@@ -80,8 +81,9 @@ impl World {
             let owned = net.state.chain(&chain(0)).unwrap();
             let (sequence, rules) = (owned.sequence, rules(owned.sequence));
             let from_number = owned.included.number + rng.random_range(0..3);
-            let order = Order::Upgrade { chain: chain(0), sequence, rules, from_number };
-            entries.push(net.order(&net.producer, order));
+            let chain_update =
+                ChainUpdate::Upgrade { chain: chain(0), sequence, rules, from_number };
+            entries.push(net.chain_update(&net.producer, chain_update));
         }
         for replayed in self.sent.sample(rng, 6) {
             let mut bytes = encode(replayed);
@@ -92,12 +94,14 @@ impl World {
     }
 
     fn lead(&mut self, entries: Vec<Entry>) {
-        let (roster, state) = (self.net.roster.clone(), self.net.state.clone());
+        let (validator_set, state) = (self.net.validator_set.clone(), self.net.state.clone());
         let time_ms = state.time_ms() + self.rng.random_range(0..1500);
-        let mut pool = Pool::new(roster.clone());
+        let mut pool = Pool::new(validator_set.clone());
         for entry in &entries {
-            if self.rng.random_bool(0.1) && state.standing(&roster, entry) != Standing::Ready {
-                let alone = state.apply(&roster, state.time_ms(), std::slice::from_ref(entry));
+            if self.rng.random_bool(0.1) && state.standing(&validator_set, entry) != Standing::Ready
+            {
+                let alone =
+                    state.apply(&validator_set, state.time_ms(), std::slice::from_ref(entry));
                 assert!(alone.is_err() || state.period() != alone.unwrap().state.period());
             }
             pool.add(&state, self.rng.random_range(self.net.everyone()), entry.clone());
@@ -107,7 +111,7 @@ impl World {
         // The voter starts from a snapshot, with no remembered hashes.
         let snapshot: State = decode(&encode(&state)).unwrap();
         assert_eq!(snapshot.root(), state.root());
-        let applied = snapshot.apply(&roster, time_ms, &entries).unwrap();
+        let applied = snapshot.apply(&validator_set, time_ms, &entries).unwrap();
         assert_eq!((applied.state.root(), &applied.events), (built.state.root(), &built.events));
         self.net.state = built.state;
         self.check(&applied);
@@ -128,7 +132,8 @@ impl World {
             }
             for offence in applied.state.offences().filter(|offence| offence.block == block) {
                 let fresh = offence.height == applied.state.height();
-                let verify = || offence.verify(&self.net.roster, &self.net.proof(applied, index));
+                let verify =
+                    || offence.verify(&self.net.validator_set, &self.net.proof(applied, index));
                 assert!(!fresh || verify().is_ok());
             }
         }
@@ -195,16 +200,19 @@ fn the_root_covers_every_byte_of_a_snapshot() {
     crate::convict(&mut net, bad);
     let honest = net.everyone().find(|&v| net.state.may_accuse(v)).unwrap();
     net.draw(disputed);
-    let order = Order::Upgrade { chain: chain(0), sequence: 0, rules: rules(1), from_number: 9 };
+    let chain_update =
+        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules: rules(1), from_number: 9 };
     let nonce = Nonce { validator: 0, number: 1, nonce: Digest::ZERO };
     net.step(&net.checks(disputed, &[honest]));
     net.step(&[
         net.votes(honest, &[(disputed, Verdict::Invalid)]),
-        net.order(&net.producer, order),
-        Entry::Nonce(Signed::new(&net.roster, &net.identity(0), nonce)),
+        net.chain_update(&net.producer, chain_update),
+        Entry::Nonce(Signed::new(&net.validator_set, &net.identity(0), nonce)),
     ]);
     let part = Part::split(&rules(2)).next().unwrap();
-    net.step(&[net.order(&net.producer, Order::Upload { chain: chain(0), sequence: 1, part })]);
+    net.step(&[
+        net.chain_update(&net.producer, ChainUpdate::Upload { chain: chain(0), sequence: 1, part })
+    ]);
     let bytes = encode(&net.state);
     for place in 0..bytes.len() {
         let mut altered = bytes.clone();

@@ -42,13 +42,13 @@ fn a_candidate_that_misses_one_signature_is_refused() {
     let net = Net::new(40, 1);
     let good = net.candidate(net.header(&chain(0), 0));
     let (id, other) = (good.header.body.id(), BlockId([1; 32]));
-    let outsider = net.everyone().find(|&v| !net.state.may_back(&net.roster, &chain(0), v));
+    let outsider = net.everyone().find(|&v| !net.state.may_back(&net.validator_set, &chain(0), v));
     let with = |fault: &dyn Fn(&mut Candidate)| {
         let mut candidate = good.clone();
         fault(&mut candidate);
         rejection(&net, entry(candidate))
     };
-    let stranger = KeySigned::new(&net.roster, &net.registrar, good.header.body.clone());
+    let stranger = KeySigned::new(&net.validator_set, &net.registrar, good.header.body.clone());
     assert_eq!(with(&|c| c.header = stranger.clone()), Refusal::UnknownProducer.into());
     assert_eq!(with(&|c| c.header.signature = stranger.signature), BadSignature("header").into());
     for place in 0..2 {
@@ -76,10 +76,12 @@ fn groups_and_certificates_last_for_two_periods() {
     let mut net = Net::at_genesis(100, 1, Params { period_heights: 4, ..Params::default() });
     net.step(&net.books_due());
     let old = net.candidate(net.header(&chain(0), 0));
-    let group = net.state.backers(&net.roster, &chain(0));
+    let group = net.state.backers(&net.validator_set, &chain(0));
     net.idle(5 * 250);
-    assert_ne!(net.state.backers(&net.roster, &chain(0)), group);
-    assert!(net.state.spare_backers(&net.roster, &chain(0)).iter().all(|v| group.contains(v)));
+    assert_ne!(net.state.backers(&net.validator_set, &chain(0)), group);
+    assert!(
+        net.state.spare_backers(&net.validator_set, &chain(0)).iter().all(|v| group.contains(v))
+    );
     assert!(net.try_step(&[entry(old.clone())]).is_ok(), "height 7 is in the next period");
     net.idle(2 * 250);
     let fresh = net.candidate(old.header.body.clone());
@@ -87,8 +89,8 @@ fn groups_and_certificates_last_for_two_periods() {
     assert_eq!(rejection(&net, entry(stale)), Rejection::SavedTooLongAgo);
     // Some of the old group may have been drawn again.
     let current = [
-        net.state.backers(&net.roster, &chain(0)),
-        net.state.spare_backers(&net.roster, &chain(0)),
+        net.state.backers(&net.validator_set, &chain(0)),
+        net.state.spare_backers(&net.validator_set, &chain(0)),
     ]
     .concat();
     let gone: Vec<_> = group.into_iter().filter(|v| !current.contains(v)).collect();
@@ -125,7 +127,7 @@ fn the_window_holds_sixteen_and_backers_may_work_ahead_within_it() {
     }
     assert_eq!(net.state.admit(&net.block(15).header), Ok(()));
     assert_eq!(rejection(&net, next(&net, 0)), Refusal::WindowFull.into());
-    assert_eq!(net.state.standing(&net.roster, &next(&net, 0)), Standing::Early);
+    assert_eq!(net.state.standing(&net.validator_set, &next(&net, 0)), Standing::Early);
     net.approve(0);
     net.step(&[next(&net, 0)]);
 }
@@ -152,7 +154,7 @@ fn a_flood_gets_its_burst_and_then_twice_its_rate() {
 fn an_overdue_block_holds_up_only_its_own_chain_and_an_outage_does_not_count() {
     let mut net = Net::new(4, 2);
     net.include(&chain(0));
-    net.state = net.state.apply(&net.roster, 3_600_000, &[]).unwrap().state;
+    net.state = net.state.apply(&net.validator_set, 3_600_000, &[]).unwrap().state;
     assert!(net.try_step(&[next(&net, 0)]).is_ok());
     net.idle(20_000);
     assert_eq!(rejection(&net, next(&net, 0)), Refusal::Overdue.into());
@@ -188,6 +190,6 @@ fn inclusion_waits_for_a_quorum_of_books_and_a_late_book_has_no_ticket() {
     assert_eq!(rejection(&net, net.claim(5, 0)), Rejection::NoTicket(5));
     assert!(net.state.has_ticket(4, 0) && net.state.has_ticket(5, 1));
     let second = Book { pages: [Digest::ZERO; BOOK_PAGES], ..net.tickets[4].book(0) };
-    let second = Entry::Book(Box::new(Signed::new(&net.roster, &net.identity(4), second)));
+    let second = Entry::Book(Box::new(Signed::new(&net.validator_set, &net.identity(4), second)));
     assert_eq!(rejection(&net, second), Rejection::Duplicate);
 }

@@ -1,11 +1,11 @@
 //! The state machine and the pool, with real keys and signatures.
 
 mod approval;
+mod chain_updates;
 mod disputes;
 mod escalation;
 mod hostile;
 mod inclusion;
-mod orders;
 mod pool;
 mod reserve;
 mod tenants;

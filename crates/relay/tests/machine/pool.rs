@@ -3,7 +3,7 @@
 use crate::{convict, entry, rulings};
 use lattice_protocol::*;
 use lattice_relay::{
-    MAX_ORDER_BYTES, Pool, Rejection,
+    MAX_CHAIN_UPDATE_BYTES, Pool, Rejection,
     testing::{Net, chain, rules},
 };
 
@@ -18,7 +18,7 @@ pub fn lead(net: &mut Net, pool: &mut Pool) -> (Vec<Entry>, lattice_relay::Appli
 #[test]
 fn entries_that_come_in_any_order_go_into_one_block() {
     let mut net = Net::new(4, 1);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let parent = net.header(&chain(0), 0);
     let child = net.child(&chain(0), parent.tip(), 0);
     pool.add(&net.state, 0, entry(net.candidate(child)));
@@ -37,9 +37,9 @@ fn entries_that_come_in_any_order_go_into_one_block() {
 }
 
 #[test]
-fn a_forged_copy_does_not_displace_a_genuine_one_and_its_sender_is_shunned() {
+fn a_forged_copy_does_not_displace_a_genuine_one_and_its_sender_is_banned() {
     let mut net = Net::new(4, 1);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let genuine = net.candidate(net.header(&chain(0), 0));
     let forged = entry(Candidate { saved: net.saved(BlockId::ZERO, 0), ..genuine.clone() });
     pool.add(&net.state, 0, forged.clone());
@@ -54,7 +54,7 @@ fn a_forged_copy_does_not_displace_a_genuine_one_and_its_sender_is_shunned() {
 fn a_flood_fills_only_its_senders_room_and_ages_out() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let claim = net.tickets[0].claim(0);
     for serial in 1..20_000 {
         let secret = Preimage::ZERO;
@@ -84,17 +84,22 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
 #[test]
 fn orders_never_exceed_their_share_and_the_rest_follows() {
     let mut net = Net::new(4, 0);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let large = Rules { module: lattice_executor::toy::padded(0, 30_000).into(), ..rules(0) };
     let register = |index| Registration::new(chain(index), net.producer.public(), large.clone());
-    let orders = [0, 1, 2].map(|index| net.order(&net.registrar, Order::Register(register(index))));
-    let full = net.try_step(&orders).unwrap_err();
-    assert!(matches!(full, Rejection::Limit { limit, .. } if limit == MAX_ORDER_BYTES as u64));
+    let chain_updates = [0, 1, 2]
+        .map(|index| net.chain_update(&net.registrar, ChainUpdate::Register(register(index))));
+    let full = net.try_step(&chain_updates).unwrap_err();
+    assert!(
+        matches!(full, Rejection::Limit { limit, .. } if limit == MAX_CHAIN_UPDATE_BYTES as u64)
+    );
     for from in 0..4 {
-        orders.iter().for_each(|order| pool.add(&net.state, from, order.clone()));
+        chain_updates
+            .iter()
+            .for_each(|chain_update| pool.add(&net.state, from, chain_update.clone()));
     }
     assert_eq!(pool.len(), 3);
-    assert!(encode(&lead(&mut net, &mut pool).0).len() <= MAX_ORDER_BYTES);
+    assert!(encode(&lead(&mut net, &mut pool).0).len() <= MAX_CHAIN_UPDATE_BYTES);
     lead(&mut net, &mut pool);
     assert_eq!(net.state.chains().count(), 3);
 }
@@ -103,11 +108,11 @@ fn orders_never_exceed_their_share_and_the_rest_follows() {
 fn a_suspect_is_served_after_the_other_producers() {
     let mut net = Net::new(10, 1);
     let producers = vec![net.producer.public(), net.registrar.public()];
-    let order = Order::SetProducers { chain: chain(0), sequence: 0, producers };
-    net.step(&[net.order(&net.producer, order)]);
+    let chain_update = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers };
+    net.step(&[net.chain_update(&net.producer, chain_update)]);
     net.include(&chain(0));
     convict(&mut net, 0);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let other = Net { producer: net.registrar.clone(), ..net.clone() };
     let honest = entry(other.candidate(net.header(&chain(0), 7)));
     pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(0), 8))));
@@ -118,10 +123,10 @@ fn a_suspect_is_served_after_the_other_producers() {
 #[test]
 fn a_nonce_goes_on_the_log_once() {
     let mut net = Net::new(4, 0);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let nonce = Nonce { validator: 2, number: 1, nonce: Digest([9; 32]) };
-    let signed = Entry::Nonce(Signed::new(&net.roster, &net.identity(2), nonce.clone()));
-    pool.add(&net.state, 0, Entry::Nonce(Signed::new(&net.roster, &net.identity(0), nonce)));
+    let signed = Entry::Nonce(Signed::new(&net.validator_set, &net.identity(2), nonce.clone()));
+    pool.add(&net.state, 0, Entry::Nonce(Signed::new(&net.validator_set, &net.identity(0), nonce)));
     pool.add(&net.state, 2, signed.clone());
     assert_eq!(lead(&mut net, &mut pool).0, std::slice::from_ref(&signed));
     assert_eq!(net.state.nonce(2), Some(Digest([9; 32])));
@@ -131,7 +136,7 @@ fn a_nonce_goes_on_the_log_once() {
 #[test]
 fn a_block_whose_answers_have_stopped_keeps_the_log_ticking() {
     let mut net = Net::new(4, 1);
-    let pool = Pool::new(net.roster.clone());
+    let pool = Pool::new(net.validator_set.clone());
     net.include(&chain(0));
     net.draw(0);
     assert!(!pool.has_work(&net.state));
@@ -142,7 +147,7 @@ fn a_block_whose_answers_have_stopped_keeps_the_log_ticking() {
 #[test]
 fn only_a_voters_longest_votes_go_in_and_none_for_a_side_that_has_won() {
     let mut net = Net::new(12, 2);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let serials = [0, 1].map(|index| net.include(&chain(index)));
     let [upholding, accusing] = [Verdict::Valid, Verdict::Invalid].map(|v| serials.map(|s| (s, v)));
     net.step(&[net.votes(0, &accusing[..1]), net.votes(1, &accusing[1..])]);
@@ -160,14 +165,18 @@ fn only_a_voters_longest_votes_go_in_and_none_for_a_side_that_has_won() {
 #[test]
 fn the_fullest_certificate_of_a_block_goes_in() {
     let mut net = Net::new(6, 1);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let narrow = net.candidate(net.header(&chain(0), 0));
     let (block, period) = (narrow.header.body.id(), narrow.saved.period);
-    let mut receipts = Receipts::new(block, period);
+    let mut availability_votes = AvailabilityVotes::new(block, period);
     for (signer, keys) in (0..).zip(net.keys.iter()) {
-        receipts.add(signer, &Receipt::new(&net.roster, keys, block, period));
+        availability_votes
+            .add(signer, &AvailabilityVote::new(&net.validator_set, keys, block, period));
     }
-    let wide = Candidate { saved: receipts.certify(&net.roster).unwrap(), ..narrow.clone() };
+    let wide = Candidate {
+        saved: availability_votes.certify(&net.validator_set).unwrap(),
+        ..narrow.clone()
+    };
     assert!(wide.saved.signers.len() > narrow.saved.signers.len());
     pool.add(&net.state, 0, entry(narrow));
     pool.add(&net.state, 1, entry(wide.clone()));
@@ -184,7 +193,7 @@ fn a_leader_takes_no_certificate_that_is_good_only_beside_another() {
     assert!(net.try_step(&[a.clone(), good.clone()]).is_err());
     assert!(net.try_step(&[a.clone(), b.clone()]).is_ok(), "both were signed by two thirds");
 
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     (0..).zip([a, b, good.clone()]).for_each(|(from, entry)| pool.add(&net.state, from, entry));
     assert_eq!(pool.build(&net.state, net.state.time_ms()).0, [good]);
 }

@@ -1,4 +1,4 @@
-//! The reserve: claims above the level, which go on the log only when they are needed.
+//! The reserve: claims above the level, which go on the relay chain only when they are needed.
 
 use lattice_protocol::*;
 use lattice_relay::{
@@ -33,13 +33,13 @@ impl Draw {
     fn too_few(&self) -> Vec<ValidatorIndex> {
         let (mut few, tranches) = (self.drawn.clone(), self.net.tranches(0));
         few.sort_by_key(|&v| TRANCHES - tranches[usize::from(v)]);
-        few.truncate(self.net.roster.needs().at(self.level) - 5);
+        few.truncate(self.net.validator_set.needs().at(self.level) - 5);
         few
     }
 
     /// Has a leader who holds these entries propose, and voters apply the block.
     fn propose(&mut self, pooled: Vec<Entry>) -> Vec<ValidatorIndex> {
-        let mut pool = Pool::new(self.net.roster.clone());
+        let mut pool = Pool::new(self.net.validator_set.clone());
         (0..).zip(pooled).for_each(|(from, entry)| pool.add(&self.net.state, from, entry));
         let (entries, _) = pool.build(&self.net.state, self.net.state.time_ms());
         self.net.step(&entries);
@@ -55,11 +55,11 @@ fn a_shortfall_is_met_in_the_same_relay_block_by_the_fewest_tranches() {
     let (level, tranches) = (net.block(0).level, net.tranches(0));
     let of_claimed = || claimed.iter().map(|&v| tranches[usize::from(v)]);
     assert!(level > draw.level && level < net.block(0).reserve);
-    assert_eq!(net.roster.needs().exceeded(of_claimed(), 2), Some(level));
+    assert_eq!(net.validator_set.needs().exceeded(of_claimed(), 2), Some(level));
     assert_eq!(of_claimed().max(), Some(level));
 
     let uncalled = draw.reserves.iter().find(|v| !claimed.contains(v)).unwrap();
-    let standing = net.state.standing(&net.roster, &net.claim(*uncalled, 0));
+    let standing = net.state.standing(&net.validator_set, &net.claim(*uncalled, 0));
     assert_eq!(standing, Standing::Spent(Rejection::Obsolete));
     let applied = net.step(&Vec::from_iter(claimed[2..].iter().map(|&v| net.approval(v, 0))));
     assert_eq!(applied.ruled.len(), 1, "two of them were spare");

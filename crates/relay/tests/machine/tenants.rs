@@ -4,7 +4,7 @@ use crate::{entry, pool::lead, rejection};
 use lattice_executor::toy;
 use lattice_protocol::*;
 use lattice_relay::{
-    Chain, Event, MAX_ORDER_BYTES, Pool, Refusal, Rejection, State,
+    Chain, Event, MAX_CHAIN_UPDATE_BYTES, Pool, Refusal, Rejection, State,
     testing::{Net, chain, rules},
 };
 
@@ -18,54 +18,58 @@ fn of(net: &Net, index: usize) -> &Chain {
 
 fn upgrade(net: &Net, index: usize, rules: Rules, from_number: u64) -> Entry {
     let (chain, sequence) = (chain(index), of(net, index).sequence);
-    net.order(&net.producer, Order::Upgrade { chain, sequence, rules, from_number })
+    net.chain_update(&net.producer, ChainUpdate::Upgrade { chain, sequence, rules, from_number })
 }
 
 fn part(net: &Net, index: usize, part: Part) -> Entry {
     let (chain, sequence) = (chain(index), of(net, index).sequence);
-    net.order(&net.producer, Order::Upload { chain, sequence, part })
+    net.chain_update(&net.producer, ChainUpdate::Upload { chain, sequence, part })
 }
 
-/// Uploads a module, and returns the order that puts it in force.
+/// Uploads a module, and returns the chain update that puts it in force.
 fn upload(net: &mut Net, index: usize, rules: &Rules, from_number: u64) -> Entry {
     Part::split(rules).for_each(|one| _ = net.step(&[part(net, index, one)]));
     let (chain, sequence) = (chain(index), of(net, index).sequence);
     let (module, limits) = (rules.module_hash(), rules.limits);
-    net.order(
+    net.chain_update(
         &net.producer,
-        Order::UpgradeToStored { chain, sequence, module, limits, from_number },
+        ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number },
     )
 }
 
 fn allow(net: &Net, index: usize, change: impl FnOnce(&mut Allowance)) -> Entry {
     let (mut allowance, sequence) = (of(net, index).allowance(), of(net, index).registrar_sequence);
     change(&mut allowance);
-    let order = Order::SetAllowance { chain: chain(index), sequence, allowance, from_number: None };
-    net.order(&net.registrar, order)
+    let chain_update =
+        ChainUpdate::SetAllowance { chain: chain(index), sequence, allowance, from_number: None };
+    net.chain_update(&net.registrar, chain_update)
 }
 
 fn lower(net: &Net, from: u64, change: impl FnOnce(&mut Allowance)) -> Entry {
     let (mut allowance, sequence) = (of(net, 0).allowance(), of(net, 0).sequence);
     change(&mut allowance);
     let (chain, from_number) = (chain(0), Some(from));
-    net.order(&net.producer, Order::LowerAllowance { chain, sequence, allowance, from_number })
+    net.chain_update(
+        &net.producer,
+        ChainUpdate::LowerAllowance { chain, sequence, allowance, from_number },
+    )
 }
 
 fn suspend(net: &Net, key: &SigningKey, suspended: bool) -> Entry {
     let sequence = of(net, 0).registrar_sequence;
-    net.order(key, Order::SetSuspended { chain: chain(0), sequence, suspended })
+    net.chain_update(key, ChainUpdate::SetSuspended { chain: chain(0), sequence, suspended })
 }
 
 #[track_caller]
-fn refused(net: &Net, order: Entry, words: &str) {
-    let said = rejection(net, order).to_string();
+fn refused(net: &Net, chain_update: Entry, words: &str) {
+    let said = rejection(net, chain_update).to_string();
     assert!(said.contains(words), "{said}");
 }
 
 #[test]
 fn only_the_registrar_raises_limits() {
     let mut net = Net::new(4, 1);
-    let (caps, usual) = (net.roster.params().caps, rules(0).limits.fuel);
+    let (caps, usual) = (net.validator_set.params().caps, rules(0).limits.fuel);
     let dear = Rules { limits: caps, ..rules(0) };
     refused(&net, upgrade(&net, 0, dear.clone(), 1), &format!("limit on fuel is {usual}"));
     refused(&net, lower(&net, 1, |a| a.limits.memory_bytes += 1), "limit on memory");
@@ -85,10 +89,10 @@ fn lowered_limits_spare_saved_blocks_and_bind_every_later_one() {
     let mut net = Net::new(4, 1);
     net.step(&[upgrade(&net, 0, rules(1), 100)]);
     let saved = entry(net.candidate(net.header(&chain(0), 0)));
-    let order = allow(&net, 0, |a| a.limits.fuel = 500);
-    // The owner cannot make the registrar's order out of date.
+    let chain_update = allow(&net, 0, |a| a.limits.fuel = 500);
+    // The owner cannot make the registrar's chain update out of date.
     net.step(&[upgrade(&net, 0, rules(2), 100)]);
-    net.step(&[order, saved]);
+    net.step(&[chain_update, saved]);
     let fuel = |number| of(&net, 0).rules_at(number).rules.limits.fuel;
     assert_eq!([WINDOW, WINDOW + 1, 100].map(fuel), [rules(0).limits.fuel, 500, 500]);
     assert_eq!(of(&net, 0).rules_at(100).rules.module, rules(2).module);
@@ -159,11 +163,11 @@ fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
     let large = padded(1, bytes);
     for index in [0, 1] {
         net.step(&[allow(&net, index, |a| a.module_quota = 5 << 20)]);
-        let order = upload(&mut net, index, &large, 1);
+        let chain_update = upload(&mut net, index, &large, 1);
         let restored: State = decode(&encode(&net.state)).unwrap();
         assert_eq!(restored.root(), net.state.root());
         net.state = restored;
-        net.step(&[order]);
+        net.step(&[chain_update]);
     }
     let snapshot = encode(&net.state);
     assert!(snapshot.len() < bytes + 100_000, "{}", snapshot.len());
@@ -187,33 +191,35 @@ fn parts_must_be_whole_in_order_and_what_they_claim() {
     let adopt = |net: &Net| {
         let (chain, sequence) = (chain(0), of(net, 0).sequence);
         let (module, limits, from_number) = (named.module_hash(), named.limits, 1);
-        let order = Order::UpgradeToStored { chain, sequence, module, limits, from_number };
-        net.order(&net.producer, order)
+        let chain_update =
+            ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number };
+        net.chain_update(&net.producer, chain_update)
     };
     for one in Part::split(&other) {
         assert_eq!(rejection(&net, adopt(&net)), Rejection::UnknownModule);
         net.step(&[part(&net, 0, Part { module: named.module_hash(), ..one })]);
     }
-    let owed = of(&net, 0).order_debt(net.state.time_ms());
-    assert!(matches!(net.step(&[adopt(&net)]).events[..], [Event::OrderFailed { .. }]));
+    let owed = of(&net, 0).chain_update_debt(net.state.time_ms());
+    assert!(matches!(net.step(&[adopt(&net)]).events[..], [Event::ChainUpdateFailed { .. }]));
     assert_eq!(of(&net, 0).rules_at(1).hash, rules(0).hash());
-    assert!(of(&net, 0).order_debt(net.state.time_ms()) > owed + 100_000, "it is paid for");
+    assert!(of(&net, 0).chain_update_debt(net.state.time_ms()) > owed + 100_000, "it is paid for");
 }
 
 #[test]
 fn a_relay_block_admits_one_large_module() {
     let mut net = Net::new(4, 2);
-    let orders = [0, 1].map(|index| upload(&mut net, index, &padded(index as u64, 100_000), 1));
-    let said = net.try_step(&orders).unwrap_err().to_string();
+    let chain_updates =
+        [0, 1].map(|index| upload(&mut net, index, &padded(index as u64, 100_000), 1));
+    let said = net.try_step(&chain_updates).unwrap_err().to_string();
     assert!(said.contains("admitted together"), "{said}");
-    orders.into_iter().for_each(|order| _ = net.step(&[order]));
+    chain_updates.into_iter().for_each(|chain_update| _ = net.step(&[chain_update]));
 }
 
 #[test]
 fn a_flood_of_orders_delays_no_block_and_every_chain_has_its_turn() {
     const OWNERS: usize = 80;
     let mut net = Net::new(4, OWNERS + 1);
-    let mut pool = Pool::new(net.roster.clone());
+    let mut pool = Pool::new(net.validator_set.clone());
     let flood = |net: &Net, index| {
         let variant = (index as u64) << 32 | of(net, index).sequence;
         upgrade(net, index, padded(variant, PART_BYTES), u64::MAX)
@@ -230,7 +236,7 @@ fn a_flood_of_orders_delays_no_block_and_every_chain_has_its_turn() {
         }
         let entries = lead(&mut net, &mut pool).0;
         assert_eq!(entries[0], block);
-        assert!(encode(&entries[1..]).len() <= MAX_ORDER_BYTES);
+        assert!(encode(&entries[1..]).len() <= MAX_CHAIN_UPDATE_BYTES);
         assert_eq!(
             (of(&net, 0).sequence, of(&net, 1).burst == 1),
             ((round >= 5).into(), round >= 6)
@@ -252,12 +258,12 @@ fn a_chain_that_owes_too_much_waits_but_its_blocks_do_not() {
     net.step(&[next(&net)]);
 }
 
-/// Orders come last, so they would never get a token from the chain's bucket.
+/// Chain updates come last, so they would never get a token from the chain's bucket.
 #[test]
 fn a_producer_that_takes_every_token_can_be_replaced() {
     let mut net = Net::new(4, 1);
     net.step(&[allow(&net, 0, |a| a.burst = 1)]);
     let (producers, block) = (vec![net.registrar.public()], net.header(&chain(0), 0));
-    let order = Order::SetProducers { chain: chain(0), sequence: 0, producers };
-    net.step(&[entry(net.candidate(block)), net.order(&net.producer, order)]);
+    let chain_update = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers };
+    net.step(&[entry(net.candidate(block)), net.chain_update(&net.producer, chain_update)]);
 }

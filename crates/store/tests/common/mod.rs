@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use lattice_store::{
-    Config, Error, Key, Shelf,
+    Config, Error, Key, SegmentStore,
     disk::{SimDisk, WithDisk},
 };
 
@@ -27,6 +27,7 @@ pub async fn open(
     context: &deterministic::Context,
     disk: &SimDisk,
     segment_bytes: u64,
-) -> Result<Shelf, Error> {
-    Shelf::open(WithDisk::new(context.child("node"), disk.clone()), config(segment_bytes)).await
+) -> Result<SegmentStore, Error> {
+    SegmentStore::open(WithDisk::new(context.child("node"), disk.clone()), config(segment_bytes))
+        .await
 }

@@ -1,10 +1,10 @@
-//! The draw (R5): keep ticket books on the log, and make each including height's beacon.
+//! The draw (R5): keep ticket books on the relay chain, and make each including height's beacon.
 //!
 //! Shares go to a few collectors, who tell everybody the beacon. It proves itself, so checkers
-//! start without waiting for it to be on the log.
+//! start without waiting for it to be on the relay chain.
 
 use crate::{
-    desk::{Chore, Desk, Effect},
+    context::{Context, Effect, Job},
     peers::Budget,
     wire::Message,
 };
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 const COLLECTORS: usize = 4;
 /// After this long without the beacon, each new height draws new collectors.
-const PATIENCE_MS: u64 = 700;
+const TIMEOUT_MS: u64 = 700;
 const REPEAT_MS: u64 = 2000;
 /// Peers may have seen this many more heights finalized than we have.
 const HEIGHTS_AHEAD: u64 = 8;
@@ -50,62 +50,62 @@ impl Draw {
     }
 
     /// Call on every new state, and now and then.
-    pub fn reconcile(&mut self, desk: &mut Desk) {
-        let (awaited, finalized) = (desk.state.awaited_beacons(), desk.state.height());
+    pub fn reconcile(&mut self, ctx: &mut Context) {
+        let (awaited, finalized) = (ctx.state.awaited_beacons(), ctx.state.height());
         self.heights.retain(|height, _| *height > finalized || awaited.contains(height));
         for &height in &awaited {
             self.heights.entry(height).or_default();
         }
         for (&height, entry) in &mut self.heights {
-            let overdue = desk.now >= entry.first_share_at + PATIENCE_MS;
+            let overdue = ctx.now >= entry.first_share_at + TIMEOUT_MS;
             if overdue && entry.shares.as_mut().is_some_and(|all| all.signatures.admit_deferred()) {
-                entry.recover(desk, height);
+                entry.recover(ctx, height);
             }
         }
-        if desk.may_sign() {
+        if ctx.may_sign() {
             for (&height, entry) in self.heights.range_mut(..=finalized) {
-                entry.release(desk, height);
+                entry.release(ctx, height);
             }
-            self.send_books(desk);
+            self.send_books(ctx);
         }
     }
 
-    fn send_books(&mut self, desk: &mut Desk) {
-        let due = desk.state.books_due(desk.me);
-        self.books_sent.retain(|number, at| due.contains(number) && desk.now < *at + 5 * REPEAT_MS);
+    fn send_books(&mut self, ctx: &mut Context) {
+        let due = ctx.state.books_due(ctx.me);
+        self.books_sent.retain(|number, at| due.contains(number) && ctx.now < *at + 5 * REPEAT_MS);
         for number in due {
             self.books_sent.entry(number).or_insert_with(|| {
-                desk.submit(Entry::Book(Box::new(desk.gate.book(number))));
-                desk.now
+                ctx.submit(Entry::Book(Box::new(ctx.signer.book(number))));
+                ctx.now
             });
         }
     }
 
-    fn open(&mut self, desk: &Desk, height: u64) -> Option<&mut Height> {
-        let finalized = desk.state.height();
+    fn open(&mut self, ctx: &Context, height: u64) -> Option<&mut Height> {
+        let finalized = ctx.state.height();
         if (finalized + 1..=finalized + HEIGHTS_AHEAD).contains(&height) {
             self.heights.entry(height).or_default();
         }
         self.heights.get_mut(&height).filter(|entry| entry.beacon.is_none())
     }
 
-    pub fn on_share(&mut self, desk: &mut Desk, from: ValidatorIndex, share: BeaconShare) {
-        let Some(entry) = self.open(desk, share.height) else { return };
+    pub fn on_share(&mut self, ctx: &mut Context, from: ValidatorIndex, share: BeaconShare) {
+        let Some(entry) = self.open(ctx, share.height) else { return };
         let shares = entry.shares.get_or_insert_with(|| {
-            entry.first_share_at = desk.now;
+            entry.first_share_at = ctx.now;
             BeaconShares::new(share.height)
         });
         shares.add(from, &share);
-        if desk.peers.has_forged(from) {
+        if ctx.peers.has_forged(from) {
             shares.signatures.defer(from);
         }
-        entry.recover(desk, share.height);
+        entry.recover(ctx, share.height);
     }
 
     /// Whether a beacon became known.
     pub fn on_recovered(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         height: u64,
         result: Result<Beacon, Sifted>,
     ) -> bool {
@@ -114,17 +114,17 @@ impl Draw {
         match result {
             Ok(beacon) => {
                 // Even if we have heard it already: a hostile collector may have told only us.
-                desk.meters.done("beacon");
-                desk.send(To::Others, &Message::Beacon(beacon));
-                desk.submit(Entry::Beacon(beacon));
-                entry.learn(desk, beacon);
+                ctx.meters.done("beacon");
+                ctx.send(To::Others, &Message::Beacon(beacon));
+                ctx.submit(Entry::Beacon(beacon));
+                entry.learn(ctx, beacon);
                 true
             }
             Err(sifted) => {
-                sifted.bad.iter().for_each(|_| desk.meters.dropped("bad_share"));
-                desk.peers.note_forgers(&sifted.bad);
+                sifted.bad.iter().for_each(|_| ctx.meters.dropped("bad_share"));
+                ctx.peers.note_forgers(&sifted.bad);
                 if entry.shares.as_mut().is_some_and(|shares| shares.signatures.learn(&sifted)) {
-                    entry.recover(desk, height);
+                    entry.recover(ctx, height);
                 }
                 false
             }
@@ -132,64 +132,65 @@ impl Draw {
     }
 
     /// Whether a beacon became known.
-    pub fn on_beacon(&mut self, desk: &mut Desk, from: ValidatorIndex, beacon: Beacon) -> bool {
-        let Some(entry) = self.open(desk, beacon.height) else { return false };
-        if !desk.peers.spend(from, Budget::Signatures, 0, desk.now) {
+    pub fn on_beacon(&mut self, ctx: &mut Context, from: ValidatorIndex, beacon: Beacon) -> bool {
+        let Some(entry) = self.open(ctx, beacon.height) else { return false };
+        if !ctx.peers.spend(from, Budget::Signatures, 0, ctx.now) {
             return false;
         }
-        if beacon.check(&desk.roster).is_err() {
-            desk.meters.dropped("bad_beacon");
-            desk.peers.charge(from, Budget::Signatures, BAD_BEACON_PRICE_US, desk.now);
+        if beacon.check(&ctx.validator_set).is_err() {
+            ctx.meters.dropped("bad_beacon");
+            ctx.peers.charge(from, Budget::Signatures, BAD_BEACON_PRICE_US, ctx.now);
             return false;
         }
-        entry.learn(desk, beacon);
+        entry.learn(ctx, beacon);
         true
     }
 }
 
 impl Height {
-    fn learn(&mut self, desk: &mut Desk, beacon: Beacon) {
+    fn learn(&mut self, ctx: &mut Context, beacon: Beacon) {
         if let Some(own) = self.own.as_ref().filter(|_| self.beacon.is_none()) {
-            desk.meters.drawing.took(desk.now - own.first_sent_at);
+            ctx.meters.drawing.took(ctx.now - own.first_sent_at);
         }
         (self.beacon, self.shares) = (Some(beacon), None);
-        desk.effects.push(Effect::Offer(Entry::Beacon(beacon)));
+        ctx.effects.push(Effect::Offer(Entry::Beacon(beacon)));
     }
 
-    fn recover(&mut self, desk: &mut Desk, height: u64) {
+    fn recover(&mut self, ctx: &mut Context, height: u64) {
         let enough =
-            |shares: &&BeaconShares| shares.signatures.count() >= desk.committee().quorum();
+            |shares: &&BeaconShares| shares.signatures.count() >= ctx.thresholds().quorum();
         if let Some(shares) = self.shares.as_ref().filter(enough).filter(|_| !self.recovering) {
             self.recovering = true;
-            desk.chore(Chore::Recover(height, shares.clone()));
+            ctx.job(Job::Recover(height, shares.clone()));
         }
     }
 
-    /// Sends this validator's share, and again until the beacon is on the log.
-    fn release(&mut self, desk: &mut Desk, height: u64) {
-        let (now, finalized) = (desk.now, desk.state.height());
+    /// Sends this validator's share, and again until the beacon is on the relay chain.
+    fn release(&mut self, ctx: &mut Context, height: u64) {
+        let (now, finalized) = (ctx.now, ctx.state.height());
         let own = match &mut self.own {
             Some(own) => {
                 let repeat = now >= own.sent_at + REPEAT_MS;
                 if let Some(beacon) = self.beacon {
                     if repeat {
                         own.sent_at = now;
-                        desk.submit(Entry::Beacon(beacon));
+                        ctx.submit(Entry::Beacon(beacon));
                     }
                     return;
                 }
-                if !repeat && (now < own.first_sent_at + PATIENCE_MS || own.attempt == finalized) {
+                if !repeat && (now < own.first_sent_at + TIMEOUT_MS || own.attempt == finalized) {
                     return;
                 }
                 (own.sent_at, own.attempt) = (now, finalized);
                 own
             }
             None => {
-                let Some(share) = desk.gate.share(height, finalized) else { return };
+                let Some(share) = ctx.signer.share(height, finalized) else { return };
                 self.own.insert(Own { share, first_sent_at: now, sent_at: now, attempt: height })
             }
         };
-        let seed = Digest::of("beacon collectors", &(desk.roster.hash(), height, own.attempt));
-        desk.send(To::Some(desk.committee().draw(&seed, COLLECTORS)), &Message::Share(own.share));
+        let seed =
+            Digest::of("beacon collectors", &(ctx.validator_set.hash(), height, own.attempt));
+        ctx.send(To::Some(ctx.thresholds().draw(&seed, COLLECTORS)), &Message::Share(own.share));
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::scheduler::Share;
 use lattice_policy::{Config, participation};
-use lattice_protocol::{Level, Roster, ValidatorIndex};
+use lattice_protocol::{Level, ValidatorIndex, ValidatorSet};
 use lattice_relay::{Pending, State};
 use std::sync::Arc;
 
@@ -31,10 +31,10 @@ pub struct Owed {
     pub called: bool,
 }
 
-/// One validator's view of the log.
+/// One validator's view of the relay chain.
 pub struct Turns<'a> {
     pub policy: &'a Config,
-    pub roster: &'a Roster,
+    pub validator_set: &'a ValidatorSet,
     pub state: &'a State,
     pub me: ValidatorIndex,
 }
@@ -47,12 +47,12 @@ impl Turns<'_> {
         tranche: Option<Level>,
         place: Option<u64>,
     ) -> Option<Owed> {
-        let juror = place.and_then(|place| self.as_juror(pending, place));
-        let Some(tranche) = tranche else { return juror };
-        let spare = tranche.saturating_sub(self.state.forecast(self.roster, pending));
-        match juror {
-            Some(juror) if spare > 0 && self.wave(pending) == 0 => {
-                Some(Owed { drawn: true, ..juror })
+        let participant = place.and_then(|place| self.as_participant(pending, place));
+        let Some(tranche) = tranche else { return participant };
+        let spare = tranche.saturating_sub(self.state.forecast(self.validator_set, pending));
+        match participant {
+            Some(participant) if spare > 0 && self.wave(pending) == 0 => {
+                Some(Owed { drawn: true, ..participant })
             }
             // A needed checker keeps to the approvals' share: the certificate is what sends a false
             // dispute to the back of the queue.
@@ -65,10 +65,10 @@ impl Turns<'_> {
     }
 
     fn wave(&self, pending: &Pending) -> u64 {
-        participation::round(self.policy, self.roster.committee(), pending.id, self.me)
+        participation::round(self.policy, self.validator_set.thresholds(), pending.id, self.me)
     }
 
-    fn as_juror(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
+    fn as_participant(&self, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
         let dispute = pending.dispute.as_ref()?;
         let wave = self.wave(pending);
         let suspect = !pending.approved && dispute.invalid.len() > dispute.valid.len();
@@ -93,7 +93,7 @@ mod tests {
         net.include_drawn(&chain(0), |net| {
             let state = net.try_step(&claims(net)).unwrap().state;
             let block = state.pending_at(0).unwrap();
-            state.forecast(&net.roster, block) + 2 <= block.level
+            state.forecast(&net.validator_set, block) + 2 <= block.level
         });
         net.include(&chain(1));
         net.draw(1);
@@ -104,15 +104,20 @@ mod tests {
     fn owed(net: &Net, me: ValidatorIndex, serial: u64, tranche: Option<Level>) -> Owed {
         let block = net.block(serial);
         let place = block.is_disputed().then_some(0);
-        Turns { policy: &Config::default(), roster: &net.roster, state: &net.state, me }
-            .owed(&block, tranche, place)
-            .unwrap()
+        Turns {
+            policy: &Config::default(),
+            validator_set: &net.validator_set,
+            state: &net.state,
+            me,
+        }
+        .owed(&block, tranche, place)
+        .unwrap()
     }
 
     #[test]
     fn a_spare_ticket_gives_way_to_a_newer_blocks_needed_one() {
         let net = two_blocks();
-        let forecast = net.state.forecast(&net.roster, &net.block(0));
+        let forecast = net.state.forecast(&net.validator_set, &net.block(0));
         let rank = |serial, tranche| owed(&net, 0, serial, Some(tranche)).rank;
         assert!(forecast + 2 <= net.block(0).level);
         assert!(rank(0, forecast) < rank(1, forecast));
@@ -120,11 +125,16 @@ mod tests {
     }
 
     #[test]
-    fn a_spare_ticket_does_not_hold_back_a_juror_of_the_first_wave() {
+    fn a_spare_ticket_does_not_hold_back_a_participant_of_the_first_wave() {
         let mut net = two_blocks();
         net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
         let wave = |v| {
-            participation::round(&Config::default(), net.roster.committee(), net.block(0).id, v)
+            participation::round(
+                &Config::default(),
+                net.validator_set.thresholds(),
+                net.block(0).id,
+                v,
+            )
         };
         let [first, later] = [0, 1].map(|of| net.everyone().find(|&v| wave(v) == of).unwrap());
         let spare = Some(net.block(0).level);
@@ -135,9 +145,9 @@ mod tests {
         net.idle(4000);
         assert!(owed(&net, later, 0, None).called);
 
-        let suspect = [first, later].map(|juror| owed(&net, juror, 0, None));
+        let suspect = [first, later].map(|participant| owed(&net, participant, 0, None));
         net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
-        let doubtful = [first, later].map(|juror| owed(&net, juror, 0, None));
+        let doubtful = [first, later].map(|participant| owed(&net, participant, 0, None));
         assert!(suspect.iter().chain(&doubtful).all(|owed| owed.share == Share::Dispute));
         assert!(suspect[1].rank < doubtful[0].rank, "a block that looks invalid goes first");
     }

@@ -1,6 +1,6 @@
-//! Voting: what this validator owes the log for each pending block, and saying it.
+//! Voting: what this validator owes the relay chain for each pending block, and saying it.
 //!
-//! It works from the final state and the gate's record alone, so a restarted validator takes up
+//! It works from the final state and the signer's record alone, so a restarted validator takes up
 //! its claims, approvals, accusations and dispute votes by itself.
 
 use crate::{
@@ -8,15 +8,15 @@ use crate::{
         draw::Draw,
         priority::{Owed, Turns},
     },
-    desk::{Chore, Desk},
+    context::{Context, Job},
     disputes::participation,
-    gate::Recorded,
+    signer::Recorded,
 };
 use lattice_protocol::{BlockId, Claim, Entry, Level, MAX_VOTES, Serial, Verdict};
 use lattice_relay::Pending;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The log sends an entry until it lands. This is for the one that its full queue dropped.
+/// The relay chain sends an entry until it lands. This is for the one that its full queue dropped.
 const REPEAT_MS: u64 = 5000;
 /// Nearly everything that is owed comes from an event. This is for repeats and long checks.
 const LOOK_MS: u64 = 1000;
@@ -64,11 +64,11 @@ impl Voter {
     }
 
     /// Sends what is owed and known, and lists the blocks whose verdict is not known yet.
-    pub fn reconcile(&mut self, desk: &mut Desk, draw: &Draw) -> Vec<Owed> {
-        let state = desk.state.clone();
+    pub fn reconcile(&mut self, ctx: &mut Context, draw: &Draw) -> Vec<Owed> {
+        let state = ctx.state.clone();
         self.parts.retain(|block, _| state.pending_block(block).is_some());
-        self.next_look_at = desk.now + LOOK_MS;
-        if !desk.may_sign() {
+        self.next_look_at = ctx.now + LOOK_MS;
+        if !ctx.may_sign() {
             return Vec::new();
         }
         let queue: BTreeMap<Serial, u64> = state.dispute_queue().into_iter().zip(0..).collect();
@@ -76,121 +76,122 @@ impl Voter {
         // Chains with a disputed block that may yet be found invalid, and make later ones moot.
         let mut doubted = BTreeSet::new();
         for pending in state.pending() {
-            let new = || Part { recorded: desk.gate.recall(pending.id), ..Part::default() };
+            let new = || Part { recorded: ctx.signer.recall(pending.id), ..Part::default() };
             let part = self.parts.entry(pending.id).or_insert_with(new);
-            let tranche = part.claim(desk, pending, draw);
+            let tranche = part.claim(ctx, pending, draw);
             let upheld = part.recorded.is_some_and(|own| own.verdict() == Verdict::Valid);
             let first_doubt =
                 pending.is_disputed() && !upheld && doubted.insert(&pending.header.body.chain);
             let Some(recorded) = part.recorded else {
-                // Once we have upheld all before it, it need not wait for the log to do the same.
+                // Once we have upheld all before it, it need not wait for the relay chain to do the
+                // same.
                 let last_place = first_doubt.then_some(queue.len() as u64);
                 let place = queue.get(&pending.serial).copied().or(last_place);
-                if !part.adopt(desk, pending) {
+                if !part.adopt(ctx, pending) {
                     let turns = Turns {
-                        policy: &desk.policy,
-                        roster: &desk.roster,
+                        policy: &ctx.policy,
+                        validator_set: &ctx.validator_set,
                         state: &state,
-                        me: desk.me,
+                        me: ctx.me,
                     };
                     owed.extend(turns.owed(pending, tranche, place));
                 }
                 continue;
             };
             if tranche.is_some() {
-                part.approve(desk, pending, &recorded);
+                part.approve(ctx, pending, &recorded);
             }
             if pending.is_disputed() {
-                if !pending.has_voted(desk.me) {
-                    if part.voted_at.is_none_or(|at| desk.now >= at + REPEAT_MS) {
-                        let at = self.voted_at.map_or(0, |at| at + gap_ms(desk, recorded));
-                        votes_due |= desk.now >= at;
-                        self.next_look_at = self.next_look_at.min(at.max(desk.now));
+                if !pending.has_voted(ctx.me) {
+                    if part.voted_at.is_none_or(|at| ctx.now >= at + REPEAT_MS) {
+                        let at = self.voted_at.map_or(0, |at| at + gap_ms(ctx, recorded));
+                        votes_due |= ctx.now >= at;
+                        self.next_look_at = self.next_look_at.min(at.max(ctx.now));
                     }
                     votes.push((recorded, &**pending));
                 }
             } else if recorded.verdict() == Verdict::Invalid
                 && pending.dispute.is_none()
-                && state.may_accuse(desk.me)
-                && due(&mut part.voted_at, desk.now)
+                && state.may_accuse(ctx.me)
+                && due(&mut part.voted_at, ctx.now)
             {
-                desk.meters.done("accused");
-                desk.submit(Entry::Votes(desk.gate.votes(&[(recorded, pending)])));
+                ctx.meters.done("accused");
+                ctx.submit(Entry::Votes(ctx.signer.votes(&[(recorded, pending)])));
             }
         }
         if votes_due {
-            self.vote(desk, &votes);
+            self.vote(ctx, &votes);
         }
         owed
     }
 
-    /// Signs every verdict that is not on the log yet, new or not. Every validator verifies every
-    /// signature there, and this way a leader needs only our newest.
-    fn vote(&mut self, desk: &mut Desk, votes: &[(Recorded, &Pending)]) {
-        self.voted_at = Some(desk.now);
+    /// Signs every verdict that is not on the relay chain yet, new or not. Every validator verifies
+    /// every signature there, and this way a leader needs only our newest.
+    fn vote(&mut self, ctx: &mut Context, votes: &[(Recorded, &Pending)]) {
+        self.voted_at = Some(ctx.now);
         for (_, pending) in votes {
             self.parts.entry(pending.id).and_modify(|part| part.voted_at = self.voted_at);
         }
         for batch in votes.chunks(MAX_VOTES) {
-            desk.meters.done("voted");
-            desk.submit(Entry::Votes(desk.gate.votes(batch)));
+            ctx.meters.done("voted");
+            ctx.submit(Entry::Votes(ctx.signer.votes(batch)));
         }
     }
 }
 
 /// How long after our last votes this verdict may go. Only an invalid block is urgent.
-fn gap_ms(desk: &Desk, recorded: Recorded) -> u64 {
-    let paces = if recorded.verdict() == Verdict::Valid { 2 } else { 1 };
-    paces * u64::from(desk.roster.params().pace_ms)
+fn gap_ms(ctx: &Context, recorded: Recorded) -> u64 {
+    let block_times = if recorded.verdict() == Verdict::Valid { 2 } else { 1 };
+    block_times * u64::from(ctx.validator_set.params().block_time_ms)
 }
 
 impl Part {
     /// Takes over the verdict that a dispute's votes prove. Whether there is one.
-    fn adopt(&mut self, desk: &mut Desk, pending: &Pending) -> bool {
+    fn adopt(&mut self, ctx: &mut Context, pending: &Pending) -> bool {
         let open = pending.dispute.as_ref().filter(|_| pending.is_disputed() && !self.adopting);
         if let Some(verdict) =
-            open.and_then(|dispute| participation::proven(desk.committee(), dispute))
+            open.and_then(|dispute| participation::proven(ctx.thresholds(), dispute))
         {
-            desk.meters.done("adopted");
-            desk.chore(Chore::Record(pending.id, verdict));
+            ctx.meters.done("adopted");
+            ctx.job(Job::Record(pending.id, verdict));
             self.adopting = true;
         }
         self.adopting
     }
 
     /// Claims the block if it still needs approvals and this validator's tranche is open.
-    fn claim(&mut self, desk: &mut Desk, pending: &Pending, draw: &Draw) -> Option<Level> {
-        if pending.approved || desk.state.is_disabled(desk.me) {
+    fn claim(&mut self, ctx: &mut Context, pending: &Pending, draw: &Draw) -> Option<Level> {
+        if pending.approved || ctx.state.is_disabled(ctx.me) {
             return None;
         }
-        if self.ticket.is_none() && desk.state.has_ticket(desk.me, pending.serial) {
+        if self.ticket.is_none() && ctx.state.has_ticket(ctx.me, pending.serial) {
             let beacon = pending.beacon.or_else(|| draw.beacon(pending.height))?;
-            let claim = desk.gate.claim(pending.serial);
-            self.ticket = Some((claim.tranche(&desk.roster, &pending.id, &beacon), claim));
+            let claim = ctx.signer.claim(pending.serial);
+            self.ticket = Some((claim.tranche(&ctx.validator_set, &pending.id, &beacon), claim));
         }
         let (tranche, claim) = self.ticket.as_ref()?;
         if *tranche > pending.level {
-            if *tranche <= pending.reserve && desk.synced() && !self.reserved {
+            if *tranche <= pending.reserve && ctx.synced() && !self.reserved {
                 self.reserved = true;
-                desk.meters.done("reserved");
-                desk.submit(Entry::Claim(Box::new(claim.clone())));
+                ctx.meters.done("reserved");
+                ctx.submit(Entry::Claim(Box::new(claim.clone())));
             }
             return None;
         }
-        if desk.synced() && !pending.has_claimed(desk.me) && due(&mut self.claimed_at, desk.now) {
-            desk.meters.done("claimed");
-            desk.submit(Entry::Claim(Box::new(claim.clone())));
+        if ctx.synced() && !pending.has_claimed(ctx.me) && due(&mut self.claimed_at, ctx.now) {
+            ctx.meters.done("claimed");
+            ctx.submit(Entry::Claim(Box::new(claim.clone())));
         }
         Some(*tranche)
     }
 
-    fn approve(&mut self, desk: &mut Desk, pending: &Pending, recorded: &Recorded) {
-        if !pending.has_approved(desk.me)
-            && due(&mut self.approved_at, desk.now)
-            && let Some(approval) = desk.gate.approval(recorded, pending)
+    fn approve(&mut self, ctx: &mut Context, pending: &Pending, recorded: &Recorded) {
+        if !pending.has_approved(ctx.me)
+            && due(&mut self.approved_at, ctx.now)
+            && let Some(approval) = ctx.signer.approval(recorded, pending)
         {
-            desk.meters.done("approved");
-            desk.submit(Entry::Approval(approval));
+            ctx.meters.done("approved");
+            ctx.submit(Entry::Approval(approval));
         }
     }
 }

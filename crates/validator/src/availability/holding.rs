@@ -1,35 +1,35 @@
-//! Holding: take this validator's chunk of a block, sync it, and sign the receipt (R3).
+//! Holding: take this validator's chunk of a block, sync it, and sign the availability vote (R3).
 
 use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
-    desk::{Chore, Desk},
+    context::{Context, Job},
     peers::Budget,
     recent::Recent,
-    wire::{Message, Spread},
+    wire::{ChunkDelivery, Message},
 };
 use lattice_erasure::ProvenChunk;
 use lattice_net::To;
-use lattice_protocol::{BlockId, Receipt, SignedHeader, Signers, ValidatorIndex, WINDOW};
+use lattice_protocol::{AvailabilityVote, BlockId, SignedHeader, Signers, ValidatorIndex, WINDOW};
 use std::collections::BTreeMap;
 
 /// Chunks on their way to the disk. More are dropped, and their backers send them again.
 const MOST_WRITING: usize = 512;
-const RECEIPTS_KEPT: usize = 512;
-const RECEIPT_PRICE_US: u64 = 5000;
-/// Honest backers ask for a second receipt only around the end of a period.
+const AVAILABILITY_VOTES_KEPT: usize = 512;
+const AVAILABILITY_VOTE_PRICE_US: u64 = 5000;
+/// Honest backers ask for a second availability vote only around the end of a period.
 const ASK_PRICE_US: u64 = 50_000;
 
 pub struct Holder {
-    /// Who waits for each receipt.
+    /// Who waits for each availability vote.
     writing: BTreeMap<(BlockId, u64), Signers>,
-    signed: Recent<(BlockId, u64), Receipt>,
+    signed: Recent<(BlockId, u64), AvailabilityVote>,
     buckets: ChainBuckets,
 }
 
 impl Default for Holder {
     fn default() -> Self {
-        let signed = Recent::new(RECEIPTS_KEPT);
+        let signed = Recent::new(AVAILABILITY_VOTES_KEPT);
         Self { writing: BTreeMap::new(), signed, buckets: ChainBuckets::for_holders() }
     }
 }
@@ -40,89 +40,96 @@ impl Holder {
     }
 
     /// Gives the chunk back if it is new here and was accepted.
-    pub fn on_spread(
+    pub fn on_delivery(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
-        spread: Spread,
+        delivery: ChunkDelivery,
     ) -> Option<(BlockId, ProvenChunk)> {
-        let Spread { header, period, mut backers, chunk } = spread;
+        let ChunkDelivery { header, period, mut backers, chunk } = delivery;
         let block = header.body.id();
         backers.truncate(MOST_BACKERS);
-        backers.retain(|&backer| desk.committee().contains(backer));
+        backers.retain(|&backer| ctx.thresholds().contains(backer));
         backers.push(from);
-        if !self.still_to_sign(desk, from, (block, period), &backers) {
+        if !self.still_to_sign(ctx, from, (block, period), &backers) {
             return None;
         }
         let (root, length) = (header.body.chunk_root.0, header.body.bundle_bytes as usize);
-        let mine = usize::from(chunk.index) == desk.committee().chunk_of(&block, desk.me);
-        let sound = mine && Self::is_registered(desk, &header);
-        let Some(chunk) = sound.then(|| desk.code.prove(&root, length, chunk).ok()).flatten()
-        else {
-            desk.meters.dropped("bad_spread");
+        let mine = usize::from(chunk.index) == ctx.thresholds().chunk_of(&block, ctx.me);
+        let sound = mine && Self::is_registered(ctx, &header);
+        let Some(chunk) = sound.then(|| ctx.code.prove(&root, length, chunk).ok()).flatten() else {
+            ctx.meters.dropped("bad_spread");
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if desk.chunks.lasts(&block, desk.state.time_ms()) {
-            self.sign_again(desk, from, (block, period), &backers);
+        if ctx.chunks.lasts(&block, ctx.state.time_ms()) {
+            self.sign_again(ctx, from, (block, period), &backers);
             return None;
         }
         if self.writing.range((block, 0)..=(block, u64::MAX)).next().is_none() {
-            let chain = desk.state.chain(&header.body.chain)?;
-            if self.buckets.wait(desk.now, chain, &header.key) > 0 {
-                desk.meters.dropped("chain_over_rate");
+            let chain = ctx.state.chain(&header.body.chain)?;
+            if self.buckets.wait(ctx.now, chain, &header.key) > 0 {
+                ctx.meters.dropped("chain_over_rate");
                 return None;
             }
-            self.buckets.charge(desk.now, chain);
+            self.buckets.charge(ctx.now, chain);
         }
-        desk.throttle.lock().on_block(&desk.state, &header.body);
+        ctx.throttle.lock().on_block(&ctx.state, &header.body);
         self.writing.insert((block, period), backers.into_iter().collect());
-        desk.chore(Chore::Hold { block, period, new: Some(Box::new((header, chunk.clone()))) });
+        ctx.job(Job::Hold { block, period, new: Some(Box::new((header, chunk.clone()))) });
         Some((block, chunk))
     }
 
-    pub fn on_ask(&mut self, desk: &mut Desk, from: ValidatorIndex, block: BlockId, period: u64) {
-        if self.still_to_sign(desk, from, (block, period), &[from]) && desk.chunks.contains(&block)
-        {
-            self.sign_again(desk, from, (block, period), &[from]);
+    pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, period: u64) {
+        if self.still_to_sign(ctx, from, (block, period), &[from]) && ctx.chunks.contains(&block) {
+            self.sign_again(ctx, from, (block, period), &[from]);
         }
     }
 
     /// An ask costs its sender nothing, so it is dear, and leaves most of the room to new chunks.
     fn sign_again(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
         (block, period): (BlockId, u64),
         to: &[ValidatorIndex],
     ) {
         if self.writing.len() < MOST_WRITING / 4 {
-            desk.peers.charge(from, Budget::Receipts, ASK_PRICE_US, desk.now);
+            ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             self.writing.insert((block, period), to.iter().copied().collect());
-            desk.chore(Chore::Hold { block, period, new: None });
+            ctx.job(Job::Hold { block, period, new: None });
         }
     }
 
-    /// Deals with a request that needs no new receipt, or may not have one.
+    /// Deals with a request that needs no new availability vote, or may not have one.
     fn still_to_sign(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
         key: (BlockId, u64),
         to: &[ValidatorIndex],
     ) -> bool {
-        // A receipt for a far-off period would let a block be included after its chunks are gone.
-        let timely = key.1.abs_diff(desk.state.period()) <= 1;
-        if !timely || !desk.peers.spend(from, Budget::Receipts, RECEIPT_PRICE_US, desk.now) {
-            desk.meters.dropped("receipt_refused");
+        // An availability vote for a far-off period would let a block be included after its chunks
+        // are gone.
+        let timely = key.1.abs_diff(ctx.state.period()) <= 1;
+        if !timely
+            || !ctx.peers.spend(
+                from,
+                Budget::AvailabilityVotes,
+                AVAILABILITY_VOTE_PRICE_US,
+                ctx.now,
+            )
+        {
+            ctx.meters.dropped("receipt_refused");
         } else if let Some(waiting) = self.writing.get_mut(&key) {
             to.iter().for_each(|&backer| _ = waiting.insert(backer));
-        } else if let Some(receipt) = self.signed.get(&key).filter(|_| desk.chunks.contains(&key.0))
+        } else if let Some(availability_vote) =
+            self.signed.get(&key).filter(|_| ctx.chunks.contains(&key.0))
         {
-            desk.peers.charge(from, Budget::Receipts, ASK_PRICE_US, desk.now);
-            desk.send(To::One(from), &Message::Receipt(receipt.clone()));
+            ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
+            ctx.send(To::One(from), &Message::AvailabilityVote(availability_vote.clone()));
         } else if self.writing.len() >= MOST_WRITING {
-            desk.meters.dropped("holding_full");
+            ctx.meters.dropped("holding_full");
         } else {
             return true;
         }
@@ -130,31 +137,34 @@ impl Holder {
     }
 
     /// Laxer than a backer's test, because this validator's state may be a little behind or ahead.
-    fn is_registered(desk: &Desk, signed: &SignedHeader) -> bool {
+    fn is_registered(ctx: &Context, signed: &SignedHeader) -> bool {
         let header = &signed.body;
-        desk.state.chain(&header.chain).is_some_and(|chain| {
+        ctx.state.chain(&header.chain).is_some_and(|chain| {
             chain.producers.contains(&signed.key)
                 && chain.may_include(header.number)
                 && header.number.saturating_add(WINDOW) > chain.finalized.number
                 && (1..=chain.rules_at(header.number).rules.limits.bundle_bytes)
                     .contains(&header.bundle_bytes)
-                && signed.check(&desk.roster).is_ok()
+                && signed.check(&ctx.validator_set).is_ok()
         })
     }
 
     pub fn on_held(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         period: u64,
         block: BlockId,
         held: Option<crate::chunks::Held>,
     ) {
         let waiting = self.writing.remove(&(block, period)).unwrap_or_default();
-        if let Some(held) = held.filter(|_| desk.may_sign()) {
-            desk.meters.done("receipt");
-            let receipt = desk.gate.receipt(&held, period);
-            self.signed.insert((block, period), receipt.clone(), 1);
-            desk.send(To::Some(waiting.iter().collect()), &Message::Receipt(receipt));
+        if let Some(held) = held.filter(|_| ctx.may_sign()) {
+            ctx.meters.done("receipt");
+            let availability_vote = ctx.signer.availability_vote(&held, period);
+            self.signed.insert((block, period), availability_vote.clone(), 1);
+            ctx.send(
+                To::Some(waiting.iter().collect()),
+                &Message::AvailabilityVote(availability_vote),
+            );
         }
     }
 }

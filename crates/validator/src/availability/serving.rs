@@ -6,7 +6,7 @@
 use crate::{
     absence::Nonce,
     bucket::Bucket,
-    desk::{Chore, Desk, Effect},
+    context::{Context, Effect, Job},
     peers::Budget,
     recent::Recent,
     wire::{Message, Purpose, Query},
@@ -38,9 +38,9 @@ struct Reads {
 
 impl Reads {
     /// Takes one of `most` places that all share, or else one of the peer's own.
-    fn begin(&mut self, desk: &Desk, peer: ValidatorIndex, most: usize) -> bool {
+    fn begin(&mut self, ctx: &Context, peer: ValidatorIndex, most: usize) -> bool {
         let own = self.by_peer.entry(peer).or_default();
-        let has_room = self.count < most || *own < most.div_ceil(desk.committee().size());
+        let has_room = self.count < most || *own < most.div_ceil(ctx.thresholds().size());
         if has_room {
             *own += 1;
             self.count += 1;
@@ -54,7 +54,7 @@ impl Reads {
     }
 }
 
-pub struct Server {
+pub struct PeerServer {
     answers: Recent<BlockId, Bytes>,
     /// Who caused each read of a chunk, and who waits for it.
     reading: BTreeMap<BlockId, (ValidatorIndex, Signers)>,
@@ -64,7 +64,7 @@ pub struct Server {
     lookups: BTreeMap<ValidatorIndex, Bucket>,
 }
 
-impl Default for Server {
+impl Default for PeerServer {
     fn default() -> Self {
         Self {
             answers: Recent::new(CACHE_BYTES),
@@ -76,7 +76,7 @@ impl Default for Server {
     }
 }
 
-impl Server {
+impl PeerServer {
     pub fn count(&self) -> usize {
         self.chunk_reads.count + self.other_reads.count
     }
@@ -89,7 +89,7 @@ impl Server {
 
     pub fn on_want(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
         block: BlockId,
         purpose: Purpose,
@@ -101,91 +101,102 @@ impl Server {
             Purpose::Client(_) => Budget::Client,
             Purpose::Repair(_) => Budget::Repair,
         };
-        if !desk.peers.spend(from, budget, LEAST_PRICE_US, desk.now) {
-            return desk.meters.dropped("peer_over_budget");
+        if !ctx.peers.spend(from, budget, LEAST_PRICE_US, ctx.now) {
+            return ctx.meters.dropped("peer_over_budget");
         }
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
-            && (!desk.chunks.contains(&block) || desk.chunks.has_lapsed(&block, &desk.state))
+            && (!ctx.chunks.contains(&block) || ctx.chunks.has_lapsed(&block, &ctx.state))
         {
-            desk.send(To::One(from), &Message::Released { block, rebuild });
+            ctx.send(To::One(from), &Message::Released { block, rebuild });
         }
-        let data_chunks = desk.committee().data_chunks();
+        let data_chunks = ctx.thresholds().data_chunks();
         let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
         if whole {
-            let Some(bundle) = desk.bundles.get(&block).cloned() else {
-                return desk.send(To::One(from), &Message::Lack { block, whole });
+            let Some(bundle) = ctx.bundles.get(&block).cloned() else {
+                return ctx.send(To::One(from), &Message::Lack { block, whole });
             };
-            desk.peers.charge(from, budget, (bundle.len() / WHOLE_BYTES_PER_US) as u64, desk.now);
-            desk.send(To::One(from), &Message::Whole { block, bundle });
+            ctx.peers.charge(from, budget, (bundle.len() / WHOLE_BYTES_PER_US) as u64, ctx.now);
+            ctx.send(To::One(from), &Message::Whole { block, bundle });
         } else if let Some(answer) = self.answers.get(&block) {
-            desk.peers.charge(from, budget, price(answer.len()), desk.now);
-            desk.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
-        } else if !desk.chunks.contains(&block) {
-            desk.send(To::One(from), &Message::Lack { block, whole });
-        } else if !self.may_read(desk, from, &block) {
+            ctx.peers.charge(from, budget, price(answer.len()), ctx.now);
+            ctx.effects.push(Effect::Send(To::One(from), Lane::Bulk, answer.clone()));
+        } else if !ctx.chunks.contains(&block) {
+            ctx.send(To::One(from), &Message::Lack { block, whole });
+        } else if !self.may_read(ctx, from, &block) {
             // Silence, because "lack" would tell a client that the block is gone.
-            desk.meters.dropped("reads_full");
+            ctx.meters.dropped("reads_full");
         } else {
             // Its size is not known yet, and a read from disk should cost more anyway.
-            desk.peers.charge(from, budget, 10 * LEAST_PRICE_US, desk.now);
+            ctx.peers.charge(from, budget, 10 * LEAST_PRICE_US, ctx.now);
             let read = || {
-                desk.chore(Chore::ReadChunk(block));
+                ctx.job(Job::ReadChunk(block));
                 (from, Signers::default())
             };
             self.reading.entry(block).or_insert_with(read).1.insert(from);
         }
     }
 
-    /// The log's state says what is urgent, since a peer can name any purpose.
-    fn may_read(&mut self, desk: &Desk, from: ValidatorIndex, block: &BlockId) -> bool {
-        let pending = desk.state.pending_block(block).is_some();
+    /// The relay chain's state says what is urgent, since a peer can name any purpose.
+    fn may_read(&mut self, ctx: &Context, from: ValidatorIndex, block: &BlockId) -> bool {
+        let pending = ctx.state.pending_block(block).is_some();
         self.reading.contains_key(block)
-            || self.chunk_reads.begin(desk, from, MOST_READS << usize::from(pending))
+            || self.chunk_reads.begin(ctx, from, MOST_READS << usize::from(pending))
     }
 
-    pub fn on_read(&mut self, desk: &mut Desk, block: BlockId, chunk: Option<Chunk>) {
+    pub fn on_read(&mut self, ctx: &mut Context, block: BlockId, chunk: Option<Chunk>) {
         let Some((cause, waiting)) = self.reading.remove(&block) else { return };
         self.chunk_reads.end(cause);
         let to = To::Some(waiting.iter().collect());
         match chunk {
-            Some(chunk) if desk.state.pending_block(&block).is_some() => {
-                desk.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
+            Some(chunk) if ctx.state.pending_block(&block).is_some() => {
+                ctx.effects.push(Effect::Send(to, Lane::Bulk, self.cache(block, chunk)))
             }
             // Requests for old chunks must not push out those that checkers are about to want.
-            Some(chunk) => desk.send(to, &Message::Chunk { block, chunk }),
-            None => desk.send(to, &Message::Lack { block, whole: false }),
+            Some(chunk) => ctx.send(to, &Message::Chunk { block, chunk }),
+            None => ctx.send(to, &Message::Lack { block, whole: false }),
         }
     }
 
-    pub fn on_lookup(&mut self, desk: &mut Desk, from: ValidatorIndex, nonce: Nonce, query: Query) {
+    pub fn on_lookup(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        nonce: Nonce,
+        query: Query,
+    ) {
         // "Nothing" would say that the proof has expired, when this validator is merely behind.
         if let Query::Final(chain, number) = &query
-            && desk.state.chain(chain).is_none_or(|chain| chain.finalized.number < *number)
+            && ctx.state.chain(chain).is_none_or(|chain| chain.finalized.number < *number)
         {
             return;
         }
         let budget = self.lookups.entry(from).or_default();
-        let is_paid = budget.take(desk.now * 1000, LEAST_PRICE_US, LOOKUP_BURST_US);
-        self.read(desk, from, is_paid, Chore::ReadRecord(from, nonce, query));
+        let is_paid = budget.take(ctx.now * 1000, LEAST_PRICE_US, LOOKUP_BURST_US);
+        self.read(ctx, from, is_paid, Job::ReadRecord(from, nonce, query));
     }
 
-    pub fn on_ask_inventory(&mut self, desk: &mut Desk, from: ValidatorIndex, before: Option<u64>) {
-        let is_paid = desk.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, desk.now);
-        self.read(desk, from, is_paid, Chore::ReadInventory(from, before));
+    pub fn on_ask_inventory(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        before: Option<u64>,
+    ) {
+        let is_paid = ctx.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, ctx.now);
+        self.read(ctx, from, is_paid, Job::ReadInventory(from, before));
     }
 
-    fn read(&mut self, desk: &mut Desk, from: ValidatorIndex, is_paid: bool, chore: Chore) {
+    fn read(&mut self, ctx: &mut Context, from: ValidatorIndex, is_paid: bool, job: Job) {
         if !is_paid {
-            desk.meters.dropped("peer_over_budget");
-        } else if self.other_reads.begin(desk, from, 4 * MOST_READS) {
-            desk.chore(chore);
+            ctx.meters.dropped("peer_over_budget");
+        } else if self.other_reads.begin(ctx, from, 4 * MOST_READS) {
+            ctx.job(job);
         } else {
-            desk.meters.dropped("reads_full");
+            ctx.meters.dropped("reads_full");
         }
     }
 
-    pub fn on_answer(&mut self, desk: &mut Desk, to: ValidatorIndex, answer: &Message) {
+    pub fn on_answer(&mut self, ctx: &mut Context, to: ValidatorIndex, answer: &Message) {
         self.other_reads.end(to);
-        desk.send(To::One(to), answer);
+        ctx.send(To::One(to), answer);
     }
 }

@@ -1,21 +1,21 @@
-//! Backing: check a block that was handed in, get it saved, and see it onto the log.
+//! Backing: check a block that was handed in, get it saved, and see it onto the relay chain.
 
 use crate::{
-    Case, Declined, Finding, HandIn, Source, Stage, Step,
-    availability::distribution::Spreading,
+    Case, CheckStep, Declined, Finding, HandIn, Source, Stage,
+    availability::distribution::Distribution,
     bucket::ChainBuckets,
-    desk::{Chore, Desk},
-    gate::Recorded,
+    context::{Context, Job},
     peers::Budget,
     recent::Recent,
     scheduler::{Owner, Share},
+    signer::Recorded,
     wire::Message,
 };
 use lattice_erasure::Encoding;
 use lattice_net::To;
 use lattice_protocol::{
-    Backing, BlockId, Candidate, Entry, Receipt, Roster, SavedCertificate, Sifted, Signed,
-    SignedHeader, ValidatorIndex, Verdict,
+    AvailabilityVote, Backing, BlockId, Candidate, Entry, SavedCertificate, Sifted, Signed,
+    SignedHeader, ValidatorIndex, ValidatorSet, Verdict,
 };
 use lattice_relay::State;
 use std::{
@@ -29,8 +29,8 @@ pub const MOST_BACKERS: usize = 10;
 const MOST_BYTES: usize = 96 << 20;
 const LEAST_BYTES: usize = 128 << 10;
 const MOST_WAITERS: usize = 8;
-/// Receipts and backings kept from each peer, for hand-ins that have not reached us yet.
-const EARLY_RECEIPTS: usize = 32;
+/// Availability votes and backings kept from each peer, for hand-ins that have not reached us yet.
+const EARLY_AVAILABILITY_VOTES: usize = 32;
 const EARLY_BACKINGS: usize = 128;
 /// A block is given up after this long. Its producer then hands it in again.
 const LIFE_MS: u64 = 30_000;
@@ -43,7 +43,7 @@ pub type Reply = oneshot::Sender<Result<Candidate, Declined>>;
 
 /// Whether `me` may work on this block. It costs one signature check.
 pub fn admit(
-    roster: &Roster,
+    validator_set: &ValidatorSet,
     state: &State,
     me: ValidatorIndex,
     header: &SignedHeader,
@@ -54,10 +54,10 @@ pub fn admit(
         return Err(Declined::AlreadyIncluded);
     }
     state.admit(header).map_err(Declined::Refused)?;
-    if !state.may_back(roster, &header.body.chain, me) {
+    if !state.may_back(validator_set, &header.body.chain, me) {
         return Err(Declined::NotBacker);
     }
-    header.check(roster).map_err(|_| Declined::BadSignature)
+    header.check(validator_set).map_err(|_| Declined::BadSignature)
 }
 
 /// A hand-in whose bundle is not yet known to be the header's. Anyone can replay a header with
@@ -75,7 +75,7 @@ struct Work {
     check: Option<u64>,
     cost_ms: u32,
     own: Option<Signed<Backing>>,
-    spreading: Spreading,
+    distribution: Distribution,
     candidate: Option<Candidate>,
     waiters: Vec<Reply>,
     began_at: u64,
@@ -94,15 +94,16 @@ pub struct Backer {
     buckets: ChainBuckets,
     /// Why each was invalid. Otherwise whoever has seen one could spend its chain's tokens on it.
     invalid: Recent<BlockId, String>,
-    early_receipts: BTreeMap<ValidatorIndex, VecDeque<Receipt>>,
+    early_availability_votes: BTreeMap<ValidatorIndex, VecDeque<AvailabilityVote>>,
     backings: BTreeMap<ValidatorIndex, VecDeque<Signed<Backing>>>,
 }
 
 impl Default for Backer {
     fn default() -> Self {
-        let (openings, works, next_check, buckets, early_receipts, backings) = Default::default();
+        let (openings, works, next_check, buckets, early_availability_votes, backings) =
+            Default::default();
         let invalid = Recent::new(INVALID_KEPT);
-        Self { openings, works, next_check, buckets, invalid, early_receipts, backings }
+        Self { openings, works, next_check, buckets, invalid, early_availability_votes, backings }
     }
 }
 
@@ -128,50 +129,49 @@ impl Backer {
         Some((work.header.clone(), stage))
     }
 
-    pub fn on_hand_in(&mut self, desk: &mut Desk, hand_in: HandIn, reply: Reply) {
+    pub fn on_hand_in(&mut self, ctx: &mut Context, hand_in: HandIn, reply: Reply) {
         let HandIn { header, mut backers, bundle } = hand_in;
         let block = header.body.id();
-        if let Err(declined) = admit(&desk.roster, &desk.state, desk.me, &header) {
+        if let Err(declined) = admit(&ctx.validator_set, &ctx.state, ctx.me, &header) {
             return drop(reply.send(Err(declined)));
         }
         if let Some(why) = self.invalid.get(&block) {
             return drop(reply.send(Err(Declined::Invalid(why.clone()))));
         }
         if self.works.contains_key(&block) {
-            return self.join(desk, block, reply);
+            return self.join(ctx, block, reply);
         }
-        let rules = match self.make_room(desk, &header) {
+        let rules = match self.make_room(ctx, &header) {
             Ok(rules) => rules,
             Err(declined) => {
-                desk.meters.dropped("hand_in_busy");
+                ctx.meters.dropped("hand_in_busy");
                 return drop(reply.send(Err(declined)));
             }
         };
-        backers.retain(|&backer| backer != desk.me && desk.committee().contains(backer));
+        backers.retain(|&backer| backer != ctx.me && ctx.thresholds().contains(backer));
         backers.truncate(MOST_BACKERS - 1);
-        backers.push(desk.me);
+        backers.push(ctx.me);
         backers.sort_unstable();
         backers.dedup();
         let case = Case { header: header.body.clone(), rules, source: Source::HandedIn(bundle) };
         self.next_check += 1;
-        desk.queue_check(Owner::HandIn(self.next_check), Share::Backing, desk.now, case);
-        self.openings
-            .insert(self.next_check, Opening { header, backers, reply, came_at: desk.now });
+        ctx.queue_check(Owner::HandIn(self.next_check), Share::Backing, ctx.now, case);
+        self.openings.insert(self.next_check, Opening { header, backers, reply, came_at: ctx.now });
     }
 
     /// The block's rules, if there is room for it and its chain has a token.
     fn make_room(
         &self,
-        desk: &Desk,
+        ctx: &Context,
         header: &SignedHeader,
     ) -> Result<Arc<lattice_relay::Registered>, Declined> {
-        let chain = desk.state.chain(&header.body.chain).ok_or(Declined::NotBacker)?;
+        let chain = ctx.state.chain(&header.body.chain).ok_or(Declined::NotBacker)?;
         // A slow chain's checks take room from itself only. The scheduler bounds their memory.
         let is_slow = |header: &SignedHeader| {
             header.body.chain != chain.name
-                && desk.scheduler.is_slow(Share::Backing, &header.body.chain)
+                && ctx.scheduler.is_slow(Share::Backing, &header.body.chain)
         };
-        let active = self.works.values().filter(|work| work.spreading.is_active());
+        let active = self.works.values().filter(|work| work.distribution.is_active());
         let active = active.filter(|work| work.check.is_none() || !is_slow(&work.header));
         let openings = || self.openings.values().filter(|opening| !is_slow(&opening.header));
         let (mut all, mut own) = (0, 0);
@@ -180,11 +180,11 @@ impl Backer {
             all += bytes;
             own += if other.body.chain == chain.name { bytes } else { 0 };
         }
-        let crowded = openings().any(|o| desk.now > o.came_at + WORKERS_BEHIND_MS)
+        let crowded = openings().any(|o| ctx.now > o.came_at + WORKERS_BEHIND_MS)
             && openings().any(|o| o.header.body.chain == chain.name);
         // A chain may hold half as much as is still free, so a few chains cannot fill the room.
         let fits = all + 2 * own < MOST_BYTES;
-        match self.buckets.wait(desk.now, chain, &header.key) {
+        match self.buckets.wait(ctx.now, chain, &header.key) {
             0 if fits && !crowded => Ok(chain.rules_at(header.body.number).clone()),
             0 => Err(Declined::Busy { retry_after_ms: 500 }),
             retry_after_ms => Err(Declined::Busy { retry_after_ms }),
@@ -192,7 +192,7 @@ impl Backer {
     }
 
     /// Another hand-in of a block that is under way.
-    fn join(&mut self, desk: &mut Desk, block: BlockId, reply: Reply) {
+    fn join(&mut self, ctx: &mut Context, block: BlockId, reply: Reply) {
         let Some(work) = self.works.get_mut(&block) else { return };
         work.waiters.retain(|waiter| !waiter.is_closed());
         if work.waiters.len() == MOST_WAITERS {
@@ -201,83 +201,94 @@ impl Backer {
         work.waiters.push(reply);
         // The producer may have turned to backers who missed our backing, or the group has changed.
         work.candidate = None;
-        Self::announce(desk, work);
-        self.complete(desk, block);
+        Self::announce(ctx, work);
+        self.complete(ctx, block);
     }
 
-    pub fn on_step(&mut self, desk: &mut Desk, check: u64, step: Step, ran_ms: u64) {
+    pub fn on_step(&mut self, ctx: &mut Context, check: u64, step: CheckStep, ran_ms: u64) {
         if let Some(opening) = self.openings.remove(&check) {
-            return self.on_opening_step(desk, check, opening, step);
+            return self.on_opening_step(ctx, check, opening, step);
         }
         let Some((&block, work)) =
             self.works.iter_mut().find(|(_, work)| work.check == Some(check))
         else {
             return;
         };
-        let interval_ms = desk.state.chain(&work.header.body.chain).map_or(0, |c| c.interval_ms);
+        let interval_ms = ctx.state.chain(&work.header.body.chain).map_or(0, |c| c.interval_ms);
         let limit_ms = 2 * u64::from(interval_ms.max(6000));
         match step {
-            Step::Done(Finding::Valid(bundle)) => {
+            CheckStep::Done(Finding::Valid(bundle)) => {
                 (work.check, work.cost_ms) = (None, ran_ms.try_into().unwrap_or(u32::MAX));
-                desk.keep_bundle(block, bundle);
-                desk.chore(Chore::Record(block, Verdict::Valid));
+                ctx.keep_bundle(block, bundle);
+                ctx.job(Job::Record(block, Verdict::Valid));
             }
-            Step::Done(Finding::Invalid(why)) => {
+            CheckStep::Done(Finding::Invalid(why)) => {
                 self.invalid.insert(block, why.clone(), 1);
-                self.give_up(desk, block, Declined::Invalid(why));
+                self.give_up(ctx, block, Declined::Invalid(why));
             }
-            Step::Done(finding) => self.give_up(desk, block, declined(finding)),
+            CheckStep::Done(finding) => self.give_up(ctx, block, declined(finding)),
             // Fuel bounds steps, not time. Declining is no verdict, so a clock may decide it.
-            _ if ran_ms > limit_ms => self.give_up(desk, block, Declined::TooSlow { limit_ms }),
+            _ if ran_ms > limit_ms => self.give_up(ctx, block, Declined::TooSlow { limit_ms }),
             _ => {}
         }
     }
 
-    pub fn on_evicted(&mut self, desk: &mut Desk, check: u64) {
-        let declined = Declined::NoMemory { limit_bytes: desk.scheduler.budget().0 };
+    pub fn on_evicted(&mut self, ctx: &mut Context, check: u64) {
+        let declined = Declined::NoMemory { limit_bytes: ctx.scheduler.budget().0 };
         if let Some(opening) = self.openings.remove(&check) {
             let _ = opening.reply.send(Err(declined));
         } else if let Some((&block, _)) = self.works.iter().find(|(_, w)| w.check == Some(check)) {
-            self.give_up(desk, block, declined);
+            self.give_up(ctx, block, declined);
         }
     }
 
-    fn on_opening_step(&mut self, desk: &mut Desk, check: u64, opening: Opening, step: Step) {
+    fn on_opening_step(
+        &mut self,
+        ctx: &mut Context,
+        check: u64,
+        opening: Opening,
+        step: CheckStep,
+    ) {
         match step {
-            Step::Uncompiled | Step::Working => drop(self.openings.insert(check, opening)),
-            Step::Done(finding) => drop(opening.reply.send(Err(declined(finding)))),
-            Step::Encoded(encoding) => self.open(desk, check, opening, encoding),
+            CheckStep::Uncompiled | CheckStep::Working => {
+                drop(self.openings.insert(check, opening))
+            }
+            CheckStep::Done(finding) => drop(opening.reply.send(Err(declined(finding)))),
+            CheckStep::Encoded(encoding) => self.open(ctx, check, opening, encoding),
         }
     }
 
     /// The bundle is the header's: spread its chunks while the rules run.
-    fn open(&mut self, desk: &mut Desk, check: u64, opening: Opening, encoding: Arc<Encoding>) {
+    fn open(&mut self, ctx: &mut Context, check: u64, opening: Opening, encoding: Arc<Encoding>) {
         let Opening { header, backers, reply, .. } = opening;
         let block = header.body.id();
         if self.works.contains_key(&block) {
-            desk.scheduler.remove(Owner::HandIn(check));
-            return self.join(desk, block, reply);
+            ctx.scheduler.remove(Owner::HandIn(check));
+            return self.join(ctx, block, reply);
         }
-        let state = desk.state.clone();
+        let state = ctx.state.clone();
         let Some(chain) = state.chain(&header.body.chain) else { return };
-        if let retry_after_ms @ 1.. = self.buckets.wait(desk.now, chain, &header.key) {
-            desk.scheduler.remove(Owner::HandIn(check));
+        if let retry_after_ms @ 1.. = self.buckets.wait(ctx.now, chain, &header.key) {
+            ctx.scheduler.remove(Owner::HandIn(check));
             return drop(reply.send(Err(Declined::Busy { retry_after_ms })));
         }
-        self.buckets.charge(desk.now, chain);
-        let mut spreading = Spreading::start(desk, header.clone(), encoding, backers);
-        for (&from, receipts) in &self.early_receipts {
-            for receipt in receipts.iter().filter(|receipt| receipt.block == block) {
-                spreading.on_receipt(desk, from, receipt);
+        self.buckets.charge(ctx.now, chain);
+        let mut distribution = Distribution::start(ctx, header.clone(), encoding, backers);
+        for (&from, availability_votes) in &self.early_availability_votes {
+            for availability_vote in availability_votes
+                .iter()
+                .filter(|availability_vote| availability_vote.block == block)
+            {
+                distribution.on_availability_vote(ctx, from, availability_vote);
             }
         }
-        let (check, waiters, began_at) = (Some(check), vec![reply], desk.now);
+        let (check, waiters, began_at) = (Some(check), vec![reply], ctx.now);
         let work = Work {
             header,
             check,
             cost_ms: 0,
             own: None,
-            spreading,
+            distribution,
             candidate: None,
             waiters,
             began_at,
@@ -285,50 +296,63 @@ impl Backer {
         self.works.insert(block, work);
     }
 
-    pub fn on_recorded(&mut self, desk: &mut Desk, recorded: &Recorded) {
-        if let Some(work) = self.works.get_mut(&recorded.block()).filter(|_| desk.may_sign()) {
-            desk.meters.done("backed");
-            work.own = desk.gate.backing(recorded, work.cost_ms);
-            Self::announce(desk, work);
-            self.complete(desk, recorded.block());
+    pub fn on_recorded(&mut self, ctx: &mut Context, recorded: &Recorded) {
+        if let Some(work) = self.works.get_mut(&recorded.block()).filter(|_| ctx.may_sign()) {
+            ctx.meters.done("backed");
+            work.own = ctx.signer.backing(recorded, work.cost_ms);
+            Self::announce(ctx, work);
+            self.complete(ctx, recorded.block());
         }
     }
 
     /// Tells the whole group, since the producer may yet turn to any of them.
-    fn announce(desk: &mut Desk, work: &Work) {
+    fn announce(ctx: &mut Context, work: &Work) {
         if let Some(own) = &work.own {
             let chain = &work.header.body.chain;
-            let in_group =
-                |&v: &ValidatorIndex| v != desk.me && desk.state.may_back(&desk.roster, chain, v);
-            let group = desk.committee().indices().filter(in_group).collect();
-            desk.send(To::Some(group), &Message::Backing(own.clone()));
+            let in_group = |&v: &ValidatorIndex| {
+                v != ctx.me && ctx.state.may_back(&ctx.validator_set, chain, v)
+            };
+            let group = ctx.thresholds().indices().filter(in_group).collect();
+            ctx.send(To::Some(group), &Message::Backing(own.clone()));
         }
     }
 
-    pub fn on_backing(&mut self, desk: &mut Desk, from: ValidatorIndex, backing: Signed<Backing>) {
+    pub fn on_backing(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        backing: Signed<Backing>,
+    ) {
         if backing.body.validator != from
-            || !desk.peers.spend(from, Budget::Signatures, BACKING_PRICE_US, desk.now)
-            || backing.check(&desk.roster).is_err()
+            || !ctx.peers.spend(from, Budget::Signatures, BACKING_PRICE_US, ctx.now)
+            || backing.check(&ctx.validator_set).is_err()
         {
-            return desk.meters.dropped("bad_backing");
+            return ctx.meters.dropped("bad_backing");
         }
         let block = backing.body.block;
         push_bounded(self.backings.entry(from).or_default(), backing, EARLY_BACKINGS);
-        self.complete(desk, block);
+        self.complete(ctx, block);
     }
 
-    pub fn on_receipt(&mut self, desk: &mut Desk, from: ValidatorIndex, receipt: Receipt) {
-        match self.works.get_mut(&receipt.block) {
-            Some(work) => work.spreading.on_receipt(desk, from, &receipt),
-            None => {
-                push_bounded(self.early_receipts.entry(from).or_default(), receipt, EARLY_RECEIPTS)
-            }
+    pub fn on_availability_vote(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        availability_vote: AvailabilityVote,
+    ) {
+        match self.works.get_mut(&availability_vote.block) {
+            Some(work) => work.distribution.on_availability_vote(ctx, from, &availability_vote),
+            None => push_bounded(
+                self.early_availability_votes.entry(from).or_default(),
+                availability_vote,
+                EARLY_AVAILABILITY_VOTES,
+            ),
         }
     }
 
     pub fn on_certified(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         block: BlockId,
         result: Result<SavedCertificate, Sifted>,
     ) {
@@ -337,8 +361,8 @@ impl Backer {
                 // A wider certificate takes the place of the first in the leaders' pools.
                 work.candidate = None;
             }
-            work.spreading.on_certified(desk, result);
-            self.complete(desk, block);
+            work.distribution.on_certified(ctx, result);
+            self.complete(ctx, block);
         }
     }
 
@@ -354,67 +378,69 @@ impl Backer {
     }
 
     /// Submits the candidate, once the block is backed twice and saved.
-    fn complete(&mut self, desk: &mut Desk, block: BlockId) {
+    fn complete(&mut self, ctx: &mut Context, block: BlockId) {
         let candidate =
             self.works.get(&block).filter(|work| work.candidate.is_none()).and_then(|work| {
-                let saved = work.spreading.saved()?.clone();
-                let may_back = |v| desk.state.may_back(&desk.roster, &work.header.body.chain, v);
+                let saved = work.distribution.saved()?.clone();
+                let may_back =
+                    |v| ctx.state.may_back(&ctx.validator_set, &work.header.body.chain, v);
                 let backings = [work.own.clone()?, self.second_backing(work, may_back)?.clone()];
                 Some(Candidate { header: work.header.clone(), backings, saved })
             });
         if let Some((candidate, work)) = candidate.zip(self.works.get_mut(&block)) {
-            desk.submit(Entry::Candidate(Box::new(candidate.clone())));
+            ctx.submit(Entry::Candidate(Box::new(candidate.clone())));
             work.answer(&Ok(candidate.clone()));
             work.candidate = Some(candidate);
         }
     }
 
-    fn give_up(&mut self, desk: &mut Desk, block: BlockId, declined: Declined) {
+    fn give_up(&mut self, ctx: &mut Context, block: BlockId, declined: Declined) {
         if let Some(mut work) = self.works.remove(&block) {
             work.answer(&Err(declined));
             if let Some(check) = work.check {
-                desk.scheduler.remove(Owner::HandIn(check));
+                ctx.scheduler.remove(Owner::HandIn(check));
             }
         }
     }
 
-    pub fn on_tick(&mut self, desk: &mut Desk) {
-        let now = desk.now;
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        let now = ctx.now;
         for (check, opening) in self.openings.extract_if(.., |_, o| now > o.came_at + LIFE_MS) {
-            desk.scheduler.remove(Owner::HandIn(check));
+            ctx.scheduler.remove(Owner::HandIn(check));
             let _ = opening.reply.send(Err(Declined::TimedOut));
         }
         let (mut over, mut lapsed) = (Vec::new(), Vec::new());
         for (&block, work) in &mut self.works {
             let header = &work.header.body;
-            let passed = desk
-                .state
-                .chain(&header.chain)
-                .is_some_and(|c| c.finalized.number >= header.number);
-            let included = desk.state.pending_block(&block).is_some();
-            work.spreading.on_tick(desk, included || passed);
+            let passed =
+                ctx.state.chain(&header.chain).is_some_and(|c| c.finalized.number >= header.number);
+            let included = ctx.state.pending_block(&block).is_some();
+            work.distribution.on_tick(ctx, included || passed);
             if included {
                 work.answer(&Err(Declined::AlreadyIncluded));
             }
             let stands = |one: &Signed<Backing>| {
-                desk.state.may_back(&desk.roster, &work.header.body.chain, one.body.validator)
+                ctx.state.may_back(&ctx.validator_set, &work.header.body.chain, one.body.validator)
             };
             if !included
                 && work.candidate.take_if(|candidate| !stands(&candidate.backings[1])).is_some()
             {
                 lapsed.push(block);
             }
-            let stale = work.spreading.period() + 1 < desk.state.period();
-            if (included || passed) && !work.spreading.is_active() {
-                over.push((block, admit(&desk.roster, &desk.state, desk.me, &work.header).err()));
-            } else if stale || desk.now > work.began_at + LIFE_MS && work.check.is_none() {
+            let stale = work.distribution.period() + 1 < ctx.state.period();
+            if (included || passed) && !work.distribution.is_active() {
+                over.push((
+                    block,
+                    admit(&ctx.validator_set, &ctx.state, ctx.me, &work.header).err(),
+                ));
+            } else if stale || ctx.now > work.began_at + LIFE_MS && work.check.is_none() {
                 over.push((block, None));
             }
         }
         // The other backer was disabled, or its period is over. The third may still stand.
-        lapsed.into_iter().for_each(|block| self.complete(desk, block));
+        lapsed.into_iter().for_each(|block| self.complete(ctx, block));
         for (block, declined) in over {
-            self.give_up(desk, block, declined.unwrap_or(Declined::TimedOut));
+            self.give_up(ctx, block, declined.unwrap_or(Declined::TimedOut));
         }
     }
 }

@@ -1,13 +1,13 @@
 //! When a validator may vote on the others' word (R7).
 
-use lattice_protocol::{Committee, Verdict};
+use lattice_protocol::{Thresholds, Verdict};
 use lattice_relay::Dispute;
 
-/// The verdict that the votes on the log prove, if any. The first `faulty + 1` votes for a verdict
-/// hold an honest one, and that was first-hand, since there was no proof before them.
-pub fn proven(committee: Committee, dispute: &Dispute) -> Option<Verdict> {
+/// The verdict that the votes on the relay chain prove, if any. The first `faulty + 1` votes for a
+/// verdict hold an honest one, and that was first-hand, since there was no proof before them.
+pub fn proven(thresholds: Thresholds, dispute: &Dispute) -> Option<Verdict> {
     let sides = [(Verdict::Invalid, &dispute.invalid), (Verdict::Valid, &dispute.valid)];
-    sides.into_iter().find(|(_, voters)| voters.len() > committee.faulty()).map(|side| side.0)
+    sides.into_iter().find(|(_, voters)| voters.len() > thresholds.faulty()).map(|side| side.0)
 }
 
 #[cfg(test)]
@@ -19,7 +19,7 @@ mod tests {
         let votes = |valid: u16, invalid: u16| {
             let (valid, invalid) = ((0..valid).collect(), (300..300 + invalid).collect());
             let dispute = Dispute { accuser: 300, opened_ms: 0, valid, invalid, outcome: None };
-            proven(Committee::new(600), &dispute)
+            proven(Thresholds::new(600), &dispute)
         };
         assert_eq!(votes(200, 200), None);
         assert_eq!(votes(201, 200), Some(Verdict::Valid));

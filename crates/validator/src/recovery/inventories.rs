@@ -6,7 +6,7 @@
 //! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
 //! are read until an honest holder of every saved block must be among those that left no doubt.
 
-use crate::{absence::includes_a_holder, desk::Desk, wire::Message};
+use crate::{absence::includes_a_holder, context::Context, wire::Message};
 use lattice_net::To;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ const SPOT_CHECK_MS: u64 = 60_000;
 /// Enough for a day at several times the full load. It stops a liar's endless inventory.
 const MOST_PAGES: u32 = 8192;
 const MOST_SPOT_PAGES: u32 = 4;
-const PAGE_PATIENCE_MS: u64 = 2000;
+const PAGE_TIMEOUT_MS: u64 = 2000;
 const PAGE_TRIES: u32 = 3;
 /// How long "done" waits for lists that bring nothing, and how much longer for each page of our own.
 const STRAGGLER_MS: u64 = 30_000;
@@ -96,46 +96,46 @@ impl Inventories {
     }
 
     /// How many "done" still waits for.
-    pub fn unread(&self, desk: &Desk) -> usize {
-        self.awaited().max(usize::from(!self.read_enough(desk)))
+    pub fn unread(&self, ctx: &Context) -> usize {
+        self.awaited().max(usize::from(!self.read_enough(ctx)))
     }
 
     /// How many more must be settled to prove that no saved block is missing. This validator counts
     /// as one, since it is no holder of a block that it lacks.
-    pub fn unsettled(&self, desk: &Desk) -> usize {
+    pub fn unsettled(&self, ctx: &Context) -> usize {
         let suffices =
-            |more: &usize| includes_a_holder(desk.committee(), self.settled.len() + 1 + more);
+            |more: &usize| includes_a_holder(ctx.thresholds(), self.settled.len() + 1 + more);
         (0..).find(suffices).unwrap_or_default()
     }
 
     /// Once the sample is read, keeps as many more inventories open as are still needed.
-    pub fn read_more(&mut self, desk: &Desk) {
-        let wanted = self.unsettled(desk).min(SWEPT_PEERS);
-        if self.awaited() > 0 || !self.read_enough(desk) {
+    pub fn read_more(&mut self, ctx: &Context) {
+        let wanted = self.unsettled(ctx).min(SWEPT_PEERS);
+        if self.awaited() > 0 || !self.read_enough(ctx) {
             return;
         }
         // Each validator starts elsewhere, to spread the load.
-        let others = desk.committee().indices().cycle().skip(usize::from(desk.me) + 1);
+        let others = ctx.thresholds().indices().cycle().skip(usize::from(ctx.me) + 1);
         let is_fresh = |peer: &ValidatorIndex| {
             !self.settled.contains(peer)
                 && !self.sweeps.contains_key(peer)
                 && !self.planned.contains_key(&(*peer, Depth::Again))
         };
-        let fresh = others.take(desk.committee().size() - 1).filter(is_fresh);
+        let fresh = others.take(ctx.thresholds().size() - 1).filter(is_fresh);
         // A liar's list may never end, so only lists that are still young take up a place.
         let young =
-            self.sweeps.values().filter(|sweep| desk.now < sweep.began_at + self.patience_ms(desk));
+            self.sweeps.values().filter(|sweep| ctx.now < sweep.began_at + self.timeout_ms(ctx));
         let chosen: Vec<_> = fresh.take(wanted.saturating_sub(young.count())).collect();
         for peer in chosen {
             let is_worn_out = self.rereads.get(&peer).is_some_and(|&count| count >= MOST_REREADS);
             let pause_ms = if is_worn_out { LONGEST_PAUSE_MS } else { 0 };
-            self.planned.insert((peer, Depth::Again), desk.now + pause_ms);
+            self.planned.insert((peer, Depth::Again), ctx.now + pause_ms);
         }
     }
 
     /// How long an honest list takes to read, if nothing in it is missing.
-    fn patience_ms(&self, desk: &Desk) -> u64 {
-        STRAGGLER_MS + (desk.chunks.count() / INVENTORY_PAGE) as u64 * STRAGGLER_MS_PER_PAGE
+    fn timeout_ms(&self, ctx: &Context) -> u64 {
+        STRAGGLER_MS + (ctx.chunks.count() / INVENTORY_PAGE) as u64 * STRAGGLER_MS_PER_PAGE
     }
 
     fn awaited(&self) -> usize {
@@ -144,36 +144,36 @@ impl Inventories {
     }
 
     /// A third of the peers may never answer.
-    fn read_enough(&self, desk: &Desk) -> bool {
-        self.read.len() >= (desk.committee().two_thirds() - 1).min(SWEPT_PEERS / 2)
+    fn read_enough(&self, ctx: &Context) -> bool {
+        self.read.len() >= (ctx.thresholds().two_thirds() - 1).min(SWEPT_PEERS / 2)
     }
 
     /// The validator has caught up, after a start or after falling behind.
-    pub fn on_synced(&mut self, desk: &Desk) {
+    pub fn on_synced(&mut self, ctx: &Context) {
         match std::mem::replace(&mut self.swept, true) {
-            true => self.plan(desk, SWEPT_PEERS / 8, Depth::Recent),
-            false => self.plan(desk, SWEPT_PEERS, Depth::Thorough),
+            true => self.plan(ctx, SWEPT_PEERS / 8, Depth::Recent),
+            false => self.plan(ctx, SWEPT_PEERS, Depth::Thorough),
         }
     }
 
-    fn plan(&mut self, desk: &Desk, peers: usize, depth: Depth) {
-        self.spot_check_at = desk.now + SPOT_CHECK_MS;
+    fn plan(&mut self, ctx: &Context, peers: usize, depth: Depth) {
+        self.spot_check_at = ctx.now + SPOT_CHECK_MS;
         if depth.is_awaited() {
-            self.keep_waiting(desk);
+            self.keep_waiting(ctx);
         }
-        let drawn = desk.committee().draw(&Digest::of("sweep", &(desk.me, desk.now)), peers + 1);
+        let drawn = ctx.thresholds().draw(&Digest::of("sweep", &(ctx.me, ctx.now)), peers + 1);
         let room = (2 * SWEPT_PEERS).saturating_sub(self.awaited()).min(peers);
         let begun = |peer: &_| {
             self.read.contains(peer) || self.sweeps.get(peer).is_some_and(|s| s.depth == depth)
         };
-        let fresh = |peer: &_| *peer != desk.me && !(depth == Depth::Thorough && begun(peer));
+        let fresh = |peer: &_| *peer != ctx.me && !(depth == Depth::Thorough && begun(peer));
         let chosen = drawn.into_iter().filter(fresh).take(room);
-        self.planned.extend(chosen.map(|peer| ((peer, depth), desk.now)));
+        self.planned.extend(chosen.map(|peer| ((peer, depth), ctx.now)));
     }
 
     /// The lists are still bringing something, or cannot be blamed for not doing so.
-    pub fn keep_waiting(&mut self, desk: &Desk) {
-        self.moved_at = desk.now;
+    pub fn keep_waiting(&mut self, ctx: &Context) {
+        self.moved_at = ctx.now;
     }
 
     /// The depth at which `peer` is being read, if it owes a page.
@@ -223,36 +223,36 @@ impl Inventories {
 
     /// `gaps` counts each peer's blocks that repair is still at. True if "done" has just stopped
     /// waiting for the last lists.
-    pub fn on_tick(&mut self, desk: &mut Desk, gaps: &BTreeMap<ValidatorIndex, usize>) -> bool {
-        let idle = desk.now > self.moved_at + self.patience_ms(desk);
-        let (enough, awaited) = (self.read_enough(desk), self.awaited() > 0);
+    pub fn on_tick(&mut self, ctx: &mut Context, gaps: &BTreeMap<ValidatorIndex, usize>) -> bool {
+        let idle = ctx.now > self.moved_at + self.timeout_ms(ctx);
+        let (enough, awaited) = (self.read_enough(ctx), self.awaited() > 0);
         let straggling = enough && awaited && idle;
         if straggling {
             self.sweeps.values_mut().for_each(|sweep| sweep.depth = sweep.depth.unawaited());
             let planned = std::mem::take(&mut self.planned).into_iter();
             self.planned = planned.map(|((peer, d), at)| ((peer, d.unawaited()), at)).collect();
         } else if !enough && (idle || !awaited) {
-            self.plan(desk, SWEPT_PEERS, Depth::Thorough);
-        } else if desk.now >= self.spot_check_at {
-            self.plan(desk, 1, Depth::Spot);
+            self.plan(ctx, SWEPT_PEERS, Depth::Thorough);
+        } else if ctx.now >= self.spot_check_at {
+            self.plan(ctx, 1, Depth::Spot);
         }
         self.planned.retain(|&(peer, depth), due_at| {
-            let waits = desk.now < *due_at || self.sweeps.contains_key(&peer);
+            let waits = ctx.now < *due_at || self.sweeps.contains_key(&peer);
             if !waits {
-                self.sweeps.insert(peer, Sweep::new(depth, desk.now));
+                self.sweeps.insert(peer, Sweep::new(depth, ctx.now));
             }
             waits
         });
         for (peer, mut sweep) in std::mem::take(&mut self.sweeps) {
-            match sweep.advance(desk, peer, gaps.get(&peer).copied().unwrap_or(0)) {
+            match sweep.advance(ctx, peer, gaps.get(&peer).copied().unwrap_or(0)) {
                 true => _ = self.sweeps.insert(peer, sweep),
-                false => self.close(desk, peer, &sweep),
+                false => self.close(ctx, peer, &sweep),
             }
         }
         straggling
     }
 
-    fn close(&mut self, desk: &Desk, peer: ValidatorIndex, sweep: &Sweep) {
+    fn close(&mut self, ctx: &Context, peer: ValidatorIndex, sweep: &Sweep) {
         if sweep.depth == Depth::Thorough && sweep.page == Page::Last {
             self.read.insert(peer);
         }
@@ -264,7 +264,7 @@ impl Inventories {
         if sweep.depth.is_whole() && unsettled && *rereads < MOST_REREADS {
             *rereads = if sweep.depth == Depth::Again { *rereads + 1 } else { 0 };
             let pause_ms = (FIRST_PAUSE_MS << *rereads).min(LONGEST_PAUSE_MS);
-            self.planned.insert((peer, Depth::Again), desk.now + pause_ms);
+            self.planned.insert((peer, Depth::Again), ctx.now + pause_ms);
         }
     }
 }
@@ -285,15 +285,15 @@ impl Sweep {
     }
 
     /// Asks for a page if there is room for it. False when the sweep is over.
-    fn advance(&mut self, desk: &mut Desk, peer: ValidatorIndex, gaps: usize) -> bool {
-        if matches!(self.page, Page::AskedUntil(until) if desk.now >= until) {
+    fn advance(&mut self, ctx: &mut Context, peer: ValidatorIndex, gaps: usize) -> bool {
+        if matches!(self.page, Page::AskedUntil(until) if ctx.now >= until) {
             self.tries += 1;
             self.page = if self.tries < PAGE_TRIES { Page::Due } else { Page::Abandoned };
         }
         if self.page == Page::Due && gaps <= INVENTORY_PAGE {
-            desk.send(To::One(peer), &Message::AskInventory { before: self.before });
-            let patience_ms = if desk.peers.connected(peer) { PAGE_PATIENCE_MS } else { 0 };
-            self.page = Page::AskedUntil(desk.now + patience_ms);
+            ctx.send(To::One(peer), &Message::AskInventory { before: self.before });
+            let timeout_ms = if ctx.peers.connected(peer) { PAGE_TIMEOUT_MS } else { 0 };
+            self.page = Page::AskedUntil(ctx.now + timeout_ms);
         }
         gaps > 0 || !matches!(self.page, Page::Last | Page::Abandoned)
     }

@@ -4,11 +4,11 @@
 //! over two thirds of all validators, so the last wave asks everybody, and has a budget of its own.
 
 use crate::{
-    Record,
+    BlockRecord,
     absence::{Denials, Failure, Nonce, includes_a_holder},
     bucket::Bucket,
-    desk::Desk,
-    peers::Repute,
+    context::Context,
+    peers::PeerScore,
     wire::{Found, Message, Query},
 };
 use lattice_net::To;
@@ -27,7 +27,7 @@ const LOOKUP_PRICE_US: u64 = 2000;
 const MESSAGE_PRICE_US: u64 = 200;
 const BURST_US: u64 = 1_000_000;
 
-pub type Reply = oneshot::Sender<Result<Record, Failure>>;
+pub type Reply = oneshot::Sender<Result<BlockRecord, Failure>>;
 
 pub enum Waiter {
     Client(Reply),
@@ -48,7 +48,7 @@ struct Lookup {
     /// How many have named the header.
     witnesses: usize,
     /// The record with a ruling, or else a header that is believed.
-    best: Option<Record>,
+    best: Option<BlockRecord>,
     /// The latest that any peer says it keeps its chunk.
     kept_until_ms: Option<u64>,
 }
@@ -59,7 +59,7 @@ pub struct Lookups {
     starts: Bucket,
     last_waves: Bucket,
     /// The results that repair has yet to take.
-    pub for_repair: Vec<(BlockId, Result<Record, Failure>)>,
+    pub for_repair: Vec<(BlockId, Result<BlockRecord, Failure>)>,
 }
 
 impl Lookups {
@@ -70,27 +70,27 @@ impl Lookups {
     /// `hint` is a peer that is thought to know.
     pub fn start(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         nonce: Nonce,
         query: Query,
         hint: Option<ValidatorIndex>,
         waiter: Waiter,
     ) {
         let is_client = matches!(waiter, Waiter::Client(_));
-        if is_client && !self.starts.take(desk.now * 1000, LOOKUP_PRICE_US, BURST_US) {
-            desk.meters.dropped("lookups_full");
+        if is_client && !self.starts.take(ctx.now * 1000, LOOKUP_PRICE_US, BURST_US) {
+            ctx.meters.dropped("lookups_full");
             return self.answer(waiter, Err(Failure::Busy));
         }
-        let committee = desk.committee();
-        let mut peers = committee.draw(&Digest::of("lookup", &nonce), committee.size());
-        peers.retain(|&peer| peer != desk.me && Some(peer) != hint);
-        peers.sort_by_key(|&peer| desk.peers.repute(peer, desk.now) > Repute::Absent);
+        let thresholds = ctx.thresholds();
+        let mut peers = thresholds.draw(&Digest::of("lookup", &nonce), thresholds.size());
+        peers.retain(|&peer| peer != ctx.me && Some(peer) != hint);
+        peers.sort_by_key(|&peer| ctx.peers.peer_score(peer, ctx.now) > PeerScore::Absent);
         let mut lookup = Lookup {
             query,
             nonce,
             waiter,
             // This validator's own denial counts like any other.
-            unasked: hint.into_iter().chain(peers).chain([desk.me]).collect(),
+            unasked: hint.into_iter().chain(peers).chain([ctx.me]).collect(),
             asked: Signers::default(),
             awaited: Signers::default(),
             answered: Signers::default(),
@@ -100,52 +100,52 @@ impl Lookups {
             best: None,
             kept_until_ms: None,
         };
-        lookup.ask(desk, FIRST_WAVE);
+        lookup.ask(ctx, FIRST_WAVE);
         self.open.insert(nonce, lookup);
     }
 
-    pub fn on_found(&mut self, desk: &mut Desk, from: ValidatorIndex, found: Found) {
+    pub fn on_found(&mut self, ctx: &mut Context, from: ValidatorIndex, found: Found) {
         let nonce = found.nonce;
         let Some(lookup) = self.open.get_mut(&nonce) else { return };
         if !lookup.asked.contains(from) || lookup.answered.contains(from) {
             return;
         }
-        lookup.note(desk, from, found);
+        lookup.note(ctx, from, found);
         if lookup.is_ruled() || lookup.awaited.iter().all(|peer| lookup.answered.contains(peer)) {
-            self.advance(desk, nonce);
+            self.advance(ctx, nonce);
         }
     }
 
-    pub fn on_tick(&mut self, desk: &mut Desk) {
-        let due = self.open.values().filter(|lookup| desk.now >= lookup.asked_at + WAVE_MS);
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        let due = self.open.values().filter(|lookup| ctx.now >= lookup.asked_at + WAVE_MS);
         let due: Vec<_> = due.map(|lookup| lookup.nonce).collect();
-        due.into_iter().for_each(|nonce| self.advance(desk, nonce));
+        due.into_iter().for_each(|nonce| self.advance(ctx, nonce));
     }
 
     /// Sends the next wave, or ends the lookup.
-    fn advance(&mut self, desk: &mut Desk, nonce: Nonce) {
+    fn advance(&mut self, ctx: &mut Context, nonce: Nonce) {
         let Some(mut lookup) = self.open.remove(&nonce) else { return };
         let (asked, left) = (lookup.asked.len(), lookup.unasked.len());
         let is_client = matches!(lookup.waiter, Waiter::Client(_));
         // Repair also needs the header's deadline, which a sample cannot vouch for.
         let is_satisfied = is_client && asked >= SAMPLE && lookup.best.is_some();
         if left == 0 || lookup.is_ruled() || is_satisfied {
-            let result = lookup.result(desk);
+            let result = lookup.result(ctx);
             return self.answer(lookup.waiter, result);
         }
         let price_us = left as u64 * MESSAGE_PRICE_US;
         if asked < SAMPLE {
-            lookup.ask(desk, SAMPLE - asked);
-        } else if !is_client || self.last_waves.take(desk.now * 1000, price_us, BURST_US) {
-            lookup.ask(desk, left);
+            lookup.ask(ctx, SAMPLE - asked);
+        } else if !is_client || self.last_waves.take(ctx.now * 1000, price_us, BURST_US) {
+            lookup.ask(ctx, left);
         } else {
-            desk.meters.dropped("denials_full");
+            ctx.meters.dropped("denials_full");
             return self.answer(lookup.waiter, Err(Failure::Busy));
         }
         self.open.insert(nonce, lookup);
     }
 
-    fn answer(&mut self, waiter: Waiter, result: Result<Record, Failure>) {
+    fn answer(&mut self, waiter: Waiter, result: Result<BlockRecord, Failure>) {
         match waiter {
             Waiter::Client(reply) => _ = reply.send(result),
             Waiter::Repair(block) => self.for_repair.push((block, result)),
@@ -154,22 +154,22 @@ impl Lookups {
 }
 
 impl Lookup {
-    fn ask(&mut self, desk: &mut Desk, count: usize) {
+    fn ask(&mut self, ctx: &mut Context, count: usize) {
         let wave: Vec<_> = self.unasked.drain(..count.min(self.unasked.len())).collect();
         wave.iter().for_each(|&peer| _ = self.asked.insert(peer));
-        self.awaited = wave.into_iter().filter(|&peer| desk.peers.connected(peer)).collect();
-        self.asked_at = desk.now;
+        self.awaited = wave.into_iter().filter(|&peer| ctx.peers.connected(peer)).collect();
+        self.asked_at = ctx.now;
         let message = Message::Lookup { nonce: self.nonce, query: self.query.clone() };
-        desk.send(To::Some(self.awaited.iter().collect()), &message);
+        ctx.send(To::Some(self.awaited.iter().collect()), &message);
     }
 
     fn is_ruled(&self) -> bool {
         self.best.as_ref().is_some_and(|record| record.proof.is_some())
     }
 
-    fn note(&mut self, desk: &Desk, from: ValidatorIndex, found: Found) {
+    fn note(&mut self, ctx: &Context, from: ValidatorIndex, found: Found) {
         self.answered.insert(from);
-        let record = found.record.filter(|record| record.answers(&self.query, &desk.roster));
+        let record = found.record.filter(|record| record.answers(&self.query, &ctx.validator_set));
         if found.released || record.is_none() {
             self.denials.add(from, found.nonce);
         }
@@ -178,22 +178,22 @@ impl Lookup {
         self.kept_until_ms = self.kept_until_ms.max(record.kept_until_ms);
         // Any key can sign a header, so one without a ruling must be from a producer, or be known
         // to many: a saved block outlives its producer's key.
-        let chain = desk.state.chain(&record.header.body.chain);
+        let chain = ctx.state.chain(&record.header.body.chain);
         let asked = self.asked.len().max(SAMPLE);
-        let is_believed = self.witnesses >= desk.committee().data_chunks().min(asked / 3 + 1)
+        let is_believed = self.witnesses >= ctx.thresholds().data_chunks().min(asked / 3 + 1)
             || chain.is_some_and(|chain| chain.producers.contains(&record.header.key));
         if record.proof.is_some() {
-            self.best = Some(Record { kept_until_ms: None, ..*record });
+            self.best = Some(BlockRecord { kept_until_ms: None, ..*record });
         } else if is_believed {
-            self.best = Some(Record { timeline: None, ..*record });
+            self.best = Some(BlockRecord { timeline: None, ..*record });
         }
     }
 
-    fn result(&mut self, desk: &Desk) -> Result<Record, Failure> {
-        let (committee, answers) = (desk.committee(), self.answered.len());
-        let record = self.best.take().ok_or_else(|| self.denials.failure(committee, answers))?;
+    fn result(&mut self, ctx: &Context) -> Result<BlockRecord, Failure> {
+        let (thresholds, answers) = (ctx.thresholds(), self.answered.len());
+        let record = self.best.take().ok_or_else(|| self.denials.failure(thresholds, answers))?;
         // An early deadline could lose the block, so an honest holder must have had its say.
-        let is_vouched_for = record.proof.is_none() && includes_a_holder(committee, answers);
-        Ok(Record { kept_until_ms: self.kept_until_ms.filter(|_| is_vouched_for), ..record })
+        let is_vouched_for = record.proof.is_none() && includes_a_holder(thresholds, answers);
+        Ok(BlockRecord { kept_until_ms: self.kept_until_ms.filter(|_| is_vouched_for), ..record })
     }
 }

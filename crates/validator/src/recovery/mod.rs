@@ -11,9 +11,9 @@ pub mod repair;
 pub mod whole;
 
 use crate::{
-    Known, Record,
+    BlockRecord, Known,
     absence::{Failure, Nonce, Retention},
-    desk::{Chore, Desk},
+    context::{Context, Job},
     intact::Intact,
     recovery::{
         lookups::Lookups,
@@ -35,8 +35,8 @@ pub struct Recovery {
     nonce: Nonce,
 }
 
-fn retention<'a>(desk: &'a Desk, known: &'a Known) -> Retention<'a> {
-    Retention { known, params: desk.roster.params(), now_ms: desk.state.time_ms() }
+fn retention<'a>(ctx: &'a Context, known: &'a Known) -> Retention<'a> {
+    Retention { known, params: ctx.validator_set.params(), now_ms: ctx.state.time_ms() }
 }
 
 impl Recovery {
@@ -56,67 +56,78 @@ impl Recovery {
         self.nonce
     }
 
-    pub fn look_up(&mut self, desk: &mut Desk, query: Query, reply: lookups::Reply) {
+    pub fn look_up(&mut self, ctx: &mut Context, query: Query, reply: lookups::Reply) {
         let nonce = self.next_nonce();
-        self.lookups.start(desk, nonce, query, None, lookups::Waiter::Client(reply));
+        self.lookups.start(ctx, nonce, query, None, lookups::Waiter::Client(reply));
     }
 
-    pub fn rebuild(&mut self, desk: &mut Desk, header: Header, by: IpAddr, reply: rebuilds::Reply) {
+    pub fn rebuild(
+        &mut self,
+        ctx: &mut Context,
+        header: Header,
+        by: IpAddr,
+        reply: rebuilds::Reply,
+    ) {
         let nonce = self.next_nonce();
-        self.rebuilds.start(desk, nonce, header, rebuilds::Waiter::Client(by, reply));
+        self.rebuilds.start(ctx, nonce, header, rebuilds::Waiter::Client(by, reply));
     }
 
-    pub fn on_tick(&mut self, desk: &mut Desk) {
-        self.lookups.on_tick(desk);
-        self.rebuilds.on_tick(desk);
-        self.advance(desk);
-        self.repair.on_tick(desk);
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        self.lookups.on_tick(ctx);
+        self.rebuilds.on_tick(ctx);
+        self.advance(ctx);
+        self.repair.on_tick(ctx);
     }
 
     /// `record` is what the archive has on a block that repair wants.
-    pub fn on_recalled(&mut self, desk: &mut Desk, block: BlockId, record: Option<Box<Record>>) {
-        let pending = || desk.state.pending_block(&block).cloned().map(Known::pending);
+    pub fn on_recalled(
+        &mut self,
+        ctx: &mut Context,
+        block: BlockId,
+        record: Option<Box<BlockRecord>>,
+    ) {
+        let pending = || ctx.state.pending_block(&block).cloned().map(Known::pending);
         if let Some(known) = record.map(|record| record.known(None)).or_else(pending) {
-            return self.on_known(desk, block, known);
+            return self.on_known(ctx, block, known);
         }
         let (nonce, hint) = (self.next_nonce(), self.repair.next_lister(&block));
-        self.lookups.start(desk, nonce, Query::Block(block), hint, lookups::Waiter::Repair(block));
+        self.lookups.start(ctx, nonce, Query::Block(block), hint, lookups::Waiter::Repair(block));
     }
 
     /// Takes on to its next step each of repair's blocks whose lookup or rebuild has ended.
-    pub fn advance(&mut self, desk: &mut Desk) {
+    pub fn advance(&mut self, ctx: &mut Context) {
         for (block, result) in std::mem::take(&mut self.lookups.for_repair) {
             match result {
-                Ok(record) => self.on_known(desk, block, record.known(None)),
-                Err(Failure::NotOwed) => self.repair.on_outcome(desk, block, Outcome::Invented),
-                Err(failure) => self.repair.on_outcome(desk, block, Outcome::Failed(failure)),
+                Ok(record) => self.on_known(ctx, block, record.known(None)),
+                Err(Failure::NotOwed) => self.repair.on_outcome(ctx, block, Outcome::Invented),
+                Err(failure) => self.repair.on_outcome(ctx, block, Outcome::Failed(failure)),
             }
         }
         for (block, result) in std::mem::take(&mut self.rebuilds.for_repair) {
-            self.on_rebuilt(desk, block, result);
+            self.on_rebuilt(ctx, block, result);
         }
     }
 
-    fn on_known(&mut self, desk: &mut Desk, block: BlockId, known: Known) {
-        if !retention(desk, &known).is_worth_restoring() {
-            return self.repair.on_outcome(desk, block, Outcome::TooOld);
+    fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
+        if !retention(ctx, &known).is_worth_restoring() {
+            return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
         let nonce = self.next_nonce();
-        self.rebuilds.start(desk, nonce, known.header.body.clone(), rebuilds::Waiter::Repair);
+        self.rebuilds.start(ctx, nonce, known.header.body.clone(), rebuilds::Waiter::Repair);
         self.rebuilding.insert(block, known);
     }
 
-    fn on_rebuilt(&mut self, desk: &mut Desk, block: BlockId, result: Result<Bytes, Failure>) {
+    fn on_rebuilt(&mut self, ctx: &mut Context, block: BlockId, result: Result<Bytes, Failure>) {
         let Some(known) = self.rebuilding.remove(&block) else { return };
         let failure = match result {
-            Ok(bundle) => return desk.chore(Chore::Restore(Box::new(known), bundle)),
+            Ok(bundle) => return ctx.job(Job::Restore(Box::new(known), bundle)),
             Err(Failure::NotOwed | Failure::Scarce)
-                if retention(desk, &known).is_certainly_owed() =>
+                if retention(ctx, &known).is_certainly_owed() =>
             {
                 Failure::Silence
             }
             Err(failure) => failure,
         };
-        self.repair.on_outcome(desk, block, Outcome::Failed(failure));
+        self.repair.on_outcome(ctx, block, Outcome::Failed(failure));
     }
 }

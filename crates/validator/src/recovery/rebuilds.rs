@@ -5,7 +5,7 @@
 
 use crate::{
     absence::{Failure, Nonce},
-    desk::{Chore, Desk},
+    context::{Context, Job},
     recovery::fetch::Fetch,
     wire::Purpose,
 };
@@ -82,7 +82,7 @@ impl Rebuilds {
         self.open.len()
     }
 
-    pub fn start(&mut self, desk: &mut Desk, nonce: Nonce, header: Header, waiter: Waiter) {
+    pub fn start(&mut self, ctx: &mut Context, nonce: Nonce, header: Header, waiter: Waiter) {
         let (block, asker) = (header.id(), waiter.asker());
         if let Some(Rebuild { owner, joined, .. }) = self.open.get_mut(&block) {
             joined.retain(|one| !one.has_left());
@@ -90,25 +90,25 @@ impl Rebuilds {
             if same.count() < MOST_WAITERS {
                 return joined.push(waiter);
             }
-        } else if self.make_room(desk, asker) {
+        } else if self.make_room(ctx, asker) {
             let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
             let rebuild = Rebuild {
-                fetch: Some(Fetch::start(desk, header.clone(), purpose(nonce), Vec::new())),
+                fetch: Some(Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new())),
                 header,
                 owner: waiter,
-                began_at: desk.now,
-                moved_at: desk.now,
+                began_at: ctx.now,
+                moved_at: ctx.now,
                 joined: Vec::new(),
             };
             self.open.insert(block, rebuild);
             return;
         }
-        desk.meters.dropped("rebuilds_full");
+        ctx.meters.dropped("rebuilds_full");
         self.answer(block, waiter, Err(Failure::Busy));
     }
 
     /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
-    fn make_room(&mut self, desk: &Desk, asker: Asker) -> bool {
+    fn make_room(&mut self, ctx: &Context, asker: Asker) -> bool {
         let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
         loop {
             let is_rival = |one: &Rebuild| one.owner.asker().is_client() == asker.is_client();
@@ -125,7 +125,7 @@ impl Rebuilds {
                 .filter(|(_, one)| one.fetch.is_some() && share(one) > shares[&asker] + bytes(one));
             let newest = spare.max_by_key(|(_, one)| (share(one), one.began_at));
             let Some((&block, _)) = newest else { return false };
-            desk.meters.dropped("rebuild_evicted");
+            ctx.meters.dropped("rebuild_evicted");
             self.finish(&block, Err(Failure::Busy));
         }
     }
@@ -136,20 +136,20 @@ impl Rebuilds {
 
     pub fn on_chunk(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
         block: BlockId,
         chunk: &Chunk,
     ) {
         let Some(rebuild) = self.open.get_mut(&block) else { return };
         let Some(fetch) = &mut rebuild.fetch else { return };
-        let (before, enough) = (fetch.gathered(), fetch.on_chunk(desk, from, chunk));
+        let (before, enough) = (fetch.gathered(), fetch.on_chunk(ctx, from, chunk));
         if fetch.gathered() > before {
-            rebuild.moved_at = desk.now;
+            rebuild.moved_at = ctx.now;
         }
         if let Some(chunks) = enough {
             rebuild.fetch = None;
-            desk.chore(Chore::Rebuild(Box::new(rebuild.header.clone()), chunks));
+            ctx.job(Job::Rebuild(Box::new(rebuild.header.clone()), chunks));
         }
     }
 
@@ -171,21 +171,21 @@ impl Rebuilds {
         }
     }
 
-    pub fn on_tick(&mut self, desk: &mut Desk) {
+    pub fn on_tick(&mut self, ctx: &mut Context) {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.open {
             let Some(fetch) = &mut rebuild.fetch else { continue };
-            let failure = fetch.failure(desk);
+            let failure = fetch.failure(ctx);
             let stall_ms = match (failure, rebuild.owner.asker()) {
                 (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => DOUBTFUL_STALL_MS,
                 (_, Asker::Repair) => REPAIR_STALL_MS,
                 (_, Asker::Client(_)) => LIFE_MS,
             };
             let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);
-            if fetch.hopeless(desk) || desk.now > ends_at {
+            if fetch.hopeless(ctx) || ctx.now > ends_at {
                 failed.push((block, failure));
             } else {
-                fetch.on_tick(desk);
+                fetch.on_tick(ctx);
             }
         }
         failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));

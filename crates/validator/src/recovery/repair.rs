@@ -1,15 +1,15 @@
 //! Repair: find the chunks that this validator lacks, and restore them, newest first.
 //!
-//! The log names included blocks. Peers' inventories name the rest, and everything from before a
-//! lost disk. Operators wipe the next validator once repair is done, so after such a loss "done" waits
-//! until it is proven that no saved block is missing. A block that can be neither rebuilt nor shown
-//! to be unsaved is put aside, and its listers' inventories stay in doubt.
+//! The relay chain names included blocks. Peers' inventories name the rest, and everything from
+//! before a lost disk. Operators wipe the next validator once repair is done, so after such a loss
+//! "done" waits until it is proven that no saved block is missing. A block that can be neither
+//! rebuilt nor shown to be unsaved is put aside, and its listers' inventories stay in doubt.
 
 use crate::{
     Progress,
     absence::Failure,
     bucket::Bucket,
-    desk::{Chore, Desk},
+    context::{Context, Job},
     intact::Intact,
     recent::Recent,
     recovery::inventories::{Depth, INVENTORY_PAGE, Inventories},
@@ -84,32 +84,32 @@ impl Repair {
         }
     }
 
-    pub fn progress(&self, desk: &Desk) -> Progress {
-        let restored = desk.meters.chunks_restored.get();
+    pub fn progress(&self, ctx: &Context) -> Progress {
+        let restored = ctx.meters.chunks_restored.get();
         let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
-        let in_doubt = if self.intact.get() { 0 } else { self.inventories.unsettled(desk) as u64 };
-        let missing = (gaps + self.inventories.unread(desk)) as u64 + in_doubt;
+        let in_doubt = if self.intact.get() { 0 } else { self.inventories.unsettled(ctx) as u64 };
+        let missing = (gaps + self.inventories.unread(ctx)) as u64 + in_doubt;
         Progress { missing, in_doubt, restored }
     }
 
     /// Notes a block that has just come up, if its chunk is not here.
-    pub fn expect(&mut self, desk: &Desk, block: BlockId) {
-        if !self.lacks(desk, &block) {
+    pub fn expect(&mut self, ctx: &Context, block: BlockId) {
+        if !self.lacks(ctx, &block) {
             return;
         }
         if self.gaps.len() >= MOST_MISSING + self.inventories.open() * 2 * INVENTORY_PAGE {
-            return desk.meters.dropped("repair_full");
+            return ctx.meters.dropped("repair_full");
         }
-        self.note(desk, block, -self.gaps_seen, true).own = true;
+        self.note(ctx, block, -self.gaps_seen, true).own = true;
     }
 
-    fn lacks(&self, desk: &Desk, block: &BlockId) -> bool {
-        !desk.chunks.contains(block) && !self.given_up.contains(block)
+    fn lacks(&self, ctx: &Context, block: &BlockId) -> bool {
+        !ctx.chunks.contains(block) && !self.given_up.contains(block)
     }
 
-    fn note(&mut self, desk: &Desk, block: BlockId, age: i64, awaited: bool) -> &mut Gap {
+    fn note(&mut self, ctx: &Context, block: BlockId, age: i64, awaited: bool) -> &mut Gap {
         self.gaps_seen += 1;
-        let (listers, due_at) = (Vec::new(), desk.now + GRACE_MS);
+        let (listers, due_at) = (Vec::new(), ctx.now + GRACE_MS);
         let gap = Gap { age, listers, own: false, due_at, tries: TRIES, restoring: false };
         let gap = self.gaps.entry(block).or_insert(gap);
         if awaited && gap.tries == TRIES {
@@ -118,13 +118,13 @@ impl Repair {
         gap
     }
 
-    pub fn on_synced(&mut self, desk: &Desk) {
-        self.inventories.on_synced(desk);
+    pub fn on_synced(&mut self, ctx: &Context) {
+        self.inventories.on_synced(ctx);
     }
 
     pub fn on_inventory(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut Context,
         from: ValidatorIndex,
         before: Option<u64>,
         mut blocks: Vec<BlockId>,
@@ -132,7 +132,7 @@ impl Repair {
     ) {
         let Some(awaited) = self.inventories.owed_by(from).map(Depth::is_awaited) else { return };
         blocks.truncate(INVENTORY_PAGE);
-        blocks.retain(|block| self.lacks(desk, block));
+        blocks.retain(|block| self.lacks(ctx, block));
         self.inventories.on_page(from, before, next, !blocks.is_empty());
         for block in blocks {
             if let Some(&is_settled) = self.put_aside.get(&block).filter(|_| awaited) {
@@ -141,7 +141,7 @@ impl Repair {
                 }
                 continue;
             }
-            let gap = self.note(desk, block, self.gaps_seen, awaited);
+            let gap = self.note(ctx, block, self.gaps_seen, awaited);
             if !gap.listers.contains(&from) {
                 gap.listers.push(from);
             }
@@ -157,10 +157,10 @@ impl Repair {
     }
 
     /// Adapts the pace to what a try has shown.
-    fn learn(&mut self, desk: &Desk, gap: &Gap, outcome: Outcome) {
+    fn learn(&mut self, ctx: &Context, gap: &Gap, outcome: Outcome) {
         use Outcome::{Failed, Invented, Restored};
         if let Restored(bytes) = outcome {
-            self.budget.charge(desk.now, bytes / BYTES_PER_MS);
+            self.budget.charge(ctx.now, bytes / BYTES_PER_MS);
         }
         let at_once = match outcome {
             Failed(Failure::Scarce | Failure::NotOwed) => self.at_once + 1,
@@ -170,7 +170,7 @@ impl Repair {
         self.at_once = at_once.clamp(*RESTORING.start(), *RESTORING.end());
         match outcome {
             Restored(_) | Failed(Failure::Silence) if !gap.own => {
-                self.inventories.keep_waiting(desk);
+                self.inventories.keep_waiting(ctx);
             }
             Invented | Failed(Failure::Scarce | Failure::NotOwed) => {
                 self.inventories.blame(&gap.listers);
@@ -179,13 +179,13 @@ impl Repair {
         }
     }
 
-    pub fn on_outcome(&mut self, desk: &mut Desk, block: BlockId, outcome: Outcome) {
+    pub fn on_outcome(&mut self, ctx: &mut Context, block: BlockId, outcome: Outcome) {
         use Outcome::{Failed, Invented, Restored, TooOld};
         let Some(mut gap) = self.gaps.remove(&block) else { return };
         tracing::debug!(?block, ?outcome, ?gap.listers, gap.tries, "a repair has ended");
-        self.learn(desk, &gap, outcome);
+        self.learn(ctx, &gap, outcome);
         match outcome {
-            Restored(_) => _ = desk.meters.chunks_restored.inc(),
+            Restored(_) => _ = ctx.meters.chunks_restored.inc(),
             TooOld | Failed(Failure::BadEncoding) => self.given_up.insert(block, (), 1),
             Invented if gap.tries > 0 && !self.put_aside.contains(&block) => {
                 self.put_aside.insert(block, true, 1);
@@ -201,16 +201,16 @@ impl Repair {
             // A liar can cause this with large blocks, so it must not make one count as missing.
             Failed(Failure::Busy) if gap.tries == TRIES => {
                 self.gaps
-                    .insert(block, Gap { due_at: desk.now + GRACE_MS, restoring: false, ..gap });
+                    .insert(block, Gap { due_at: ctx.now + GRACE_MS, restoring: false, ..gap });
             }
             // Any other failure says nothing about the block, however often it comes.
             Invented | Failed(_) => {
-                gap.due_at = desk.now + (500 << gap.tries.min(TRIES - 2));
+                gap.due_at = ctx.now + (500 << gap.tries.min(TRIES - 2));
                 (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
                 self.gaps.insert(block, gap);
             }
         }
-        self.restore(desk);
+        self.restore(ctx);
     }
 
     /// These peers listed a block that nobody knows, so for now their lists are not worth the budget.
@@ -221,12 +221,12 @@ impl Repair {
         });
     }
 
-    fn restore(&mut self, desk: &mut Desk) {
+    fn restore(&mut self, ctx: &mut Context) {
         let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
-        while restoring < self.at_once && desk.synced() && !desk.is_starved() {
+        while restoring < self.at_once && ctx.synced() && !ctx.is_loop_lagging() {
             let most_tries = if restoring < *RESTORING.start() { TRIES } else { TRIES - 1 };
             let due = self.gaps.iter_mut().filter(|(_, gap)| {
-                !gap.restoring && gap.due_at <= desk.now && gap.tries <= most_tries
+                !gap.restoring && gap.due_at <= ctx.now && gap.tries <= most_tries
             });
             // A second try does not wait, because it is what finds a false inventory out.
             let next = due.min_by_key(|(_, gap)| {
@@ -234,38 +234,38 @@ impl Repair {
                 (gap.tries == TRIES, wasted, gap.tries.max(1), gap.age)
             });
             let Some((&block, gap)) = next else { return };
-            if desk.chunks.contains(&block) {
+            if ctx.chunks.contains(&block) {
                 self.gaps.remove(&block);
-            } else if self.budget.take(desk.now, LEAST_PRICE_MS, BURST_MS) {
+            } else if self.budget.take(ctx.now, LEAST_PRICE_MS, BURST_MS) {
                 gap.restoring = true;
                 restoring += 1;
-                desk.chore(Chore::Recall(block));
+                ctx.job(Job::Recall(block));
             } else {
                 return;
             }
         }
     }
 
-    pub fn on_tick(&mut self, desk: &mut Desk) {
-        if !desk.synced() {
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        if !ctx.synced() {
             return;
         }
-        if desk.is_starved() {
-            self.inventories.keep_waiting(desk);
+        if ctx.is_loop_lagging() {
+            self.inventories.keep_waiting(ctx);
         }
         let mut listed = BTreeMap::new();
         for &lister in self.gaps.values().flat_map(|gap| &gap.listers) {
             *listed.entry(lister).or_default() += 1;
         }
         if !self.intact.get() {
-            self.inventories.read_more(desk);
-            if self.inventories.unsettled(desk) == 0 {
-                desk.chore(Chore::MarkIntact);
+            self.inventories.read_more(ctx);
+            if self.inventories.unsettled(ctx) == 0 {
+                ctx.job(Job::MarkIntact);
             }
         }
-        if self.inventories.on_tick(desk, &listed) {
+        if self.inventories.on_tick(ctx, &listed) {
             self.gaps.values_mut().filter(|gap| !gap.own).for_each(|gap| gap.tries = TRIES);
         }
-        self.restore(desk);
+        self.restore(ctx);
     }
 }

@@ -3,7 +3,7 @@
 //! That is two messages for hundreds, but all the bytes come from one peer. It pays for larger
 //! bundles when peers are near: over a long path one connection takes many round trips to warm up.
 
-use lattice_protocol::Committee;
+use lattice_protocol::Thresholds;
 
 /// Bytes for each data chunk, up to which a bundle is fetched whole from afar, and from nearby.
 const FAR_BYTES: usize = 2 << 10;
@@ -21,8 +21,8 @@ pub struct Whole {
 }
 
 impl Whole {
-    pub fn new(committee: Committee) -> Self {
-        Self { data_chunks: committee.data_chunks(), near_until: 0, wary_until: 0 }
+    pub fn new(thresholds: Thresholds) -> Self {
+        Self { data_chunks: thresholds.data_chunks(), near_until: 0, wary_until: 0 }
     }
 
     fn fits(&self, bundle_bytes: usize, chunk_bytes: usize) -> bool {
@@ -55,7 +55,7 @@ impl Whole {
 #[cfg(test)]
 #[test]
 fn a_megabyte_is_fetched_whole_only_from_near_peers_who_keep_up() {
-    let (mut whole, large) = (Whole::new(Committee::new(600)), 1 << 20);
+    let (mut whole, large) = (Whole::new(Thresholds::new(600)), 1 << 20);
     whole.came(100, 1000);
     assert!(whole.is_fetched(100_000, 1000) && !whole.is_fetched(large, 1000));
     whole.came(2, 2000);

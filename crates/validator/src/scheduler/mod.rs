@@ -13,7 +13,7 @@ mod tests;
 
 pub use memory::{Budget, Footprint};
 
-use crate::{Check, Step};
+use crate::{Check, CheckStep};
 use accounts::{Accounts, Payer};
 use lattice_protocol::{ChainName, Serial};
 use lattice_relay::Registered;
@@ -201,17 +201,17 @@ impl Scheduler {
         &mut self,
         owner: Owner,
         check: Box<dyn Check>,
-        step: &Step,
+        step: &CheckStep,
         took_ms: u64,
     ) -> Option<u64> {
         self.idle_workers += 1;
         let mut slot = self.slots.remove(&owner)?;
-        let (share, done) = (slot.task.share, matches!(step, Step::Done(_)));
+        let (share, done) = (slot.task.share, matches!(step, CheckStep::Done(_)));
         self.used_ms[share as usize] += took_ms.max(1);
         slot.ran_ms += took_ms;
         self.accounts.charge(slot.payer(), took_ms, slot.ran_ms, done);
         let ran_ms = (!slot.cancelled).then_some(slot.ran_ms);
-        if matches!(step, Step::Uncompiled) {
+        if matches!(step, CheckStep::Uncompiled) {
             (slot.awaits_compiler, slot.started) = (true, false);
         }
         let payer = slot.payer();

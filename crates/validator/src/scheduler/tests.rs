@@ -12,9 +12,9 @@ const CAPS: Limits = Limits { fuel: 0, memory_bytes: 256 << 20, bundle_bytes: 5 
 struct Lasts(u64);
 
 impl Check for Lasts {
-    fn step(&mut self) -> Step {
+    fn step(&mut self) -> CheckStep {
         self.0 = self.0.saturating_sub(SLICE_MS);
-        if self.0 == 0 { Step::Done(Finding::WrongBundle) } else { Step::Working }
+        if self.0 == 0 { CheckStep::Done(Finding::WrongBundle) } else { CheckStep::Working }
     }
 }
 
@@ -68,7 +68,7 @@ impl Bench {
                 let (step, index) = (check.step(), index(owner));
                 self.scheduler.sliced(owner, check, &step, SLICE_MS);
                 *self.served_ms.entry(self.added[index].1).or_default() += SLICE_MS;
-                if matches!(step, Step::Done(_)) {
+                if matches!(step, CheckStep::Done(_)) {
                     self.ended_at.insert(index, self.now);
                 }
             }
@@ -142,7 +142,7 @@ fn a_check_that_is_removed_while_it_runs_is_still_paid_for() {
     let (owner, check) = bench.scheduler.next_slice().unwrap();
     bench.scheduler.remove(owner);
     assert!(bench.scheduler.reserved_bytes() > 64 << 20);
-    assert_eq!(bench.scheduler.sliced(owner, check, &Step::Working, 2 * LEAD_MS), None);
+    assert_eq!(bench.scheduler.sliced(owner, check, &CheckStep::Working, 2 * LEAD_MS), None);
     assert!(bench.scheduler.is_ahead(Share::Backing, &chain(0)));
     assert_eq!(bench.scheduler.reserved_bytes(), 0);
 }
@@ -195,7 +195,7 @@ fn a_check_that_waits_for_the_compiler_holds_no_worker_and_no_memory_for_its_run
     let mut bench = Bench::new(64 << 20);
     let waiting = bench.add(Share::Backing, 0, 100);
     let (owner, check) = bench.scheduler.next_slice().unwrap();
-    bench.scheduler.sliced(owner, check, &Step::Uncompiled, 0);
+    bench.scheduler.sliced(owner, check, &CheckStep::Uncompiled, 0);
     assert_eq!(bench.scheduler.reserved_bytes(), 1000);
     assert_eq!(bench.honest_wait(Share::Backing), 100);
     assert!(!bench.ended_at.contains_key(&waiting));

@@ -13,14 +13,15 @@ use lattice_protocol::{ChainName, Header, Params, WINDOW};
 use lattice_relay::State;
 use std::collections::{BTreeMap, VecDeque};
 
-/// The span, in seconds or in paces, whichever is longer.
+/// The span, in seconds or in block times, whichever is longer.
 const SPAN: u64 = 12;
 /// So that a network which has finished nothing lately can start again.
 const LEAST_ALLOWANCE: u64 = 8;
-/// A block that the log has passed over this often is not waiting for the log. It may be invalid.
+/// A block that the relay chain has passed over this often is not waiting for the relay chain. It
+/// may be invalid.
 const UNINCLUDED_HEIGHTS: u64 = 8;
 /// It takes timers that have been this late to turn the throttle on, and this late to keep it on.
-const STARVED_MS: u64 = 600;
+const LOOP_LAG_MS: u64 = 600;
 const STRAINED_MS: u64 = 100;
 /// The allowance may open at any moment, so nobody is sent away for long.
 const RETRY_MS: [u64; 2] = [500, 2000];
@@ -39,7 +40,7 @@ struct Flow {
     /// When each of the last span's blocks became final, and how long it had taken.
     finished: VecDeque<(u64, u64)>,
     served_at: u64,
-    /// The log has left one of its blocks out, and none has become final since.
+    /// The relay chain has left one of its blocks out, and none has become final since.
     in_vain: bool,
 }
 
@@ -73,7 +74,7 @@ pub struct Throttle {
 impl Throttle {
     pub fn new(params: &Params, now: u64) -> Self {
         Self {
-            span_ms: SPAN * u64::from(params.pace_ms).max(1000),
+            span_ms: SPAN * u64::from(params.block_time_ms).max(1000),
             now,
             flows: BTreeMap::new(),
             needed_at: None,
@@ -108,7 +109,7 @@ impl Throttle {
         }
     }
 
-    pub fn on_log(&mut self, state: &State) {
+    pub fn on_consensus(&mut self, state: &State) {
         state.pending().for_each(|pending| self.on_block(state, &pending.header.body));
         for (name, flow) in &mut self.flows {
             let Some(chain) = state.chain(name) else { continue };
@@ -131,8 +132,8 @@ impl Throttle {
         }
     }
 
-    /// `starved_ms` is how late this machine's own timers have been firing.
-    pub fn on_tick(&mut self, state: &State, now: u64, starved_ms: u64) {
+    /// `loop_lag_ms` is how late this machine's own timers have been firing.
+    pub fn on_tick(&mut self, state: &State, now: u64, loop_lag_ms: u64) {
         if now < std::mem::replace(&mut self.now, now) {
             // The clock was set back, so the times that we hold mean nothing.
             (self.flows, self.needed_at) = Default::default();
@@ -149,10 +150,11 @@ impl Throttle {
         let is_late = |seen: &Seen| now >= seen.at + span_ms;
         let working = || self.flows.values().filter(|flow| !flow.in_vain);
         let late = working().filter(|flow| flow.counted().any(is_late));
-        // Outages, disputes and slow checks make blocks late too. But then the log has the CPU that
-        // it needs, and its own bound on the backlog is fairer and lets chains catch up sooner.
-        let jammed = starved_ms > STARVED_MS && (lags || late.count() * 2 > working().count());
-        if (jammed || is_on && starved_ms > STRAINED_MS) && self.under_way() * 2 > self.allowance()
+        // Outages, disputes and slow checks make blocks late too. But then the relay chain has the
+        // CPU that it needs, and its own bound on the backlog is fairer and lets chains catch up
+        // sooner.
+        let jammed = loop_lag_ms > LOOP_LAG_MS && (lags || late.count() * 2 > working().count());
+        if (jammed || is_on && loop_lag_ms > STRAINED_MS) && self.under_way() * 2 > self.allowance()
         {
             self.needed_at = Some(now);
         }

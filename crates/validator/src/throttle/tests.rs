@@ -1,4 +1,4 @@
-//! The throttle in front of a real log, which approves only so many blocks a second.
+//! The throttle in front of a real relay chain, which approves only so many blocks a second.
 
 use super::*;
 use lattice_protocol::{Entry, Tip};
@@ -16,25 +16,26 @@ struct Model {
     chains: Vec<(Tip, u64)>,
     unincluded: Vec<Header>,
     refusals: usize,
-    /// How late timers are while the log runs. Only the load can then turn the throttle off.
+    /// How late timers are while the relay chain runs. Only the load can then turn the throttle
+    /// off.
     strain_ms: u64,
 }
 
 impl Model {
     fn new() -> Self {
-        let mut net = Net::at_genesis(4, CHAINS, Params::paced(1000));
+        let mut net = Net::at_genesis(4, CHAINS, Params::with_block_time(1000));
         net.step(&net.books_due());
         let origin = |index| (net.state.chain(&chain(index)).unwrap().included, 0);
         let (chains, second) = ((0..CHAINS).map(origin).collect(), 1);
-        let throttle = Throttle::new(net.roster.params(), 0);
+        let throttle = Throttle::new(net.validator_set.params(), 0);
         Self { net, throttle, second, chains, unincluded: Vec::new(), refusals: 0, strain_ms: 1000 }
     }
 
-    /// A second in which producers hand in all that they can, and the log stands still.
-    fn offer(&mut self, starved_ms: u64) {
+    /// A second in which producers hand in all that they can, and the relay chain stands still.
+    fn offer(&mut self, loop_lag_ms: u64) {
         self.second += 1;
         let state = &self.net.state;
-        self.throttle.on_tick(state, self.second * 1000, starved_ms);
+        self.throttle.on_tick(state, self.second * 1000, loop_lag_ms);
         for (index, (tip, due)) in self.chains.iter_mut().enumerate() {
             *due += u64::from((self.second + index as u64).is_multiple_of(INTERVAL_S));
             while tip.number < *due {
@@ -62,7 +63,7 @@ impl Model {
             let beacons = net.state.awaited_beacons();
             entries.extend(beacons.into_iter().map(|height| Entry::Beacon(net.beacon(height))));
             entries.extend(net.books_due());
-            let next = net.state.apply(&net.roster, self.second * 1000, &[]).unwrap().state;
+            let next = net.state.apply(&net.validator_set, self.second * 1000, &[]).unwrap().state;
             let is_next = |header: &mut Header| {
                 let chain = net.state.chain(&header.chain).unwrap();
                 header.extends(&chain.included)
@@ -73,8 +74,9 @@ impl Model {
             for header in self.unincluded.extract_if(.., is_next) {
                 entries.push(Entry::Candidate(Box::new(net.candidate(header))));
             }
-            net.state = net.state.apply(&net.roster, self.second * 1000, &entries).unwrap().state;
-            self.throttle.on_log(&net.state);
+            net.state =
+                net.state.apply(&net.validator_set, self.second * 1000, &entries).unwrap().state;
+            self.throttle.on_consensus(&net.state);
         }
     }
 
@@ -134,7 +136,7 @@ fn silent_leaders_and_a_busy_machine_cause_no_refusals() {
 fn blocks_that_are_spread_and_never_included_hold_up_nobody() {
     let mut model = Model::new();
     let hostile: Vec<_> = model.chains.drain(4..).collect();
-    let spread_in_vain = |model: &mut Model, capacity| {
+    let distributed_in_vain = |model: &mut Model, capacity| {
         for (index, (mut tip, _)) in (4..).zip(hostile.iter().copied()) {
             for _ in 0..WINDOW {
                 let header = model.net.child(&chain(index), tip, model.second);
@@ -144,17 +146,17 @@ fn blocks_that_are_spread_and_never_included_hold_up_nobody() {
         }
         model.run(1, capacity);
     };
-    (0..30).for_each(|_| spread_in_vain(&mut model, usize::MAX));
+    (0..30).for_each(|_| distributed_in_vain(&mut model, usize::MAX));
     assert_eq!(model.refusals, 0);
 
     // Nor can they keep the throttle shut, once something else has shut it.
     (0..20).for_each(|_| model.offer(1000));
     assert!(model.throttle.is_on());
-    (0..40).for_each(|_| spread_in_vain(&mut model, usize::MAX));
+    (0..40).for_each(|_| distributed_in_vain(&mut model, usize::MAX));
     assert!(!model.throttle.is_on());
 
-    // Nor can they hide that the working chains are late, while the log itself keeps up.
-    (0..20).for_each(|_| spread_in_vain(&mut model, 0));
+    // Nor can they hide that the working chains are late, while the relay chain itself keeps up.
+    (0..20).for_each(|_| distributed_in_vain(&mut model, 0));
     assert!(model.throttle.is_on());
 }
 

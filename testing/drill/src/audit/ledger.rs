@@ -1,13 +1,13 @@
-//! Reads the sealed log, and notes for each block what evidence was there when it was ruled on.
+//! Reads the relay chain, and notes for each block what evidence was there when it was ruled on.
 //!
 //! The relay's state machine is used only to learn *what* was ruled, and its answer is held to the
-//! roots that a quorum sealed. Whether a ruling was earned is worked out here from the entries.
+//! roots that a quorum certified. Whether a ruling was earned is worked out here from the entries.
 
-use crate::record::{DisputeFacts, Included, LogFacts};
+use crate::record::{DisputeFacts, Included, RelayFacts};
 use lattice_protocol::{
-    Approval, Beacon, Book, Candidate, ChainName, Claim, Digest, Entry, Level, Order, PublicKey,
-    RelayBlock, RelayHeader, Roster, RulingKind, Seal, Serial, Tip, ValidatorIndex, Verdict, Votes,
-    encode,
+    Approval, Beacon, Book, Candidate, ChainName, ChainUpdate, Claim, Digest, Entry,
+    FinalityCertificate, Level, PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip,
+    ValidatorIndex, ValidatorSet, Verdict, Votes, encode,
 };
 use lattice_relay::{Rejection, Ruled, State};
 use std::{
@@ -16,10 +16,10 @@ use std::{
 };
 
 pub struct Ledger {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     state: State,
     /// Of every chain, so a block's place in `blocks` is its serial.
-    facts: LogFacts,
+    facts: RelayFacts,
     pending: BTreeMap<Serial, Tally>,
     /// Each with the first serial that it is good for.
     books: BTreeMap<(ValidatorIndex, u64), (Book, Serial)>,
@@ -42,18 +42,18 @@ struct Tally {
 }
 
 impl Ledger {
-    pub fn new(roster: Arc<Roster>) -> Result<Self, Rejection> {
-        let chains = || roster.genesis().chains.iter();
+    pub fn new(validator_set: Arc<ValidatorSet>) -> Result<Self, Rejection> {
+        let chains = || validator_set.genesis().chains.iter();
         Ok(Self {
-            state: State::genesis(&roster)?,
-            facts: LogFacts::default(),
+            state: State::genesis(&validator_set)?,
+            facts: RelayFacts::default(),
             pending: BTreeMap::new(),
             books: BTreeMap::new(),
             beacons: BTreeMap::new(),
             producers: chains().map(|c| (c.name.clone(), c.producers.clone())).collect(),
             finals: chains().map(|chain| (chain.name.clone(), chain.origin())).collect(),
             booked_ms: None,
-            roster,
+            validator_set,
         })
     }
 
@@ -61,21 +61,25 @@ impl Ledger {
         &self.state
     }
 
-    /// The log time at which every validator had its first book on the log.
+    /// The relay time at which every validator had its first book on the relay chain.
     pub fn booked_ms(&self) -> Option<u64> {
         self.booked_ms
     }
 
-    /// What the log holds so far, with the blocks of the chains that `keep` picks.
-    pub fn facts(&self, keep: impl Fn(&ChainName) -> bool) -> LogFacts {
+    /// What the relay chain holds so far, with the blocks of the chains that `keep` picks.
+    pub fn facts(&self, keep: impl Fn(&ChainName) -> bool) -> RelayFacts {
         let mut facts = self.facts.clone();
         facts.blocks.retain(|block| keep(&block.header.chain));
         facts
     }
 
     /// Takes the next relay block. If that is unsound, it notes a defect and returns false.
-    pub fn append(&mut self, block: &RelayBlock, seal: &Seal) -> bool {
-        let appended = self.try_append(block, seal);
+    pub fn append(
+        &mut self,
+        block: &RelayBlock,
+        finality_certificate: &FinalityCertificate,
+    ) -> bool {
+        let appended = self.try_append(block, finality_certificate);
         if let Err(defect) = &appended {
             let defect = format!("relay block {} {defect}", self.state.height() + 1);
             if !self.facts.defects.contains(&defect) {
@@ -85,15 +89,22 @@ impl Ledger {
         appended.is_ok()
     }
 
-    fn try_append(&mut self, block: &RelayBlock, seal: &Seal) -> Result<(), String> {
+    fn try_append(
+        &mut self,
+        block: &RelayBlock,
+        finality_certificate: &FinalityCertificate,
+    ) -> Result<(), String> {
         let header = &block.header;
-        let parent = self.facts.digests.last().copied().unwrap_or(self.roster.hash());
+        let parent = self.facts.digests.last().copied().unwrap_or(self.validator_set.hash());
         let require = |holds: bool, defect: &str| holds.then_some(()).ok_or(defect.to_owned());
-        require(seal.verify(&self.roster) == Ok(header), "is not sealed by a quorum")?;
+        require(
+            finality_certificate.verify(&self.validator_set) == Ok(header),
+            "is not sealed by a quorum",
+        )?;
         require(header.height == self.state.height() + 1, "has another height")?;
         require(header.parent == parent, "does not follow the one before")?;
         require(header.entries == RelayBlock::entries_hash(&block.entries), "has other entries")?;
-        let applied = self.state.apply(&self.roster, header.time_ms, &block.entries);
+        let applied = self.state.apply(&self.validator_set, header.time_ms, &block.entries);
         let applied = applied.map_err(|rejection| format!("does not apply: {rejection}"))?;
         require(header.state == applied.state.root(), "commits to another state")?;
         require(header.rulings == applied.rulings_root(), "commits to other rulings")?;
@@ -103,7 +114,7 @@ impl Ledger {
         self.state = applied.state;
         self.facts.digests.push(header.digest());
         self.weigh(block);
-        let validators = || self.roster.committee().indices();
+        let validators = || self.validator_set.thresholds().indices();
         self.facts.disabled = validators().filter(|&v| self.state.is_disabled(v)).collect();
         if self.booked_ms.is_none() && validators().all(|v| self.books.contains_key(&(v, 0))) {
             self.booked_ms = Some(header.time_ms);
@@ -122,20 +133,22 @@ impl Ledger {
     }
 
     fn enter(&mut self, header: &RelayHeader, entry: &Entry) {
-        let roster = &self.roster;
+        let validator_set = &self.validator_set;
         match entry {
-            Entry::Order(order) => self.order(&order.body),
-            Entry::Book(book) if book.check(roster).is_ok() => {
+            Entry::ChainUpdate(chain_update) => self.chain_update(&chain_update.body),
+            Entry::Book(book) if book.check(validator_set).is_ok() => {
                 let slot = self.books.entry((book.body.validator, book.body.number));
                 slot.or_insert((book.body.clone(), self.facts.blocks.len() as Serial));
             }
             // R5: only a later relay block can hold a height's beacon.
             Entry::Beacon(beacon)
-                if beacon.height < header.height && beacon.check(roster).is_ok() =>
+                if beacon.height < header.height && beacon.check(validator_set).is_ok() =>
             {
                 self.beacons.insert(beacon.height, *beacon);
             }
-            Entry::Votes(votes) if votes.check(roster).is_ok() => self.vote(header, &votes.body),
+            Entry::Votes(votes) if votes.check(validator_set).is_ok() => {
+                self.vote(header, &votes.body)
+            }
             Entry::Claim(claim) => _ = self.claim(claim),
             Entry::Approval(approval) => _ = self.approve(approval),
             Entry::Candidate(candidate) => self.include(header, candidate),
@@ -143,16 +156,16 @@ impl Ledger {
         }
     }
 
-    fn order(&mut self, order: &Order) {
-        let producers = match order {
-            Order::Register(chain) => {
+    fn chain_update(&mut self, chain_update: &ChainUpdate) {
+        let producers = match chain_update {
+            ChainUpdate::Register(chain) => {
                 self.finals.entry(chain.name.clone()).or_insert(chain.origin());
                 &chain.producers
             }
-            Order::SetProducers { producers, .. } => producers,
+            ChainUpdate::SetProducers { producers, .. } => producers,
             _ => return,
         };
-        self.producers.insert(order.chain().clone(), producers.clone());
+        self.producers.insert(chain_update.chain().clone(), producers.clone());
     }
 
     fn in_good_standing(&self, validator: ValidatorIndex) -> bool {
@@ -160,8 +173,9 @@ impl Ledger {
     }
 
     fn include(&mut self, relay: &RelayHeader, Candidate { header, backings, saved }: &Candidate) {
-        let (roster, id) = (&self.roster, header.body.id());
-        let genuine = backings.iter().filter(|b| b.body.block == id && b.check(roster).is_ok());
+        let (validator_set, id) = (&self.validator_set, header.body.id());
+        let genuine =
+            backings.iter().filter(|b| b.body.block == id && b.check(validator_set).is_ok());
         let backers = genuine.map(|backing| backing.body.validator);
         let backers: Vec<_> = backers.filter(|&backer| self.in_good_standing(backer)).collect();
         let producers = self.producers.get(&header.body.chain);
@@ -171,9 +185,9 @@ impl Ledger {
         self.facts.blocks.push(Included {
             header: header.body.clone(),
             serial,
-            signed: registered && header.check(roster).is_ok(),
+            signed: registered && header.check(validator_set).is_ok(),
             backers,
-            holders: if saved.check(roster, &id).is_ok() { saved.signers.len() } else { 0 },
+            holders: if saved.check(validator_set, &id).is_ok() { saved.signers.len() } else { 0 },
             claimants: Vec::new(),
             approvals: Vec::new(),
             dispute: None,
@@ -191,8 +205,8 @@ impl Ledger {
         let (book, good_from) = self.books.get(&(claim.validator, Book::covering(claim.serial)))?;
         let beacon = self.beacons.get(&tally.height)?;
         let new = !tally.claims.contains_key(&claim.validator);
-        (new && *good_from <= claim.serial && claim.opens(&self.roster, book)).then(|| {
-            let tranche = claim.tranche(&self.roster, &block.header.id(), beacon);
+        (new && *good_from <= claim.serial && claim.opens(&self.validator_set, book)).then(|| {
+            let tranche = claim.tranche(&self.validator_set, &block.header.id(), beacon);
             tally.claims.insert(claim.validator, (tranche, claim.lock));
             block.claimants.push(claim.validator);
         })
@@ -202,7 +216,7 @@ impl Ledger {
         let allowed = self.in_good_standing(approval.validator);
         let tally = self.pending.get_mut(&approval.serial)?;
         let &(tranche, lock) = tally.claims.get(&approval.validator)?;
-        let genuine = allowed && approval.lock(&self.roster) == lock;
+        let genuine = allowed && approval.lock(&self.validator_set) == lock;
         (genuine && tally.approvers.insert(approval.validator)).then(|| {
             self.facts.blocks[approval.serial as usize].approvals.push(tranche);
         })

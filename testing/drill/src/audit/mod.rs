@@ -1,7 +1,7 @@
 //! Checks every promise against what was recorded, and takes no validator's word for anything.
 //!
 //! Nothing here does I/O. A [`Ledger`] and a [`Witness`] turn relay blocks and overheard messages
-//! into the facts of a [`Record`]; [`Evidence`] joins the records of all hosts and judges them.
+//! into the facts of a [`HostRecord`]; [`Evidence`] joins the records of all hosts and judges them.
 
 mod certificate;
 mod ledger;
@@ -14,7 +14,7 @@ pub use witness::Witness;
 
 use crate::{
     plan::Plan,
-    record::{Included, Rebuild, Record, Sent},
+    record::{HostRecord, Included, Rebuild, Sent},
 };
 use lattice_protocol::{BlockId, ChainName, RulingKind, ValidatorIndex};
 use promises::PROMISES;
@@ -28,7 +28,7 @@ const EXAMPLES: usize = 5;
 
 /// The records of one run, joined.
 pub struct Evidence<'a> {
-    pub records: &'a [Record],
+    pub records: &'a [HostRecord],
     pub plan: Plan,
     pub sent: BTreeMap<BlockId, &'a Sent>,
     pub rebuilds: BTreeMap<BlockId, &'a Rebuild>,
@@ -57,7 +57,7 @@ impl Wait<'_> {
 
 impl<'a> Evidence<'a> {
     /// `None` without records.
-    pub fn new(records: &'a [Record]) -> Option<Self> {
+    pub fn new(records: &'a [HostRecord]) -> Option<Self> {
         let plan = Plan::new(&records.first()?.scenario);
         let sent = records.iter().flat_map(|record| &record.sent);
         let rebuilds = records.iter().flat_map(|record| &record.rebuilds);
@@ -84,7 +84,7 @@ impl<'a> Evidence<'a> {
         violations
     }
 
-    pub fn first(&self) -> &'a Record {
+    pub fn first(&self) -> &'a HostRecord {
         &self.records[0]
     }
 
@@ -119,9 +119,9 @@ impl<'a> Evidence<'a> {
         self.records.iter().map(|record| record.ended_ms).max().unwrap_or(0)
     }
 
-    /// A log time on the scenario's clock.
-    pub fn on_clock(&self, log_ms: u64) -> u64 {
-        log_ms.saturating_sub(self.first().started_ms)
+    /// A relay time on the scenario's clock.
+    pub fn on_clock(&self, relay_ms: u64) -> u64 {
+        relay_ms.saturating_sub(self.first().started_ms)
     }
 
     /// The longest unbroken part of `span` in which a quorum was honest and connected.

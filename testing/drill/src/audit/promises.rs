@@ -1,7 +1,7 @@
 //! One function for each promise. Each returns what broke it.
 
 use super::{Evidence, certificate::Certificates};
-use crate::record::{Fetch, Flaw, Included, Record};
+use crate::record::{Fetch, Flaw, HostRecord, Included};
 use lattice_protocol::RulingKind::{Final, Invalid, Orphaned};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,7 +37,7 @@ fn whole_run(evidence: &Evidence) -> Vec<String> {
             broken.push(format!("there are {count} records of host {place}"));
         }
     }
-    let same = |other: &Record| {
+    let same = |other: &HostRecord| {
         (other.genesis, &other.scenario, other.started_ms)
             == (first.genesis, &first.scenario, first.started_ms)
     };
@@ -48,7 +48,7 @@ fn whole_run(evidence: &Evidence) -> Vec<String> {
 
 /// R4, R6 and R8.
 fn earned_finality(evidence: &Evidence) -> Vec<String> {
-    let validators = evidence.plan.committee.size();
+    let validators = evidence.plan.thresholds.size();
     let two_thirds = validators - validators / 3;
     let certificates = Certificates::new(validators);
     let mut broken = Vec::new();
@@ -70,7 +70,7 @@ fn earned_finality(evidence: &Evidence) -> Vec<String> {
 
 /// R1 and R7.
 fn right_verdicts(evidence: &Evidence) -> Vec<String> {
-    let validators = evidence.plan.committee.size();
+    let validators = evidence.plan.thresholds.size();
     let (mut broken, mut dropped) = (Vec::new(), BTreeSet::new());
     for block in evidence.blocks() {
         let id = block.header.id();
@@ -106,7 +106,7 @@ fn right_verdicts(evidence: &Evidence) -> Vec<String> {
 /// R3.
 fn saved_blocks_rebuild(evidence: &Evidence) -> Vec<String> {
     let included: BTreeMap<_, _> = evidence.blocks().map(|b| (b.header.id(), b)).collect();
-    let Record { started_ms, settings, .. } = evidence.first();
+    let HostRecord { started_ms, settings, .. } = evidence.first();
     let finals: BTreeSet<_> = evidence.finals().collect();
     let owed = evidence.plan.owes_bundles(evidence.ended_ms());
     let mut broken = Vec::new();
@@ -157,8 +157,8 @@ fn agreement(evidence: &Evidence) -> Vec<String> {
         }
         for view in &record.views {
             let mut report = |what| broken.push(format!("validator {} {what}", view.validator));
-            let sealed = |height: u64| longest.digests.get(height.checked_sub(1)? as usize);
-            if let Some((height, _)) = view.headers.iter().find(|h| sealed(h.0) != Some(&h.1)) {
+            let certified = |height: u64| longest.digests.get(height.checked_sub(1)? as usize);
+            if let Some((height, _)) = view.headers.iter().find(|h| certified(h.0) != Some(&h.1)) {
                 report(format!("showed a relay block at height {height} that is not the log's"));
             }
             let reached = view.headers.last().map_or(0, |header| header.0);
@@ -228,7 +228,7 @@ fn bounded_lag(evidence: &Evidence) -> Vec<String> {
         }
     }
     // Whoever produced it, and valid or not. Open disputes have a check of their own.
-    for Record { log, ended_ms, .. } in evidence.records {
+    for HostRecord { log, ended_ms, .. } in evidence.records {
         for block in log.blocks.iter().filter(|block| block.end.is_none() && !block.is_disputed()) {
             if evidence.quorate_ms(evidence.on_clock(block.included_ms)..*ended_ms) >= MAX_LAG_MS {
                 broken.push(format!("{} was included, and never ended", name(block)));

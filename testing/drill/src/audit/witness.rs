@@ -1,9 +1,9 @@
 //! Remembers what each validator signed, and notices when it signs the opposite (R10).
 
 use crate::record::Testimony;
-use lattice_consensus::wire::{About, EngineMessage, Kind, LogMessage};
+use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
-use lattice_protocol::{Digest, Entry, RelayBlock, Roster, Serial, ValidatorIndex, Verdict};
+use lattice_protocol::{Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A question to which a validator may give only one answer.
@@ -18,15 +18,20 @@ enum Question {
 }
 
 pub struct Witness {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     answers: BTreeMap<(ValidatorIndex, Question), Digest>,
     contradictions: BTreeMap<ValidatorIndex, Question>,
     next_serial: Serial,
 }
 
 impl Witness {
-    pub fn new(roster: Arc<Roster>) -> Self {
-        Self { roster, answers: BTreeMap::new(), contradictions: BTreeMap::new(), next_serial: 0 }
+    pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
+        Self {
+            validator_set,
+            answers: BTreeMap::new(),
+            contradictions: BTreeMap::new(),
+            next_serial: 0,
+        }
     }
 
     /// Takes the final relay blocks, all and in order.
@@ -51,7 +56,7 @@ impl Witness {
             self.vote(sender, about);
         }
         if lane == Lane::Log
-            && let Some(LogMessage::Entries(entries)) = LogMessage::decode(message)
+            && let Some(ConsensusMessage::Entries(entries)) = ConsensusMessage::decode(message)
         {
             entries.iter().for_each(|entry| self.entry(entry, |author| author == sender));
         }
@@ -87,7 +92,7 @@ impl Witness {
                 self.verdict(approval.validator, approval.serial, Verdict::Valid);
             }
             Entry::Votes(votes)
-                if is_author(votes.body.validator) || votes.check(&self.roster).is_ok() =>
+                if is_author(votes.body.validator) || votes.check(&self.validator_set).is_ok() =>
             {
                 for &(serial, verdict) in &votes.body.verdicts {
                     self.verdict(votes.body.validator, serial, verdict);

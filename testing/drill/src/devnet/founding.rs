@@ -8,8 +8,8 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_node::{Config, files, keyfile};
 use lattice_protocol::{
-    ChainName, Founded, Genesis, Limits, MAX_VALIDATORS, Registration, Roster, Rules, Seed,
-    SigningKey, ValidatorIndex, deal,
+    ChainName, Founded, Genesis, Limits, MAX_VALIDATORS, Registration, Rules, Seed, SigningKey,
+    ValidatorIndex, ValidatorSet, deal,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -34,7 +34,7 @@ struct Manifest {
 }
 
 pub struct Founding {
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     toy_chains: usize,
     ports: Ports,
 }
@@ -96,14 +96,14 @@ impl Founding {
         let settings = options.tuning.fit(size.into(), 1);
         let Founded { genesis, validators, registrar } =
             deal(&mut rand::rng(), size, settings.params(), chains, |v| addresses(&ports, v));
-        let roster = Roster::new(genesis)?;
-        site.write_genesis(roster.genesis())?;
+        let validator_set = ValidatorSet::new(genesis)?;
+        site.write_genesis(validator_set.genesis())?;
         keyfile::write(&registrar_file(site), &registrar, None)?;
         let member = |(v, keys)| (v, site.config(v, sockets(&ports, v), &settings), keys);
         site.found(&(0..).zip(&validators).map(member).collect::<Vec<_>>())?;
         let toy_chains = toy_chains.into();
         Manifest { complete: true, toy_chains, ports: ports.numbers.clone() }.save(site)?;
-        Ok(Self { roster, toy_chains, ports })
+        Ok(Self { validator_set, toy_chains, ports })
     }
 
     fn resume(site: &Site, options: &Options, mut manifest: Manifest) -> Result<Self> {
@@ -138,7 +138,11 @@ impl Founding {
         site.write_genesis(&genesis)?;
         manifest.ports.clone_from(&ports.numbers);
         manifest.save(site)?;
-        Ok(Self { roster: Roster::new(genesis)?, toy_chains: manifest.toy_chains, ports })
+        Ok(Self {
+            validator_set: ValidatorSet::new(genesis)?,
+            toy_chains: manifest.toy_chains,
+            ports,
+        })
     }
 
     pub fn toys(&self, site: &Site) -> Result<Vec<Toy>> {
@@ -146,14 +150,21 @@ impl Founding {
             let seed = keyfile::read(&key_file(site, &chain.name), None)?;
             Ok(Toy::new(chain.name.clone(), variant, &seed))
         };
-        (0..).zip(&self.roster.genesis().chains).take(self.toy_chains).map(toy).collect()
+        (0..).zip(&self.validator_set.genesis().chains).take(self.toy_chains).map(toy).collect()
     }
 
     /// The users' chains, and their gateways' ports.
     pub fn gateways(&self) -> impl Iterator<Item = (ChainName, u16)> {
-        let names =
-            self.roster.genesis().chains.iter().skip(self.toy_chains).map(|c| c.name.clone());
-        names.zip(self.ports.numbers.iter().copied().skip(2 * self.roster.committee().size()))
+        let names = self
+            .validator_set
+            .genesis()
+            .chains
+            .iter()
+            .skip(self.toy_chains)
+            .map(|c| c.name.clone());
+        names.zip(
+            self.ports.numbers.iter().copied().skip(2 * self.validator_set.thresholds().size()),
+        )
     }
 }
 

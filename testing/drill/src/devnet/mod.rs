@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use founding::Founding;
 use lattice_client::gateway;
 use lattice_node::{files, keyfile};
-use lattice_protocol::{ChainName, Roster};
+use lattice_protocol::{ChainName, ValidatorSet};
 use serde_json::json;
 use std::{
     collections::BTreeMap,
@@ -63,11 +63,11 @@ impl Folder {
     fn announce(
         &self,
         site: &Site,
-        roster: &Roster,
+        validator_set: &ValidatorSet,
         fleet: &Fleet,
         gateways: &BTreeMap<ChainName, String>,
     ) -> Result<()> {
-        let api = |validator: u16| &roster.genesis().validators[usize::from(validator)].api;
+        let api = |validator: u16| &validator_set.genesis().validators[usize::from(validator)].api;
         let validators = fleet.launches.iter().map(|(&validator, launch)| {
             let (pid, api) = (fleet.pid(validator), api(validator));
             json!({"pid": pid, "api": api, "data": launch.data, "command": launch.command})
@@ -121,7 +121,7 @@ pub async fn run(options: Options) -> Result<()> {
     let site = folder.site.clone();
     let founding = blocking(move || Founding::open(&site, &options)).await?;
     let program = [std::env::current_exe()?.display().to_string(), "validator".into()];
-    let validators = founding.roster.committee().indices();
+    let validators = founding.validator_set.thresholds().indices();
     let fleet = Fleet::start(validators.map(|v| (v, folder.site.launch(v, &program))).collect())?;
     let result = tokio::select! {
         result = serve(&folder, &founding, &fleet) => result,
@@ -132,14 +132,14 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()> {
-    let (site, roster) = (&folder.site, &founding.roster);
+    let (site, validator_set) = (&folder.site, &founding.validator_set);
     let mut tasks = JoinSet::new();
     let mut gateways = BTreeMap::new();
     for (chain, port) in founding.gateways() {
         let listener = TcpListener::bind(("127.0.0.1", port)).await?;
         gateways.insert(chain.clone(), format!("http://{}", listener.local_addr()?));
         let config = gateway::Config {
-            roster: roster.clone(),
+            validator_set: validator_set.clone(),
             producer: keyfile::read(&founding::key_file(site, &chain), None)?,
             data: site.root.join(format!("chains/{chain}/gateway")),
             chain,
@@ -147,22 +147,26 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
         };
         tasks.spawn(async { gateway::serve(config, listener).await.context("a gateway failed") });
     }
-    let probe = Probe::new(roster.clone());
-    await_finalizing(roster, &probe, fleet).await?;
-    folder.announce(site, roster, fleet, &gateways)?;
+    let probe = Probe::new(validator_set.clone());
+    await_finalizing(validator_set, &probe, fleet).await?;
+    folder.announce(site, validator_set, fleet, &gateways)?;
     let toys = founding.toys(site)?;
     let names: Vec<_> = toys.iter().map(|toy| toy.name.clone()).collect();
     for (nth, toy) in toys.into_iter().enumerate() {
-        tasks.spawn(toys::produce(roster.clone(), toy, nth as f64 / names.len() as f64));
+        tasks.spawn(toys::produce(validator_set.clone(), toy, nth as f64 / names.len() as f64));
     }
     tokio::select! {
         Some(ended) = tasks.join_next() => ended?,
-        () = narrate(roster, &probe, fleet, &names) => Ok(()),
+        () = narrate(validator_set, &probe, fleet, &names) => Ok(()),
     }
 }
 
-/// Waits until every validator is ready, and the log has grown since.
-async fn await_finalizing(roster: &Arc<Roster>, probe: &Probe, fleet: &Fleet) -> Result<()> {
+/// Waits until every validator is ready, and the relay chain has grown since.
+async fn await_finalizing(
+    validator_set: &Arc<ValidatorSet>,
+    probe: &Probe,
+    fleet: &Fleet,
+) -> Result<()> {
     let began = Instant::now();
     let pause = async || {
         if let Some((_, last_words)) = fleet.reap().pop() {
@@ -172,7 +176,7 @@ async fn await_finalizing(roster: &Arc<Roster>, probe: &Probe, fleet: &Fleet) ->
         sleep(POLL / 2).await;
         Ok(())
     };
-    for validator in roster.committee().indices() {
+    for validator in validator_set.thresholds().indices() {
         while !probe.is_ready(validator).await {
             pause().await?;
         }
@@ -187,9 +191,9 @@ async fn await_finalizing(roster: &Arc<Roster>, probe: &Probe, fleet: &Fleet) ->
 
 /// Tells of validators that end, and of final blocks other than the toys', which speak for
 /// themselves.
-async fn narrate(roster: &Roster, probe: &Probe, fleet: &Fleet, toys: &[ChainName]) {
+async fn narrate(validator_set: &ValidatorSet, probe: &Probe, fleet: &Fleet, toys: &[ChainName]) {
     let mut told = BTreeMap::new();
-    for source in roster.committee().indices().cycle() {
+    for source in validator_set.thresholds().indices().cycle() {
         let asked = tokio::time::timeout(2 * POLL, probe.chains(source)).await;
         for chain in asked.into_iter().flatten().flatten().filter(|c| !toys.contains(&c.name)) {
             let tip = chain.finalized;
@@ -211,7 +215,7 @@ pub async fn watch(options: Options, scenario: Scenario) -> Result<()> {
     let dir = tempfile::Builder::new().prefix("scenario-").tempdir_in(&folder.site.root)?;
     let show = async {
         let mut run = Run::start(scenario, dir.path(), None, options.tuning).await?;
-        folder.announce(&run.net.site, &run.net.roster, &run.net.fleet, &BTreeMap::new())?;
+        folder.announce(&run.net.site, &run.net.validator_set, &run.net.fleet, &BTreeMap::new())?;
         let records = [run.play().await?];
         say(Report::new(&Evidence::new(&records).expect("there is a record")).to_string());
         say("The network stays up until Ctrl-C.".into());

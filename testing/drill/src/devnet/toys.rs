@@ -4,7 +4,7 @@ use super::say;
 use crate::{play::blocking, producer::Toy};
 use anyhow::Result;
 use lattice_client::Client;
-use lattice_protocol::Roster;
+use lattice_protocol::ValidatorSet;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -13,10 +13,10 @@ const INTERVAL: Duration = Duration::from_secs(6);
 /// A few milliseconds of work.
 const ROUNDS: u32 = 500_000;
 
-/// Each block builds on what the log has, so the chain goes on after a restart or an outage.
-/// `phase` is the share of an interval that passes before the first.
-pub async fn produce(roster: Arc<Roster>, toy: Toy, phase: f64) -> Result<()> {
-    let client = Client::new(roster);
+/// Each block builds on what the relay chain has, so the chain goes on after a restart or an
+/// outage. `phase` is the share of an interval that passes before the first.
+pub async fn produce(validator_set: Arc<ValidatorSet>, toy: Toy, phase: f64) -> Result<()> {
+    let client = Client::new(validator_set);
     let mut turns = interval_at(Instant::now() + INTERVAL.mul_f64(phase), INTERVAL);
     turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
@@ -29,10 +29,11 @@ pub async fn produce(roster: Arc<Roster>, toy: Toy, phase: f64) -> Result<()> {
 
 async fn one_block(client: &Client, toy: Toy) -> Result<()> {
     let (due, chain) = (Instant::now(), client.chain(&toy.name).await?);
-    let (roster, bytes) = (client.roster().clone(), rand::random_range(10_000..1_000_000));
+    let (validator_set, bytes) =
+        (client.validator_set().clone(), rand::random_range(10_000..1_000_000));
     let draft = blocking(move || {
         let work = toy.work(chain.included.head, bytes, ROUNDS);
-        toy.draft(&roster, chain.included, chain.rules, work)
+        toy.draft(&validator_set, chain.included, chain.rules, work)
     })
     .await;
     client.deliver(&draft, |_| {}).await?;

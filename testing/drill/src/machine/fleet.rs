@@ -28,19 +28,19 @@ struct Process {
     paused: bool,
 }
 
-type Order = (Command, mpsc::Sender<io::Result<Child>>);
+type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 pub struct Fleet {
     pub launches: BTreeMap<ValidatorIndex, Launch>,
     /// `None` once the fleet has stopped, so that a late restart leaves nothing behind.
     running: Mutex<Option<BTreeMap<ValidatorIndex, Process>>>,
     /// Children die with the thread that made them, so one thread that stays makes them all.
-    nursery: mpsc::Sender<Order>,
+    nursery: mpsc::Sender<SpawnRequest>,
 }
 
 impl Fleet {
     pub fn start(launches: BTreeMap<ValidatorIndex, Launch>) -> Result<Self> {
-        let (nursery, orders) = mpsc::channel::<Order>();
+        let (nursery, orders) = mpsc::channel::<SpawnRequest>();
         thread::Builder::new().name("nursery".into()).spawn(move || {
             for (mut command, reply) in orders {
                 os::tie_to_this_thread(&mut command);

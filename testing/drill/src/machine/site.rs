@@ -18,8 +18,8 @@ const FOUNDING_THREADS: usize = 16;
 /// What to use in place of the values that fit the machine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tuning {
-    pub pace_ms: Option<u32>,
-    pub patience_ms: Option<u32>,
+    pub block_time_ms: Option<u32>,
+    pub leader_timeout_ms: Option<u32>,
     pub retention_ms: Option<u64>,
     pub checkers: Option<usize>,
     pub threads: Option<usize>,
@@ -29,17 +29,20 @@ impl Tuning {
     /// Settings for a machine that runs `local` validators.
     pub(crate) fn fit(&self, local: usize, hosts: usize) -> Settings {
         let (cores, local) = (cores(), local.max(1));
-        // The pace is in the genesis, so hosts that may differ cannot each fit it to themselves.
+        // The block time is in the genesis, so hosts that may differ cannot each fit it to
+        // themselves.
         let fitting = match hosts {
             1 => (local * 40 / cores).clamp(200, 1000) as u32,
-            _ => Params::default().pace_ms,
+            _ => Params::default().block_time_ms,
         };
-        let pace_ms = self.pace_ms.unwrap_or(fitting);
+        let block_time_ms = self.block_time_ms.unwrap_or(fitting);
         Settings {
             hosts,
             cores,
-            pace_ms,
-            patience_ms: self.patience_ms.unwrap_or(Params::paced(pace_ms).patience_ms),
+            block_time_ms,
+            leader_timeout_ms: self
+                .leader_timeout_ms
+                .unwrap_or(Params::with_block_time(block_time_ms).leader_timeout_ms),
             retention_ms: self.retention_ms.unwrap_or(Params::default().retention_ms),
             checkers: self.checkers.unwrap_or((cores / local).clamp(2, 8)),
             threads: self.threads.unwrap_or((cores / local).clamp(1, 2)),
@@ -51,8 +54,8 @@ impl Tuning {
 
 impl Settings {
     pub(crate) fn params(&self) -> Params {
-        let Self { pace_ms, patience_ms, retention_ms, .. } = *self;
-        Params { patience_ms, retention_ms, ..Params::paced(pace_ms) }
+        let Self { block_time_ms, leader_timeout_ms, retention_ms, .. } = *self;
+        Params { leader_timeout_ms, retention_ms, ..Params::with_block_time(block_time_ms) }
     }
 }
 

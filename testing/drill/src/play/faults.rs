@@ -14,7 +14,7 @@ use std::{path::PathBuf, sync::Arc};
 /// How old the disk of a rolled-back validator is, if the run is old enough.
 const ROLLBACK_MS: u64 = 20_000;
 
-enum Step {
+enum FaultStep {
     Kill,
     Restart,
     Pause(bool),
@@ -23,17 +23,19 @@ enum Step {
     ReplaceDisk(Option<usize>),
 }
 
-fn steps(plan: &Plan, validator: ValidatorIndex) -> Vec<(u64, Step)> {
+fn steps(plan: &Plan, validator: ValidatorIndex) -> Vec<(u64, FaultStep)> {
     let mut steps = Vec::new();
     for (nth, strike) in plan.strikes_on(validator).enumerate() {
         let (at_ms, undone_ms) = (strike.during.start, strike.during.end);
         let (strike, undo) = match strike.action {
-            Action::Kill => (vec![Step::Kill], Step::Restart),
-            Action::Pause => (vec![Step::Pause(true)], Step::Pause(false)),
-            Action::Wipe => (vec![Step::Kill, Step::ReplaceDisk(None)], Step::Restart),
+            Action::Kill => (vec![FaultStep::Kill], FaultStep::Restart),
+            Action::Pause => (vec![FaultStep::Pause(true)], FaultStep::Pause(false)),
+            Action::Wipe => {
+                (vec![FaultStep::Kill, FaultStep::ReplaceDisk(None)], FaultStep::Restart)
+            }
             Action::Rollback => {
-                steps.push((at_ms - ROLLBACK_MS.min(at_ms / 2), Step::CopyDisk(nth)));
-                (vec![Step::Kill, Step::ReplaceDisk(Some(nth))], Step::Restart)
+                steps.push((at_ms - ROLLBACK_MS.min(at_ms / 2), FaultStep::CopyDisk(nth)));
+                (vec![FaultStep::Kill, FaultStep::ReplaceDisk(Some(nth))], FaultStep::Restart)
             }
             Action::Isolate | Action::Slow => continue,
         };
@@ -44,15 +46,15 @@ fn steps(plan: &Plan, validator: ValidatorIndex) -> Vec<(u64, Step)> {
     steps
 }
 
-fn take(step: Step, fleet: &Fleet, validator: ValidatorIndex) -> Result<()> {
+fn take(step: FaultStep, fleet: &Fleet, validator: ValidatorIndex) -> Result<()> {
     let copy =
         |nth| -> PathBuf { fleet.launches[&validator].data.with_extension(format!("{nth}")) };
     match step {
-        Step::Kill => fleet.kill(validator),
-        Step::Restart => fleet.restart(validator)?,
-        Step::Pause(paused) => _ = fleet.set_paused(validator, paused),
-        Step::CopyDisk(nth) => fleet.copy_disk(validator, &copy(nth))?,
-        Step::ReplaceDisk(nth) => fleet.replace_disk(validator, nth.map(copy).as_deref())?,
+        FaultStep::Kill => fleet.kill(validator),
+        FaultStep::Restart => fleet.restart(validator)?,
+        FaultStep::Pause(paused) => _ = fleet.set_paused(validator, paused),
+        FaultStep::CopyDisk(nth) => fleet.copy_disk(validator, &copy(nth))?,
+        FaultStep::ReplaceDisk(nth) => fleet.replace_disk(validator, nth.map(copy).as_deref())?,
     }
     Ok(())
 }

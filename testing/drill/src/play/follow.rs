@@ -1,4 +1,4 @@
-//! Feeds the ledger with the log as it grows, and finds out when the network is ready.
+//! Feeds the ledger with the relay chain as it grows, and finds out when the network is ready.
 
 use super::{LEAD_MS, blocking, clock::unix_ms, network::Network};
 use anyhow::{Result, bail};
@@ -10,7 +10,7 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub async fn follow(net: Arc<Network>) {
     // The plan cannot say whom to ask before the clock starts, so ask those that run.
-    let honest = net.plan.committee.indices().filter(|&validator| net.plan.is_honest(validator));
+    let honest = net.plan.thresholds.indices().filter(|&validator| net.plan.is_honest(validator));
     let (near, far): (Vec<_>, Vec<_>) = honest.partition(|&validator| net.layout.runs(validator));
     let (mut near, mut far) = (near.iter().cycle(), far.iter().cycle());
     let mut misses = 0;
@@ -22,8 +22,8 @@ pub async fn follow(net: Arc<Network>) {
             None => None,
         };
         let shared = net.clone();
-        if let Some((block, seal)) = block
-            && blocking(move || shared.append(&block, &seal)).await
+        if let Some((block, finality_certificate)) = block
+            && blocking(move || shared.append(&block, &finality_certificate)).await
         {
             misses = 0;
             continue;
@@ -38,10 +38,10 @@ pub async fn follow(net: Arc<Network>) {
     }
 }
 
-/// Waits until every validator has its tickets on the log, and all of this host's are voting and
-/// connected to every other. Returns the log time of the former.
+/// Waits until every validator has its tickets on the relay chain, and all of this host's are
+/// voting and connected to every other. Returns the relay time of the former.
 pub async fn ready(net: &Network) -> Result<u64> {
-    let size = net.plan.committee.size();
+    let size = net.plan.thresholds.size();
     let deadline_ms = unix_ms().max(net.layout.hosts.start_at_ms) + 120_000 + 200 * size as u64;
     let mut waiting: Vec<_> = net.fleet.launches.keys().copied().collect();
     loop {

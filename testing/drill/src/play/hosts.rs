@@ -1,7 +1,7 @@
 //! Which machine runs what. A drill on one machine is the case of one host.
 //!
 //! Hosts send each other no commands. They derive one genesis, read their clock's start from the
-//! log, and each keeps a port open for as long as it still needs the others' validators.
+//! relay chain, and each keeps a port open for as long as it still needs the others' validators.
 
 use crate::machine::Ports;
 use anyhow::{Context, Result, ensure};
@@ -73,7 +73,7 @@ impl Layout {
         Digest::of("drill", &(&self.hosts.secret, self.hosts.start_at_ms)).0
     }
 
-    /// When several hosts start the scenario, given the log time at which every validator had its
+    /// When several hosts start the scenario, given the relay time at which every validator had its
     /// tickets. They all read the same there. It allows for the mesh to complete.
     pub fn shared_start_ms(&self, booked_ms: u64) -> Option<u64> {
         let validators = (self.ports.len() - self.count()) as u64 / 2;

@@ -1,4 +1,4 @@
-//! Looks at the log of each honest validator of this host, during the run and after it.
+//! Looks at the relay chain of each honest validator of this host, during the run and after it.
 
 use super::{Stage, network::Network};
 use crate::{audit::MAX_LAG_MS, record::View};

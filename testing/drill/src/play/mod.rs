@@ -20,7 +20,7 @@ use crate::{
     machine::{self, Meter, Site, Tuning},
     plan::Plan,
     producer::{self, Toy},
-    record::{Cost, Load, LogFacts, Record, Sent, Settings, Testimony, View},
+    record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
     rogue::Orders,
     scenario::Scenario,
 };
@@ -54,7 +54,7 @@ pub struct Run {
     settings: Settings,
     pub(crate) net: Arc<Network>,
     booked_ms: u64,
-    chores: JoinSet<()>,
+    jobs: JoinSet<()>,
     busy: AbortHandle,
 }
 
@@ -89,8 +89,8 @@ impl Run {
         machine::raise_file_limit();
         let (plan, site) = (Plan::new(&scenario), Site::new(dir)?);
         let layout = Layout::new(hosts, scenario.validators)?;
-        let mut chores = JoinSet::new();
-        let busy = chores.spawn(layout.show_busy().await?);
+        let mut jobs = JoinSet::new();
+        let busy = jobs.spawn(layout.show_busy().await?);
         let retention_ms = tuning.retention_ms.or(scenario.retention_s.map(crate::plan::ms));
         let tuning = Tuning { retention_ms, ..tuning };
         let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
@@ -98,17 +98,17 @@ impl Run {
         let chosen = settings.clone();
         let net = Arc::new(blocking(move || Network::found(plan, layout, site, &chosen)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
-        chores.spawn(follow::follow(net.clone()));
-        let mut run = Self { scenario, settings, net, booked_ms: 0, chores, busy };
+        jobs.spawn(follow::follow(net.clone()));
+        let mut run = Self { scenario, settings, net, booked_ms: 0, jobs, busy };
         run.booked_ms = follow::ready(&run.net).await?;
         run.settings.start_up_s = began.elapsed().as_millis() as f64 / 1000.0;
         tracing::info!("the network is finalizing after {:.1} s", run.settings.start_up_s);
         Ok(run)
     }
 
-    pub async fn play(&mut self) -> Result<Record> {
+    pub async fn play(&mut self) -> Result<HostRecord> {
         let net = self.net.clone();
-        let (size, honest) = (net.plan.committee.size(), net.honest().collect::<Vec<_>>());
+        let (size, honest) = (net.plan.thresholds.size(), net.honest().collect::<Vec<_>>());
         let meter = blocking(move || Meter::new(&net.fleet, &honest, size)).await;
         let stage = Arc::new(Stage {
             net: self.net.clone(),
@@ -118,10 +118,10 @@ impl Run {
             upgrades: Mutex::default(),
         });
         for validator in stage.net.honest() {
-            self.chores.spawn(faults::afflict(stage.clone(), validator));
+            self.jobs.spawn(faults::afflict(stage.clone(), validator));
         }
         if let Some(strangers) = self.scenario.strangers {
-            self.chores.spawn(strangers::harass(stage.clone(), strangers));
+            self.jobs.spawn(strangers::harass(stage.clone(), strangers));
         }
         let mut inspector = Inspector::new(&stage.net);
         let play = async {
@@ -140,9 +140,9 @@ impl Run {
         let net = self.net.clone();
         let testimony = blocking(move || testimony(&net)).await;
         self.net.reap();
-        Ok(Record {
+        Ok(HostRecord {
             scenario: self.scenario.clone(),
-            genesis: self.net.roster.hash(),
+            genesis: self.net.validator_set.hash(),
             place: self.net.layout.hosts.place,
             settings: self.settings.clone(),
             started_ms: stage.clock.started_ms,
@@ -178,15 +178,15 @@ impl Run {
         Ok(Clock::starting_at(started_ms))
     }
 
-    /// The log, up to the highest relay block that any validator showed.
-    async fn log_covering(&self, views: &[View]) -> LogFacts {
+    /// The relay chain, up to the highest relay block that any validator showed.
+    async fn log_covering(&self, views: &[View]) -> RelayFacts {
         let highest = views.iter().flat_map(|view| &view.headers).map(|header| header.0).max();
         let caught_up = async {
             while Some(self.net.ledger.lock().state().height()) < highest {
                 sleep(TICK).await;
             }
         };
-        // If it never does, the audit finds headers that are not the log's.
+        // If it never does, the audit finds headers that are not the relay chain's.
         let _ = timeout(Duration::from_secs(60), caught_up).await;
         self.net.ledger.lock().facts(|chain| self.net.runs_chain(chain))
     }
@@ -206,8 +206,9 @@ async fn produce(stage: &Arc<Stage>) -> u64 {
     let settled = async {
         producers.join_all().await;
         clock.until(net.plan.duration_ms).await;
-        // What a malicious producer handed in last may still be on its way to the log.
-        let (mut calm_since_ms, calm_ms) = (clock.now_ms(), 1000 + 3 * net.roster.params().pace_ms);
+        // What a malicious producer handed in last may still be on its way to the relay chain.
+        let (mut calm_since_ms, calm_ms) =
+            (clock.now_ms(), 1000 + 3 * net.validator_set.params().block_time_ms);
         while clock.now_ms() < calm_since_ms + u64::from(calm_ms) {
             if net.ledger.lock().state().pending().next().is_some() {
                 calm_since_ms = clock.now_ms();
@@ -244,7 +245,7 @@ async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
 }
 
 /// All but the malicious producers' attempts that came to nothing.
-fn worth_recording(stage: &Stage, log: &LogFacts) -> Vec<Sent> {
+fn worth_recording(stage: &Stage, log: &RelayFacts) -> Vec<Sent> {
     let included: BTreeSet<_> = log.blocks.iter().map(|block| block.header.id()).collect();
     let honest: Vec<_> = stage.net.plan.chains.iter().filter(|chain| chain.is_honest()).collect();
     let matters = |sent: &&Sent| {

@@ -11,7 +11,9 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::tape::Tape;
-use lattice_protocol::{ChainName, Founded, RelayBlock, Roster, Seal, Seed, ValidatorIndex, deal};
+use lattice_protocol::{
+    ChainName, FinalityCertificate, Founded, RelayBlock, Seed, ValidatorIndex, ValidatorSet, deal,
+};
 use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -26,7 +28,7 @@ pub struct Network {
     pub plan: Plan,
     pub layout: Layout,
     pub site: Site,
-    pub roster: Arc<Roster>,
+    pub validator_set: Arc<ValidatorSet>,
     /// In the order of the plan's chains.
     pub toys: Vec<Toy>,
     pub fleet: Fleet,
@@ -50,12 +52,12 @@ impl Network {
             chains.iter().map(|c| c.rules.limits.fuel).fold(params.caps.fuel, u64::max);
         let quotas = chains.iter().map(|chain| chain.module_quota).sum();
         params.total_module_bytes = params.total_module_bytes.max(quotas);
-        let size = plan.committee.size() as ValidatorIndex;
+        let size = plan.thresholds.size() as ValidatorIndex;
         let Founded { genesis, validators: keys, .. } =
             deal(&mut rng, size, params, chains, |validator| layout.addresses(validator));
         site.write_genesis(&genesis)?;
 
-        let local: Vec<_> = plan.committee.indices().filter(|&v| layout.runs(v)).collect();
+        let local: Vec<_> = plan.thresholds.indices().filter(|&v| layout.runs(v)).collect();
         let overheard = overheard(&plan);
         let member = |&validator: &ValidatorIndex| {
             let mut config = site.config(validator, layout.sockets(validator), settings);
@@ -68,15 +70,16 @@ impl Network {
             local.iter().map(|&validator| Ok((validator, launch(&plan, &site, validator)?)));
         let fleet = Fleet::start(launches.collect::<Result<BTreeMap<_, _>>>()?)?;
 
-        let roster = Roster::new(genesis)?;
-        let (probe, ledger) = (Probe::new(roster.clone()), Ledger::new(roster.clone())?.into());
-        let (witness, mishaps) = (Witness::new(roster.clone()).into(), Mutex::default());
-        Ok(Self { plan, layout, site, roster, toys, fleet, probe, ledger, witness, mishaps })
+        let validator_set = ValidatorSet::new(genesis)?;
+        let (probe, ledger) =
+            (Probe::new(validator_set.clone()), Ledger::new(validator_set.clone())?.into());
+        let (witness, mishaps) = (Witness::new(validator_set.clone()).into(), Mutex::default());
+        Ok(Self { plan, layout, site, validator_set, toys, fleet, probe, ledger, witness, mishaps })
     }
 
-    /// Takes the log's next block, and returns whether it is sound.
-    pub fn append(&self, block: &RelayBlock, seal: &Seal) -> bool {
-        let sound = self.ledger.lock().append(block, seal);
+    /// Takes the relay chain's next block, and returns whether it is sound.
+    pub fn append(&self, block: &RelayBlock, finality_certificate: &FinalityCertificate) -> bool {
+        let sound = self.ledger.lock().append(block, finality_certificate);
         if sound {
             self.witness.lock().see(block);
         }
@@ -95,7 +98,7 @@ impl Network {
 
     /// Honest validators that run and are not cut off: this host's, or else any.
     pub fn sources(&self, at_ms: u64) -> Vec<ValidatorIndex> {
-        let sound = self.plan.committee.indices().filter(|&v| self.plan.is_sound(v, at_ms));
+        let sound = self.plan.thresholds.indices().filter(|&v| self.plan.is_sound(v, at_ms));
         let (near, far): (Vec<_>, _) = sound.partition(|&validator| self.layout.runs(validator));
         if near.is_empty() { far } else { near }
     }
@@ -116,10 +119,10 @@ impl Network {
 /// faults or attackers, whose costs should be those of a real network.
 pub fn overheard(plan: &Plan) -> Vec<ValidatorIndex> {
     let troubled = !plan.strikes.is_empty() || !plan.attackers.is_empty();
-    let all = troubled && plan.committee.size() <= OVERHEAR_ALL;
+    let all = troubled && plan.thresholds.size() <= OVERHEAR_ALL;
     let returns =
         |v| plan.strikes_on(v).any(|s| s.action.stops() && s.during.end < plan.duration_ms);
-    plan.committee.indices().filter(|&validator| all || returns(validator)).collect()
+    plan.thresholds.indices().filter(|&validator| all || returns(validator)).collect()
 }
 
 /// The validator that operators run, unless the plan needs a seam in this one.

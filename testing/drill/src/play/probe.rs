@@ -7,8 +7,8 @@ use lattice_client::{
     wire::{ChainInfo, NodeStatus, RelayEntry},
 };
 use lattice_protocol::{
-    BlockId, MAX_BUNDLE_BYTES, RelayBlock, RelayHeader, Roster, Seal, Serial, ValidatorIndex,
-    decode,
+    BlockId, FinalityCertificate, MAX_BUNDLE_BYTES, RelayBlock, RelayHeader, Serial,
+    ValidatorIndex, ValidatorSet, decode,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -18,8 +18,8 @@ const BUNDLE_TIME: Duration = Duration::from_secs(30);
 pub struct Probe(Client);
 
 impl Probe {
-    pub fn new(roster: Arc<Roster>) -> Self {
-        Self(Client::new(roster))
+    pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
+        Self(Client::new(validator_set))
     }
 
     pub async fn status(&self, of: ValidatorIndex) -> Result<NodeStatus> {
@@ -28,12 +28,16 @@ impl Probe {
 
     /// Whether it is caught up, voting, and connected to every other validator.
     pub async fn is_ready(&self, validator: ValidatorIndex) -> bool {
-        let others = self.0.roster().committee().size() - 1;
+        let others = self.0.validator_set().thresholds().size() - 1;
         let status = self.status(validator).await;
         status.is_ok_and(|s| s.synced && s.validator.is_some_and(|own| own.peers >= others))
     }
 
-    pub async fn relay_block(&self, of: ValidatorIndex, height: u64) -> Result<(RelayBlock, Seal)> {
+    pub async fn relay_block(
+        &self,
+        of: ValidatorIndex,
+        height: u64,
+    ) -> Result<(RelayBlock, FinalityCertificate)> {
         let (path, limit) = (format!("/v1/relay/{height}"), 2 * lattice_relay::MAX_BLOCK_BYTES);
         Ok(decode(&self.0.get_bytes(of, &path, limit, RELAY_BLOCK_TIME).await?)?)
     }

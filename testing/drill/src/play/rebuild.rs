@@ -1,14 +1,14 @@
 //! After the scenario: fetches every saved block of this host's chains, and runs it again.
 
 use super::{Stage, blocking};
-use crate::record::{Flaw, Included, LogFacts, Rebuild, Sent};
+use crate::record::{Flaw, Included, Rebuild, RelayFacts, Sent};
 use anyhow::{Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lattice_client::Code::{Expired, Unavailable, UnknownBlock};
 use lattice_erasure::Code;
 use lattice_executor::{Executor, Limits, Outcome, Program};
-use lattice_protocol::{Digest, Header, Roster, Rules};
+use lattice_protocol::{Digest, Header, Rules, ValidatorSet};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
@@ -19,7 +19,7 @@ use std::{
 };
 
 /// Once nothing has come back for this long, each block that is left gets one try.
-const PATIENCE_MS: u64 = 45_000;
+const TIMEOUT_MS: u64 = 45_000;
 
 /// R1, from the rules and the bytes alone.
 struct Examiner {
@@ -28,18 +28,18 @@ struct Examiner {
 }
 
 impl Examiner {
-    fn new(roster: &Roster, upgrades: &[Rules], wanted: &[Included]) -> Result<Self> {
-        let (committee, executor) = (roster.committee(), Executor::new());
+    fn new(validator_set: &ValidatorSet, upgrades: &[Rules], wanted: &[Included]) -> Result<Self> {
+        let (thresholds, executor) = (validator_set.thresholds(), Executor::new());
         let compile = |rules: &Rules| {
             let (fuel, memory_bytes) = (rules.limits.fuel, rules.limits.memory_bytes);
             let program = executor.compile(&rules.module, Limits { fuel, memory_bytes })?;
             Ok((rules.hash(), (program, rules.limits.bundle_bytes)))
         };
-        let known = roster.genesis().chains.iter().map(|chain| &chain.rules).chain(upgrades);
+        let known = validator_set.genesis().chains.iter().map(|chain| &chain.rules).chain(upgrades);
         let wanted: BTreeSet<_> = wanted.iter().map(|block| block.header.rules).collect();
         let used = known.filter(|rules| wanted.contains(&rules.hash()));
         let programs = used.map(compile).collect::<Result<_>>()?;
-        Ok(Self { code: Code::new(committee.size(), committee.data_chunks()), programs })
+        Ok(Self { code: Code::new(thresholds.size(), thresholds.data_chunks()), programs })
     }
 
     /// `None` if this machine could not run the rules.
@@ -55,9 +55,9 @@ impl Examiner {
     }
 }
 
-pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &LogFacts) -> Result<Vec<Rebuild>> {
+pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &RelayFacts) -> Result<Vec<Rebuild>> {
     let upgrades = stage.upgrades.lock().clone();
-    let examiner = Arc::new(Examiner::new(&stage.net.roster, &upgrades, &log.blocks)?);
+    let examiner = Arc::new(Examiner::new(&stage.net.validator_set, &upgrades, &log.blocks)?);
     let included: BTreeMap<_, _> = log.blocks.iter().map(|b| (b.header.id(), b)).collect();
     let last_success_ms = AtomicU64::new(stage.clock.now_ms());
     let rebuild = async |sent: &Sent| {
@@ -126,7 +126,7 @@ async fn fetch(
 ) -> Result<Bytes> {
     let (net, clock) = (&stage.net, stage.clock);
     let from_ms = sent.retained_from_ms(block, clock.started_ms);
-    let until_ms = from_ms.saturating_add(net.roster.params().retention_ms);
+    let until_ms = from_ms.saturating_add(net.validator_set.params().retention_ms);
     loop {
         let mut sources = net.sources(clock.now_ms());
         // A backer might answer from its memory, and not from the holders' chunks.
@@ -149,7 +149,7 @@ async fn fetch(
         if answered {
             last_success_ms.store(clock.now_ms(), Relaxed);
         }
-        let hopeful = clock.now_ms() < last_success_ms.load(Relaxed) + PATIENCE_MS;
+        let hopeful = clock.now_ms() < last_success_ms.load(Relaxed) + TIMEOUT_MS;
         if answered || !hopeful || !net.plan.owes_bundles(clock.now_ms()) {
             return fetched;
         }

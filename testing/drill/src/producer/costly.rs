@@ -3,7 +3,7 @@
 use super::Producer;
 use crate::{plan::Turn, play::blocking};
 use futures::future::join_all;
-use lattice_protocol::{Order, SignedOrder};
+use lattice_protocol::{ChainUpdate, SignedChainUpdate};
 use std::time::Duration;
 
 /// Blocks in one turn. They are more than a validator has workers, and than a chain's rate allows.
@@ -33,9 +33,17 @@ impl Producer {
         self.rules = rules.hash();
         self.stage.upgrades.lock().push(rules.clone());
         let from_number = self.tip().number + 1;
-        let order = Order::Upgrade { chain: name.clone(), sequence, rules, from_number };
-        // If the order is refused, the blocks are too, and the next turn tries again.
-        let _ = self.client.order(&SignedOrder::new(&net.roster, &self.toy().key, order)).await;
+        let chain_update =
+            ChainUpdate::Upgrade { chain: name.clone(), sequence, rules, from_number };
+        // If the chain update is refused, the blocks are too, and the next turn tries again.
+        let _ = self
+            .client
+            .chain_update(&SignedChainUpdate::new(
+                &net.validator_set,
+                &self.toy().key,
+                chain_update,
+            ))
+            .await;
         while state().chain(&name).is_some_and(|chain| chain.sequence == sequence) {
             tokio::time::sleep(LOOK_EVERY).await;
         }

@@ -1,12 +1,12 @@
-//! Producers that cheat. They read the log, know which validators collude, and at each turn build
-//! on whatever their chain has there, so they carry on from its last good block.
+//! Producers that cheat. They read the relay chain, know which validators collude, and at each turn
+//! build on whatever their chain has there, so they carry on from its last good block.
 
 use super::Producer;
 use crate::{plan::Turn, record::Flaw, scenario::Producer as Kind};
 use futures::future::join_all;
 use lattice_adversary::{Behaviour, owner, producer as forge};
 use lattice_client::Draft;
-use lattice_protocol::{Order, SignedOrder, Tip, ValidatorIndex};
+use lattice_protocol::{ChainUpdate, SignedChainUpdate, Tip, ValidatorIndex};
 use lattice_relay::Chain;
 use rand::seq::SliceRandom;
 use std::time::Duration;
@@ -41,8 +41,8 @@ pub async fn run(producer: Producer) {
                 (Kind::Oversize, _) => me.exceed(turn).await,
                 (Kind::SlowFuel | Kind::MemoryHog, _) => me.swamp(turn).await,
                 (Kind::Flood, _) => me.flood(turn).await,
-                (Kind::OrderFlood, _) => me.order(turn, owner::flood).await,
-                (Kind::Hoard, _) => me.order(turn, owner::hoard).await,
+                (Kind::OrderFlood, _) => me.chain_update(turn, owner::flood).await,
+                (Kind::Hoard, _) => me.chain_update(turn, owner::hoard).await,
                 _ => me.try_honest_backers(turn).await,
             }
         }));
@@ -61,8 +61,9 @@ impl Producer {
     pub(super) fn backers(&self) -> Vec<ValidatorIndex> {
         let (net, name) = (&self.stage.net, &self.toy().name);
         let state = net.ledger.lock().state().clone();
-        let all = net.plan.committee.indices();
-        let mut backers: Vec<_> = all.filter(|&v| state.may_back(&net.roster, name, v)).collect();
+        let all = net.plan.thresholds.indices();
+        let mut backers: Vec<_> =
+            all.filter(|&v| state.may_back(&net.validator_set, name, v)).collect();
         backers.shuffle(&mut rand::rng());
         backers
     }
@@ -97,11 +98,13 @@ impl Producer {
         };
         let (work, hash) = self.work(parent.head, bundle_bytes, rounds).await;
         let mut draft = self.draft(parent, work).await;
-        let (roster, key) = (&self.stage.net.roster, &self.toy().key);
+        let (validator_set, key) = (&self.stage.net.validator_set, &self.toy().key);
         let honest = draft.header.body.clone();
         draft.header = match flaw {
-            Some(Flaw::WrongHead) => forge::wrong_head(roster, key, honest),
-            Some(Flaw::BadEncoding) => forge::bad_encoding(roster, key, honest, &draft.bundle),
+            Some(Flaw::WrongHead) => forge::wrong_head(validator_set, key, honest),
+            Some(Flaw::BadEncoding) => {
+                forge::bad_encoding(validator_set, key, honest, &draft.bundle)
+            }
             _ => draft.header,
         };
         self.record(&draft, hash, turn.due_ms, flaw);
@@ -130,12 +133,12 @@ impl Producer {
     }
 
     async fn behave(&self, turn: Turn, parent: Tip) {
-        // However it ends, the next turn starts from the log.
+        // However it ends, the next turn starts from the relay chain.
         let _ = self.deliver(&self.make(turn, parent, None).await).await;
     }
 
-    /// Gets an invalid block onto the log, with a valid child for honest validators to waste
-    /// their work on.
+    /// Gets an invalid block onto the relay chain, with a valid child for honest validators to
+    /// waste their work on.
     async fn smuggle(&self, turn: Turn, flaw: Flaw, colluders: &[ValidatorIndex]) {
         let draft = self.make(turn, self.tip(), Some(flaw)).await;
         for _ in 0..3 {
@@ -185,14 +188,18 @@ impl Producer {
         self.during(turn, join_all([press(), press()])).await;
     }
 
-    /// Until its next turn, gives orders as its chain's owner, however they are answered.
-    async fn order(&self, turn: Turn, next: fn(&Chain) -> Order) {
+    /// Until its next turn, gives chain updates as its chain's owner, however they are answered.
+    async fn chain_update(&self, turn: Turn, next: fn(&Chain) -> ChainUpdate) {
         let press = async {
             loop {
                 let state = self.stage.net.ledger.lock().state().clone();
-                let Some(order) = state.chain(&self.toy().name).map(next) else { return };
-                let order = SignedOrder::new(&self.stage.net.roster, &self.toy().key, order);
-                let _ = self.client.order(&order).await;
+                let Some(chain_update) = state.chain(&self.toy().name).map(next) else { return };
+                let chain_update = SignedChainUpdate::new(
+                    &self.stage.net.validator_set,
+                    &self.toy().key,
+                    chain_update,
+                );
+                let _ = self.client.chain_update(&chain_update).await;
                 sleep(Duration::from_millis(100)).await;
             }
         };

@@ -29,11 +29,11 @@ struct Producer {
 
 /// Produces one chain's blocks. An honest producer returns once all of them are final.
 pub async fn run(stage: Arc<Stage>, index: usize) {
-    let rules = stage.net.roster.genesis().chains[index].rules.hash();
-    let roster = stage.net.roster.clone();
+    let rules = stage.net.validator_set.genesis().chains[index].rules.hash();
+    let validator_set = stage.net.validator_set.clone();
     let client = match stage.net.plan.links.map(Link::new) {
-        Some(link) => Client::over(roster, || link.carrier()),
-        None => Client::new(roster),
+        Some(link) => Client::over(validator_set, || link.carrier()),
+        None => Client::new(validator_set),
     };
     let producer = Producer { stage, index, rules, client };
     if producer.plan().is_honest() {
@@ -53,7 +53,7 @@ impl Producer {
     }
 
     fn registration(&self) -> &Registration {
-        &self.stage.net.roster.genesis().chains[self.index]
+        &self.stage.net.validator_set.genesis().chains[self.index]
     }
 
     fn rounds(&self, turn: &Turn) -> u32 {
@@ -72,8 +72,9 @@ impl Producer {
     }
 
     async fn draft(&self, parent: Tip, work: Work) -> Draft {
-        let (toy, roster, rules) = (self.toy().clone(), self.stage.net.roster.clone(), self.rules);
-        blocking(move || toy.draft(&roster, parent, rules, work)).await
+        let (toy, validator_set, rules) =
+            (self.toy().clone(), self.stage.net.validator_set.clone(), self.rules);
+        blocking(move || toy.draft(&validator_set, parent, rules, work)).await
     }
 
     /// Call this before a block leaves.
@@ -117,7 +118,7 @@ impl Producer {
             self.update(id, |sent, _| sent.refusal = Some(undelivered.to_string()));
         })?;
         // The client has verified it, but the audit takes nobody's word.
-        match proof.verify(&self.stage.net.roster) {
+        match proof.verify(&self.stage.net.validator_set) {
             Ok(proven) if proven == id => self.update(id, |sent, now| sent.final_ms = Some(now)),
             other => self.stage.net.mishap(format!("the client took {other:?} as proof of {id}")),
         }

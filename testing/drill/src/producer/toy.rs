@@ -6,7 +6,8 @@ use lattice_adversary::costly;
 use lattice_client::Draft;
 use lattice_executor::{Executor, toy};
 use lattice_protocol::{
-    ChainName, Digest, Head, Limits, Params, Registration, Roster, Rules, Seed, SigningKey, Tip,
+    ChainName, Digest, Head, Limits, Params, Registration, Rules, Seed, SigningKey, Tip,
+    ValidatorSet,
 };
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
@@ -79,7 +80,21 @@ impl Toy {
     }
 
     /// Encodes and signs.
-    pub fn draft(&self, roster: &Roster, parent: Tip, rules: Digest, work: Work) -> Draft {
-        Draft::new(roster, &self.key, self.name.clone(), parent, rules, work.head, work.bundle)
+    pub fn draft(
+        &self,
+        validator_set: &ValidatorSet,
+        parent: Tip,
+        rules: Digest,
+        work: Work,
+    ) -> Draft {
+        Draft::new(
+            validator_set,
+            &self.key,
+            self.name.clone(),
+            parent,
+            rules,
+            work.head,
+            work.bundle,
+        )
     }
 }

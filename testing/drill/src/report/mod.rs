@@ -37,9 +37,9 @@ pub struct Report {
     /// The longest recovery from a fault that was undone.
     pub recover_s: Option<Figure>,
     pub fetch_s: Percentiles,
-    pub checks_per_block: Spread,
-    /// The checks whose claims reached the log in time.
-    pub claims_per_block: Spread,
+    pub checks_per_block: Distribution,
+    /// The checks whose claims reached the relay chain in time.
+    pub claims_per_block: Distribution,
     pub disputes: Disputes,
     pub punished: Punished,
     pub witnessed: Witnessed,
@@ -48,9 +48,9 @@ pub struct Report {
     /// Changes of the validator set that took effect.
     pub epochs: usize,
     pub traffic: Traffic,
-    pub cores: Spread,
-    pub rss_mb: Spread,
-    pub mbit_s_out: Spread,
+    pub cores: Distribution,
+    pub rss_mb: Distribution,
+    pub mbit_s_out: Distribution,
     /// Over all hosts, on average: the honest validators together, and the drill itself.
     pub total_cores: Figure,
     pub drill_cores: Figure,
@@ -120,7 +120,7 @@ pub struct Percentiles {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Spread {
+pub struct Distribution {
     pub mean: Figure,
     pub max: Figure,
 }

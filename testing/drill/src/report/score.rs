@@ -1,8 +1,8 @@
 //! How a run is scored.
 
 use super::{
-    Blocks, Disputes, Figure, Percentiles, Punished, Report, Sizes, Spread, Stage, Tail, Traffic,
-    Waits, Witnessed,
+    Blocks, Disputes, Distribution, Figure, Percentiles, Punished, Report, Sizes, Stage, Tail,
+    Traffic, Waits, Witnessed,
 };
 use crate::{
     audit::{Evidence, MAX_LAG_MS, Wait},
@@ -30,7 +30,7 @@ impl Report {
             violations: evidence.violations(),
             unchecked: Vec::new(),
             settings: evidence.first().settings.clone(),
-            validators: evidence.plan.committee.size(),
+            validators: evidence.plan.thresholds.size(),
             scored_from_s: Figure(seconds(Some(from_ms))),
             blocks: blocks(evidence, &all),
             wait_s: waits(&all, &scored),
@@ -48,7 +48,7 @@ impl Report {
             epochs: 0,
             traffic: Traffic::new(evidence),
             cores: per_second(|cost| cost.cpu_s),
-            rss_mb: Spread {
+            rss_mb: Distribution {
                 mean: spread(costs().map(|cost| cost.rss_mb_mean)).mean,
                 max: spread(costs().map(|cost| cost.rss_mb_max)).max,
             },
@@ -119,11 +119,11 @@ fn percentiles(values: impl Iterator<Item = f64>) -> Percentiles {
     Percentiles { p50: at(50), p99: at(99), count: values.len() }
 }
 
-fn spread(values: impl Iterator<Item = f64>) -> Spread {
+fn spread(values: impl Iterator<Item = f64>) -> Distribution {
     let (count, sum, max) = values.fold((0.0, 0.0, 0.0), |(count, sum, max), value| {
         (count + 1.0, sum + value, value.max(max))
     });
-    Spread { mean: Figure(sum / f64::max(count, 1.0)), max: Figure(max) }
+    Distribution { mean: Figure(sum / f64::max(count, 1.0)), max: Figure(max) }
 }
 
 fn blocks(evidence: &Evidence, all: &[Wait]) -> Blocks {
@@ -181,7 +181,7 @@ fn stages(evidence: &Evidence, scored: &[Wait]) -> Vec<Stage> {
         let ended_ms = block.end?.1;
         let [included, drawn, approved, ended] =
             [Some(block.included_ms), block.drawn_ms, block.approved_ms, Some(ended_ms)]
-                .map(|log_ms| evidence.on_clock(log_ms.unwrap_or(ended_ms)));
+                .map(|relay_ms| evidence.on_clock(relay_ms.unwrap_or(ended_ms)));
         let saved = sent.saved_ms.unwrap_or(included).min(included);
         let mut last = wait.due_ms;
         Some([sent.ready_ms, saved, included, drawn, approved, ended, sent.final_ms?].map(|at| {
@@ -221,17 +221,18 @@ fn claims(evidence: &Evidence, block: &Included) -> usize {
     block.claimants.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count()
 }
 
-/// A validator that is killed takes its last few checks with it, but its claims stay on the log.
+/// A validator that is killed takes its last few checks with it, but its claims stay on the relay
+/// chain.
 fn checks(evidence: &Evidence, block: &Included) -> usize {
     let counts = evidence.records.iter().filter_map(|r| r.checks.get(block.serial as usize));
     counts.map(|&count| usize::from(count)).sum::<usize>().max(claims(evidence, block))
 }
 
 /// The mean is over the blocks included from the first fault or attack on.
-fn per_block(evidence: &Evidence, count: impl Fn(&Included) -> usize) -> Spread {
+fn per_block(evidence: &Evidence, count: impl Fn(&Included) -> usize) -> Distribution {
     let from_ms = evidence.plan.first_trouble_ms();
     let scored = evidence.blocks().filter(|b| evidence.on_clock(b.included_ms) >= from_ms);
-    Spread {
+    Distribution {
         mean: spread(scored.map(|block| count(block) as f64)).mean,
         max: spread(evidence.blocks().map(|block| count(block) as f64)).max,
     }

@@ -25,7 +25,7 @@ impl fmt::Display for Report {
             self.validators,
             settings.hosts,
             settings.cores,
-            settings.pace_ms,
+            settings.block_time_ms,
             settings.checkers
         )?;
         let rows = [self.progress_rows(), self.audit_rows(), self.traffic_rows()];

@@ -22,7 +22,7 @@ use lattice_net::{
 };
 use lattice_node::{Config, Parts, Seams, files};
 use lattice_protocol::ValidatorIndex;
-use lattice_validator::{Handle, Judge};
+use lattice_validator::{Handle, Validation};
 use serde::{Deserialize, Serialize};
 use std::{
     fs, io,
@@ -107,7 +107,7 @@ impl Seams for Rogue {
         let Orders { attack, allies, .. } = &self.schedule.orders;
         if let Some(Attacker { behaviours, .. }) = attack.clone() {
             let plot = Plot { behaviours, allies: allies.clone(), from_ms: NEVER };
-            let liar = Liar::new(plot, parts.roster.clone(), parts.keys.clone(), parts.me);
+            let liar = Liar::new(plot, parts.validator_set.clone(), parts.keys.clone(), parts.me);
             network = liar.network(parts.context.child("liar"), network);
             self.liar = Some(liar);
         }
@@ -118,11 +118,13 @@ impl Seams for Rogue {
         network
     }
 
-    fn judge(&mut self, judge: Arc<dyn Judge>) -> Arc<dyn Judge> {
+    fn validation(&mut self, validation: Arc<dyn Validation>) -> Arc<dyn Validation> {
         match &self.liar {
-            Some(liar) => liar.judge(judge),
-            None if self.schedule.holds(Action::Slow) => slow::wrap(judge, self.schedule.clone()),
-            None => judge,
+            Some(liar) => liar.validation(validation),
+            None if self.schedule.holds(Action::Slow) => {
+                slow::wrap(validation, self.schedule.clone())
+            }
+            None => validation,
         }
     }
 

@@ -4,7 +4,7 @@ use super::Schedule;
 use crate::{machine::thread_cpu_time, scenario::Action};
 use lattice_protocol::ChainName;
 use lattice_relay::Registered;
-use lattice_validator::{Case, Check, Judge, Step};
+use lattice_validator::{Case, Check, CheckStep, Validation};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -18,11 +18,11 @@ struct Slow<T> {
     schedule: Arc<Schedule>,
 }
 
-pub(super) fn wrap(inner: Arc<dyn Judge>, schedule: Arc<Schedule>) -> Arc<dyn Judge> {
+pub(super) fn wrap(inner: Arc<dyn Validation>, schedule: Arc<Schedule>) -> Arc<dyn Validation> {
     Arc::new(Slow { inner, schedule })
 }
 
-impl Judge for Slow<Arc<dyn Judge>> {
+impl Validation for Slow<Arc<dyn Validation>> {
     fn begin(&self, case: Case) -> Box<dyn Check> {
         Box::new(Slow { inner: self.inner.begin(case), schedule: self.schedule.clone() })
     }
@@ -33,7 +33,7 @@ impl Judge for Slow<Arc<dyn Judge>> {
 }
 
 impl Check for Slow<Box<dyn Check>> {
-    fn step(&mut self) -> Step {
+    fn step(&mut self) -> CheckStep {
         // CPU time, or the wait for a core of a crowded machine would be multiplied too.
         let (began, cpu_before) = (Instant::now(), thread_cpu_time());
         let step = self.inner.step();

@@ -1,4 +1,4 @@
-//! A short run in which every promise holds: a real, sealed log, and a record to match.
+//! A short run in which every promise holds: a real, relay chain, and a record to match.
 //!
 //! Of its three blocks the first is approved, the second is accused falsely and upheld, and the
 //! third is invalid.
@@ -10,13 +10,13 @@ use commonware_consensus::{
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use lattice_drill::{
-    Plan, Record, Scenario,
+    HostRecord, Plan, Scenario,
     audit::Ledger,
     record::{Flaw, Rebuild, Sent, Settings, View},
 };
 use lattice_protocol::{
-    Digest, EngineFinalization, EngineScheme, Entry, Finalization, Params, RelayBlock, RelayHeader,
-    Seal, Serial, ValidatorIndex, Verdict,
+    Digest, EngineFinalization, EngineScheme, Entry, FinalityCertificate, Finalization, Params,
+    RelayBlock, RelayHeader, Serial, ValidatorIndex, Verdict,
 };
 use lattice_relay::testing::{Net, chain};
 
@@ -47,8 +47,8 @@ pub struct Log {
 impl Log {
     pub fn new() -> Self {
         let net = Net::at_genesis(10, 1, Params::default());
-        let ledger = Ledger::new(net.roster.clone()).unwrap();
-        let mut log = Self { parent: net.roster.hash(), net, ledger };
+        let ledger = Ledger::new(net.validator_set.clone()).unwrap();
+        let mut log = Self { parent: net.validator_set.hash(), net, ledger };
         log.step(log.net.books_due());
         log
     }
@@ -67,11 +67,11 @@ impl Log {
         RelayBlock { header, entries }
     }
 
-    pub fn seal(&self, header: &RelayHeader) -> Seal {
-        let roster = &self.net.roster;
+    pub fn finality_certificate(&self, header: &RelayHeader) -> FinalityCertificate {
+        let validator_set = &self.net.validator_set;
         let scheme = |keys: &lattice_protocol::ValidatorKeys| {
-            let everyone = roster.engine_keys().unwrap().clone();
-            EngineScheme::signer(&roster.namespace(), everyone, keys.engine_key()).unwrap()
+            let everyone = validator_set.engine_keys().unwrap().clone();
+            EngineScheme::signer(&validator_set.namespace(), everyone, keys.engine_key()).unwrap()
         };
         let round = Round::new(Epoch::zero(), EngineView::new(header.view));
         let proposal = Proposal::new(round, EngineView::zero(), header.digest().0.into());
@@ -79,12 +79,15 @@ impl Log {
         let votes: Vec<_> = self.net.keys.iter().map(sign).collect();
         let scheme = scheme(&self.net.keys[0]);
         let all = EngineFinalization::from_finalizes(&scheme, non_empty![@&votes], &Sequential);
-        Seal { headers: vec![header.clone()], finalization: Finalization::new(&all.unwrap()) }
+        FinalityCertificate {
+            headers: vec![header.clone()],
+            finalization: Finalization::new(&all.unwrap()),
+        }
     }
 
     fn step(&mut self, entries: Vec<Entry>) {
         let block = self.propose(entries);
-        assert!(self.ledger.append(&block, &self.seal(&block.header)));
+        assert!(self.ledger.append(&block, &self.finality_certificate(&block.header)));
         self.net.step(&block.entries);
         self.parent = block.header.digest();
     }
@@ -106,7 +109,7 @@ impl Log {
     }
 }
 
-pub fn record() -> Record {
+pub fn record() -> HostRecord {
     let scenario: Scenario = SCENARIO.parse().unwrap();
     let plan = Plan::new(&scenario);
     let (honest, liars): (Vec<_>, Vec<_>) = (0..10).partition(|&v| plan.is_honest(v));
@@ -150,7 +153,7 @@ pub fn record() -> Record {
         disabled: liars.clone(),
         finals: vec![sent[1].id],
     };
-    Record {
+    HostRecord {
         scenario,
         genesis: Digest::ZERO,
         place: 0,

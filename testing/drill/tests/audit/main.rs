@@ -3,9 +3,9 @@
 mod history;
 
 use history::{Log, SCENARIO};
-use lattice_consensus::wire::{About, Kind, LogMessage};
+use lattice_consensus::wire::{About, ConsensusMessage, Kind};
 use lattice_drill::{
-    Record, Report,
+    HostRecord, Report,
     audit::{Evidence, Witness},
     record::{DisputeFacts, Fetch, Flaw, Rebuild},
     report,
@@ -13,21 +13,21 @@ use lattice_drill::{
 use lattice_protocol::{Digest, RulingKind, Verdict};
 use std::sync::LazyLock;
 
-static SOUND: LazyLock<Record> = LazyLock::new(history::record);
+static SOUND: LazyLock<HostRecord> = LazyLock::new(history::record);
 
-fn report_after(change: impl FnOnce(&mut Record)) -> Report {
+fn report_after(change: impl FnOnce(&mut HostRecord)) -> Report {
     let mut record = SOUND.clone();
     change(&mut record);
     Report::new(&Evidence::new(&[record]).unwrap())
 }
 
 #[track_caller]
-fn caught(words: &str, change: impl FnOnce(&mut Record)) {
+fn caught(words: &str, change: impl FnOnce(&mut HostRecord)) {
     let Report { passed, violations, .. } = report_after(change);
     assert!(!passed && violations.iter().any(|v| v.contains(words)), "{violations:#?}");
 }
 
-fn with(record: &mut Record, more: &str) {
+fn with(record: &mut HostRecord, more: &str) {
     record.scenario = format!("{SCENARIO}{more}").parse().unwrap();
 }
 
@@ -105,7 +105,7 @@ fn saved_blocks_must_come_back() {
 
 #[test]
 fn a_block_may_be_gone_only_after_its_retention() {
-    let gone = |r: &mut Record, gone_ms| {
+    let gone = |r: &mut HostRecord, gone_ms| {
         r.log.blocks[0].end = Some((RulingKind::Final, 2000));
         r.rebuilds[0] =
             Rebuild { id: r.sent[0].id, bundle: Err("no".into()), valid: None, gone_ms };
@@ -119,7 +119,7 @@ fn a_block_may_be_gone_only_after_its_retention() {
         r.log.blocks[0].end = None;
     });
     // One that was never included counts from when it was saved, at 12.1 s.
-    let left_out = |r: &mut Record, gone_ms| {
+    let left_out = |r: &mut HostRecord, gone_ms| {
         r.log.blocks.pop();
         (r.rebuilds[2].bundle, r.rebuilds[2].gone_ms) = (Err("no".into()), Some(gone_ms));
     };
@@ -141,7 +141,7 @@ fn validators_must_agree() {
 #[test]
 fn hosts_must_agree_and_all_report() {
     caught("0 records of host 1", |r| r.settings.hosts = 2);
-    let mut records = [SOUND.clone(), Record { place: 1, ..SOUND.clone() }];
+    let mut records = [SOUND.clone(), HostRecord { place: 1, ..SOUND.clone() }];
     records[0].settings.hosts = 2;
     assert_eq!(Evidence::new(&records).unwrap().violations(), [""; 0]);
     (records[1].started_ms, records[1].log.digests[1]) = (1, Digest::ZERO);
@@ -157,13 +157,14 @@ fn honest_validators_must_come_to_no_harm() {
         r.testimony.contradictions.push((r.views[0].validator, "both".into()))
     });
     caught("it panicked", |r| r.mishaps.push("it panicked".into()));
-    let liar = |r: &mut Record| r.testimony.contradictions.push((r.log.disabled[0], "both".into()));
+    let liar =
+        |r: &mut HostRecord| r.testimony.contradictions.push((r.log.disabled[0], "both".into()));
     assert!(report_after(liar).passed);
 }
 
 #[test]
 fn waiting_is_bounded_only_while_there_is_a_quorum() {
-    let stuck = |r: &mut Record| (r.log.blocks[2].end, r.sent[1].final_ms) = (None, None);
+    let stuck = |r: &mut HostRecord| (r.log.blocks[2].end, r.sent[1].final_ms) = (None, None);
     caught("still open", stuck);
     caught("waited 96 s", stuck);
     caught("never ended", |r| (r.log.blocks[2].end, r.log.blocks[2].dispute) = (None, None));
@@ -184,7 +185,7 @@ fn expectations_are_held() {
     let idle = report_after(|r| with(r, "from_s = 7\n[expect]\np99_s = 0\nrecover_within_s = 0"));
     assert_eq!(idle.unchecked.len(), 2, "{idle}");
     // The percentiles begin with the attack, but the longest wait is of any block.
-    let early = |r: &mut Record| {
+    let early = |r: &mut HostRecord| {
         with(r, "from_s = 5\n[expect]\np99_s = 3\nmax_lag_s = 8");
         r.sent[0].final_ms = Some(8500);
     };
@@ -220,18 +221,19 @@ fn the_ledger_takes_only_what_a_quorum_sealed() {
     for forge in forgeries {
         let mut block = sound.clone();
         forge(&mut block.header);
-        let (sealed, unsealed) = (log.seal(&block.header), log.seal(&sound.header));
-        assert!(!log.ledger.append(&block, &sealed) && !log.ledger.append(&block, &unsealed));
+        let (certified, unsealed) =
+            (log.finality_certificate(&block.header), log.finality_certificate(&sound.header));
+        assert!(!log.ledger.append(&block, &certified) && !log.ledger.append(&block, &unsealed));
     }
     assert_eq!(log.ledger.facts(|_| true).defects.len(), 6);
-    let seal = log.seal(&sound.header);
-    assert!(log.ledger.append(&sound, &seal));
+    let finality_certificate = log.finality_certificate(&sound.header);
+    assert!(log.ledger.append(&sound, &finality_certificate));
 }
 
 #[test]
 fn the_witness_notices_contradictions_and_nothing_else() {
     let net = Log::new().net;
-    let mut witness = Witness::new(net.roster.clone());
+    let mut witness = Witness::new(net.validator_set.clone());
     let [a, b] = [1, 2].map(|byte| Some(Digest([byte; 32])));
     let votes = [
         (0, [(Kind::Notarize, a), (Kind::Nullify, None)]),
@@ -247,7 +249,7 @@ fn the_witness_notices_contradictions_and_nothing_else() {
         witness.overhear(
             sender,
             lattice_net::Lane::Log,
-            &LogMessage::Entries(vec![entry]).encode(),
+            &ConsensusMessage::Entries(vec![entry]).encode(),
         );
     };
     for (validator, sender) in [(4, 4), (5, 6)] {

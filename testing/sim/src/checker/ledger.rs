@@ -1,17 +1,17 @@
-//! A second reading of the relay log, by the rules as written. It shares no code with
+//! A second reading of the relay chain, by the rules as written. It shares no code with
 //! `lattice-relay`, whose rulings it judges.
 
 use super::Violation;
 use lattice_protocol::{
     Approval, Beacon, BlockId, Book, Candidate, ChainName, Claim, Digest, Entry, Header, Level,
-    Roster, Ruling, RulingKind, Serial, Tip, ValidatorIndex, Verdict,
+    Ruling, RulingKind, Serial, Tip, ValidatorIndex, ValidatorSet, Verdict,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-/// What the log says about one included block.
+/// What the relay chain says about one included block.
 pub struct Included {
     pub header: Header,
     height: u64,
@@ -39,7 +39,7 @@ impl Included {
 }
 
 pub struct Ledger {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     /// R6 for each level from 1.
     needs: Vec<usize>,
     /// By serial.
@@ -54,13 +54,13 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(roster: Arc<Roster>, soundness_bits: u32) -> Self {
-        let faulty = roster.genesis().validators.len() / 3;
-        let chains = roster.genesis().chains.iter();
+    pub fn new(validator_set: Arc<ValidatorSet>, soundness_bits: u32) -> Self {
+        let faulty = validator_set.genesis().validators.len() / 3;
+        let chains = validator_set.genesis().chains.iter();
         Self {
             finalized: chains.map(|chain| (chain.name.clone(), chain.origin())).collect(),
             needs: (1..=100).map(|level| need(faulty, level, soundness_bits)).collect(),
-            roster,
+            validator_set,
             blocks: Vec::new(),
             books: BTreeMap::new(),
             beacons: BTreeMap::new(),
@@ -71,19 +71,19 @@ impl Ledger {
 
     /// Notes an entry. One that is not genuine counts for nothing.
     pub fn read(&mut self, height: u64, entry: &Entry) -> Result<(), Violation> {
-        let roster = self.roster.clone();
+        let validator_set = self.validator_set.clone();
         match entry {
             Entry::Candidate(candidate) => return self.include(height, candidate),
-            Entry::Book(book) if book.check(&roster).is_ok() => {
+            Entry::Book(book) if book.check(&validator_set).is_ok() => {
                 let dated = (book.body.clone(), self.blocks.len() as Serial);
                 self.books.entry((book.body.validator, book.body.number)).or_insert(dated);
             }
-            Entry::Beacon(beacon) if beacon.check(&roster).is_ok() => {
+            Entry::Beacon(beacon) if beacon.check(&validator_set).is_ok() => {
                 self.beacons.insert(beacon.height, *beacon);
             }
             Entry::Claim(claim) => self.claim(claim),
             Entry::Approval(approval) => self.approve(approval),
-            Entry::Votes(votes) if votes.check(&roster).is_ok() => {
+            Entry::Votes(votes) if votes.check(&validator_set).is_ok() => {
                 for &(serial, verdict) in &votes.body.verdicts {
                     self.vote(votes.body.validator, serial, verdict);
                 }
@@ -93,7 +93,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// The log says that a dispute on `block` has opened.
+    /// The relay chain says that a dispute on `block` has opened.
     pub fn accused(&mut self, block: BlockId, accuser: ValidatorIndex) {
         let pending = |one: &&mut Included| one.ending.is_none() && one.header.id() == block;
         self.blocks.iter_mut().find(pending).into_iter().for_each(|b| b.accuser = Some(accuser));
@@ -136,22 +136,23 @@ impl Ledger {
     }
 
     fn two_thirds(&self) -> usize {
-        (2 * self.roster.genesis().validators.len()).div_ceil(3)
+        (2 * self.validator_set.genesis().validators.len()).div_ceil(3)
     }
 
     fn include(&mut self, height: u64, candidate: &Candidate) -> Result<(), Violation> {
         let Candidate { header, backings, saved } = candidate;
-        let (roster, id) = (&self.roster, header.body.id());
-        let backed = backings.iter().all(|one| one.body.block == id && one.check(roster).is_ok());
+        let (validator_set, id) = (&self.validator_set, header.body.id());
+        let backed =
+            backings.iter().all(|one| one.body.block == id && one.check(validator_set).is_ok());
         let backers = backings.each_ref().map(|backing| backing.body.validator);
         let thrown_out =
             |b: &Included| b.ending == Some(RulingKind::Invalid) && b.header == header.body;
         let flaws = [
-            (header.check(roster).is_err(), "its producer did not sign it"),
+            (header.check(validator_set).is_err(), "its producer did not sign it"),
             (!backed || backers[0] == backers[1], "two validators did not back it"),
             (backers.iter().any(|one| self.disabled.contains(one)), "a backer is disabled"),
             (saved.signers.len() < self.two_thirds(), "it has too few receipts"),
-            (saved.check(roster, &id).is_err(), "its saved certificate is false"),
+            (saved.check(validator_set, &id).is_err(), "its saved certificate is false"),
             (self.blocks.iter().any(thrown_out), "it had been found invalid"),
         ];
         self.blocks.push(Included {
@@ -170,8 +171,9 @@ impl Ledger {
 
     fn claim(&mut self, claim: &Claim) {
         let book = self.books.get(&(claim.validator, Book::covering(claim.serial)));
-        let genuine = book
-            .is_some_and(|(book, from)| *from <= claim.serial && claim.opens(&self.roster, book));
+        let genuine = book.is_some_and(|(book, from)| {
+            *from <= claim.serial && claim.opens(&self.validator_set, book)
+        });
         if let Some(block) = self.blocks.get_mut(claim.serial as usize).filter(|_| genuine) {
             block.claims.insert(claim.validator, claim.clone());
         }
@@ -180,14 +182,14 @@ impl Ledger {
     fn approve(&mut self, approval: &Approval) {
         let Some(block) = self.blocks.get_mut(approval.serial as usize) else { return };
         let lock = block.claims.get(&approval.validator).map(|claim| claim.lock);
-        let opened: Digest = approval.lock(&self.roster);
+        let opened: Digest = approval.lock(&self.validator_set);
         if lock == Some(opened) && !self.disabled.contains(&approval.validator) {
             block.approvers.insert(approval.validator);
         }
     }
 
     fn vote(&mut self, voter: ValidatorIndex, serial: Serial, verdict: Verdict) {
-        // The log may be more willing than this to hear an accuser, but never less.
+        // The relay chain may be more willing than this to hear an accuser, but never less.
         let busy = self.blocks.iter().any(|block| {
             block.ending.is_none() && !block.upheld && block.votes.contains(&(voter, verdict))
         });
@@ -214,7 +216,7 @@ impl Ledger {
             return Ok(());
         }
         let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
-        let tranche = |one| block.claims[one].tranche(&self.roster, &header.id(), beacon);
+        let tranche = |one| block.claims[one].tranche(&self.validator_set, &header.id(), beacon);
         let tranches: Vec<_> = block.approvers.iter().map(tranche).collect();
         let reached = |(level, &need)| tranches.iter().filter(|&&t| t <= level).count() >= need;
         (1..=100)

@@ -1,5 +1,5 @@
 //! The checker. It knows the truth about every block, sees every message and every disk, and reads
-//! the relay log for itself.
+//! the relay chain for itself.
 
 mod ledger;
 mod violation;
@@ -15,8 +15,8 @@ use commonware_runtime::deterministic::Context;
 use lattice_erasure::Encoding;
 use lattice_net::{Lane, now_ms};
 use lattice_protocol::{
-    BlockId, Candidate, Committee, Digest, RelayBlock, RelayHeader, Roster, Ruling, RulingKind,
-    SOUNDNESS_BITS, Seal, SignedHeader, ValidatorIndex, Verdict, encode,
+    BlockId, Candidate, Digest, FinalityCertificate, RelayBlock, RelayHeader, Ruling, RulingKind,
+    SOUNDNESS_BITS, SignedHeader, Thresholds, ValidatorIndex, ValidatorSet, Verdict, encode,
 };
 use lattice_relay::{Event, State};
 use lattice_store::disk::SimDisk;
@@ -54,8 +54,8 @@ impl Truth {
     }
 
     /// The chunk that `holder` must keep, with its proof, as a disk would hold it.
-    pub fn chunk_for(&self, committee: Committee, holder: ValidatorIndex) -> Vec<u8> {
-        encode(&self.chunks.chunk(committee.chunk_of(&self.id(), holder)))
+    pub fn chunk_for(&self, thresholds: Thresholds, holder: ValidatorIndex) -> Vec<u8> {
+        encode(&self.chunks.chunk(thresholds.chunk_of(&self.id(), holder)))
     }
 
     /// R1, which knows nothing of a block's parent.
@@ -95,7 +95,7 @@ struct Notes {
     /// The state after the relay blocks read so far, for their rulings and roots.
     state: State,
     /// Those blocks' headers, from height 1.
-    log: Vec<RelayHeader>,
+    consensus: Vec<RelayHeader>,
     /// The first header, and the first state, that any honest validator showed for each height.
     headers: BTreeMap<u64, (Digest, ValidatorIndex)>,
     roots: BTreeMap<u64, (Digest, ValidatorIndex)>,
@@ -106,7 +106,7 @@ struct Notes {
     saved: BTreeSet<BlockId>,
     /// Whether soundness was set so low that liars will sometimes be drawn for a whole certificate.
     lax: bool,
-    /// What the log did, by name.
+    /// What the relay chain did, by name.
     counts: Counts,
     waits: Waits,
     messages: u64,
@@ -116,7 +116,7 @@ struct Notes {
 
 pub struct Checker {
     clock: Context,
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     honest: Vec<ValidatorIndex>,
     notes: Mutex<Notes>,
 }
@@ -124,19 +124,19 @@ pub struct Checker {
 impl Checker {
     pub(crate) fn new(
         clock: Context,
-        roster: &Arc<Roster>,
+        validator_set: &Arc<ValidatorSet>,
         setup: &Setup,
         disks: Vec<SimDisk>,
     ) -> Arc<Self> {
         let is_honest = |one: &_| setup.liars.iter().all(|liar| liar.0 != *one);
-        let honest = roster.committee().indices().filter(is_honest).collect();
+        let honest = validator_set.thresholds().indices().filter(is_honest).collect();
         let notes = Notes {
-            state: State::genesis(roster).expect("the toy is admitted"),
-            log: Vec::new(),
+            state: State::genesis(validator_set).expect("the toy is admitted"),
+            consensus: Vec::new(),
             headers: BTreeMap::new(),
             roots: BTreeMap::new(),
-            ledger: Ledger::new(roster.clone(), setup.soundness_bits),
-            witness: Witness::new(roster.clone(), disks),
+            ledger: Ledger::new(validator_set.clone(), setup.soundness_bits),
+            witness: Witness::new(validator_set.clone(), disks),
             truths: BTreeMap::new(),
             owed: BTreeSet::new(),
             saved: BTreeSet::new(),
@@ -147,7 +147,12 @@ impl Checker {
             fingerprint: Digest::ZERO,
             violations: Vec::new(),
         };
-        Arc::new(Self { clock, roster: roster.clone(), honest, notes: Mutex::new(notes) })
+        Arc::new(Self {
+            clock,
+            validator_set: validator_set.clone(),
+            honest,
+            notes: Mutex::new(notes),
+        })
     }
 
     pub fn honest(&self) -> &[ValidatorIndex] {
@@ -163,9 +168,9 @@ impl Checker {
         self.notes.lock().note(Err(violation));
     }
 
-    /// How much of the relay log it has read.
+    /// How much of the relay chain it has read.
     pub fn height(&self) -> u64 {
-        self.notes.lock().log.len() as u64
+        self.notes.lock().consensus.len() as u64
     }
 
     /// `None` until the block is included, and `Some(None)` while it is pending.
@@ -212,7 +217,7 @@ impl Checker {
         };
         Tally {
             messages: notes.messages,
-            heights: notes.log.len() as u64,
+            heights: notes.consensus.len() as u64,
             owed: notes.owed.len() as u64,
             saved: notes.saved.len() as u64,
             finalized: count(&|block| block.ending == Some(RulingKind::Final)),
@@ -230,7 +235,7 @@ impl Checker {
         self.notes.lock().witness.forgive_past(validator);
     }
 
-    /// Excuses receipts for chunks that were sound until this moment.
+    /// Excuses availability votes for chunks that were sound until this moment.
     pub(crate) fn about_to_rot(&self, validator: ValidatorIndex) {
         self.notes.lock().witness.remember_disk(validator);
     }
@@ -254,7 +259,7 @@ impl Checker {
     pub(crate) fn confirmed(&self, candidate: &Candidate) {
         let id = candidate.header.body.id();
         self.notes.lock().waits.saved(id, now_ms(&self.clock));
-        match candidate.saved.check(&self.roster, &id) {
+        match candidate.saved.check(&self.validator_set, &id) {
             Ok(()) => drop(self.notes.lock().saved.insert(id)),
             Err(_) => self.report(Violation::FalseCertificate(id)),
         }
@@ -293,19 +298,24 @@ impl Checker {
         let notes = &mut *self.notes.lock();
         let agreed = agree(&mut notes.roots, state.height(), state.root(), validator);
         // A lucky block that the checker has yet to read may be what the alarm is about.
-        let unread = notes.lax && state.height() > notes.log.len() as u64;
+        let unread = notes.lax && state.height() > notes.consensus.len() as u64;
         let excused = unread || notes.counts.get(LUCKY) > 0;
         notes.note(if alarms > 0 && !excused { Err(Violation::Alarm(validator)) } else { agreed });
     }
 
     /// Reads the next relay block, which `validator` has supplied.
-    pub(crate) fn extend(&self, validator: ValidatorIndex, block: &RelayBlock, seal: &Seal) {
+    pub(crate) fn extend(
+        &self,
+        validator: ValidatorIndex,
+        block: &RelayBlock,
+        finality_certificate: &FinalityCertificate,
+    ) {
         self.finalized(validator, &block.header);
         let notes = &mut *self.notes.lock();
         for &signer in &self.honest {
             block.entries.iter().for_each(|entry| drop(notes.witness.hear_entry(signer, entry)));
         }
-        let read = notes.read(&self.roster, block, seal);
+        let read = notes.read(&self.validator_set, block, finality_certificate);
         notes.note(read);
         let punished = self.honest.iter().find(|&&one| notes.state.is_disabled(one));
         notes.note(punished.map_or(Ok(()), |&one| Err(Violation::Punished(one))));
@@ -314,7 +324,8 @@ impl Checker {
     pub(crate) fn describe(&self) -> String {
         let notes = self.notes.lock();
         let unfinished: Vec<_> = notes.unfinished().collect();
-        let mut text = format!("height {}, honest but not final {unfinished:?}", notes.log.len());
+        let mut text =
+            format!("height {}, honest but not final {unfinished:?}", notes.consensus.len());
         for pending in notes.state.pending().take(4) {
             let (serial, id, dispute) = (pending.serial, pending.id, &pending.dispute);
             text += &format!("\n    {serial} {id:?} {:?} {dispute:?}", pending.timeline());
@@ -322,7 +333,7 @@ impl Checker {
         text
     }
 
-    /// The checks that need the whole log, and then the verdict on the run.
+    /// The checks that need the whole relay chain, and then the verdict on the run.
     pub(crate) fn close(&self) -> Result<(Tally, Digest), Vec<Violation>> {
         let tally = self.tally();
         let notes = &mut *self.notes.lock();
@@ -330,7 +341,7 @@ impl Checker {
             let block = notes.ledger.blocks.get(serial as usize)?;
             notes.truths.get(&block.header.id()).cloned()
         };
-        let reviewed = notes.witness.review(&notes.log, truth);
+        let reviewed = notes.witness.review(&notes.consensus, truth);
         notes.note(reviewed);
         let violations = std::mem::take(&mut notes.violations);
         if violations.is_empty() { Ok((tally, notes.fingerprint)) } else { Err(violations) }
@@ -365,21 +376,26 @@ impl Notes {
         self.owed.iter().filter(move |block| !finals.contains(block))
     }
 
-    fn read(&mut self, roster: &Roster, block: &RelayBlock, seal: &Seal) -> Result<(), Violation> {
+    fn read(
+        &mut self,
+        validator_set: &ValidatorSet,
+        block: &RelayBlock,
+        finality_certificate: &FinalityCertificate,
+    ) -> Result<(), Violation> {
         let RelayBlock { header, entries } = block;
         let bad = |why: &str| Violation::BadRelayBlock(header.height, why.into());
-        let parent = self.log.last().map_or(roster.hash(), RelayHeader::digest);
-        if seal.verify(roster) != Ok(header) || header.parent != parent {
+        let parent = self.consensus.last().map_or(validator_set.hash(), RelayHeader::digest);
+        if finality_certificate.verify(validator_set) != Ok(header) || header.parent != parent {
             return Err(bad("no quorum put it after its parent"));
         }
-        let applied = self.state.apply(roster, header.time_ms, entries);
+        let applied = self.state.apply(validator_set, header.time_ms, entries);
         let applied = applied.map_err(|rejection| bad(&rejection.to_string()))?;
         let roots =
             (RelayBlock::entries_hash(entries), applied.state.root(), applied.rulings_root());
         if roots != (header.entries, header.state, header.rulings) {
             return Err(bad("its header does not follow from its entries"));
         }
-        self.log.push(header.clone());
+        self.consensus.push(header.clone());
         self.state = applied.state;
         entries.iter().try_for_each(|entry| self.ledger.read(header.height, entry))?;
         for event in &applied.events {
@@ -397,12 +413,12 @@ impl Notes {
         }
         for ruled in &applied.ruled {
             self.waits.ruled(header.height, ruled);
-            self.judge(roster, &ruled.ruling)?;
+            self.validate(validator_set, &ruled.ruling)?;
         }
         self.ledger.end_height()
     }
 
-    fn judge(&mut self, roster: &Roster, ruling: &Ruling) -> Result<(), Violation> {
+    fn validate(&mut self, validator_set: &ValidatorSet, ruling: &Ruling) -> Result<(), Violation> {
         let sound = self.is_sound(ruling.block);
         match (ruling.kind, sound) {
             (RulingKind::Final, false) if !self.lax => Err(Violation::InvalidFinal(ruling.block)),
@@ -416,7 +432,7 @@ impl Notes {
         // liars really were drawn.
         let block = &self.ledger.blocks[ruling.serial as usize];
         if ruling.kind == RulingKind::Final && !block.upheld {
-            let few = block.approvals() <= roster.committee().faulty();
+            let few = block.approvals() <= validator_set.thresholds().faulty();
             self.counts.add("relay:draw_decided", few.into());
             self.counts.add(LUCKY, (!sound).into());
         }

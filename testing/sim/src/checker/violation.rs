@@ -27,7 +27,7 @@ pub enum Violation {
     #[error("honest validator {0} sent a verdict on {1:?} before it was synced (R10)")]
     UnsyncedVerdict(ValidatorIndex, BlockId),
     #[error("honest validator {0} signed a receipt for {1:?} without a synced chunk (R3)")]
-    FalseReceipt(ValidatorIndex, BlockId),
+    FalseAvailabilityVote(ValidatorIndex, BlockId),
     #[error("honest validator {0} gave out its beacon share for height {1} too early (R5)")]
     EarlyShare(ValidatorIndex, u64),
     #[error("a producer was told that {0:?} is saved, with a false certificate")]

@@ -17,7 +17,7 @@ pub struct Journey {
     pub included_ms: Option<u64>,
     /// The same for the relay block that made it final.
     pub final_ms: Option<u64>,
-    /// What the log recorded, once it is final.
+    /// What the relay chain recorded, once it is final.
     pub timeline: Option<Timeline>,
 }
 

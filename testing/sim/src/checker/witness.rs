@@ -2,10 +2,10 @@
 
 use super::{Truth, Violation, ledger::Ledger};
 use bytes::Bytes;
-use lattice_consensus::wire::{self, About, EngineMessage, Kind, LogMessage};
+use lattice_consensus::wire::{self, About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
 use lattice_protocol::{
-    BlockId, Digest, Entry, RelayHeader, Roster, Serial, ValidatorIndex, Verdict, decode,
+    BlockId, Digest, Entry, RelayHeader, Serial, ValidatorIndex, ValidatorSet, Verdict, decode,
 };
 use lattice_store::disk::{Image, SimDisk};
 use lattice_validator::wire::Message;
@@ -15,7 +15,7 @@ use std::{
 };
 
 pub struct Witness {
-    roster: Arc<Roster>,
+    validator_set: Arc<ValidatorSet>,
     disks: Vec<SimDisk>,
     /// Disks as they were just before bits flipped.
     before_rot: Vec<(ValidatorIndex, Image)>,
@@ -31,9 +31,18 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(roster: Arc<Roster>, disks: Vec<SimDisk>) -> Self {
+    pub fn new(validator_set: Arc<ValidatorSet>, disks: Vec<SimDisk>) -> Self {
         let (before_rot, votes, finalizers, shares, verdicts) = Default::default();
-        Self { roster, disks, before_rot, votes, finalizers, final_view: 0, shares, verdicts }
+        Self {
+            validator_set,
+            disks,
+            before_rot,
+            votes,
+            finalizers,
+            final_view: 0,
+            shares,
+            verdicts,
+        }
     }
 
     pub fn forgive_past(&mut self, validator: ValidatorIndex) {
@@ -63,14 +72,15 @@ impl Witness {
                 }
                 // A validator's own vote may leave it inside a certificate alone.
                 Some(EngineMessage::Certificate(bytes)) if honest => {
-                    let certificate = wire::certificate(&self.roster, &bytes);
+                    let certificate = wire::certificate(&self.validator_set, &bytes);
                     let own = certificate.is_some_and(|one| wire::signers(&one).any(|v| v == from));
                     if own { self.hear_vote(from, honest, &bytes) } else { Ok(()) }
                 }
                 _ => Ok(()),
             },
             Lane::Log if honest => {
-                let Some(LogMessage::Entries(entries)) = LogMessage::decode(message) else {
+                let Some(ConsensusMessage::Entries(entries)) = ConsensusMessage::decode(message)
+                else {
                     return Ok(());
                 };
                 let verdicts: Vec<_> =
@@ -98,7 +108,7 @@ impl Witness {
             let finalizers = self.finalizers.entry(view).or_default();
             finalizers.insert(from);
             // Whoever assembles the certificate need not have sent its own vote.
-            if finalizers.len() + 1 >= self.roster.committee().quorum() {
+            if finalizers.len() + 1 >= self.validator_set.thresholds().quorum() {
                 self.final_view = self.final_view.max(view);
             }
         }
@@ -141,9 +151,12 @@ impl Witness {
                 valid.then_some(()).ok_or(Violation::FalseVerdict(from, block))?;
                 self.on_record(from, block, Verdict::Valid)
             }
-            Message::Receipt(receipt) => {
-                let held = truths.get(&receipt.block).is_some_and(|truth| self.holds(from, truth));
-                held.then_some(()).ok_or(Violation::FalseReceipt(from, receipt.block))
+            Message::AvailabilityVote(availability_vote) => {
+                let held = truths
+                    .get(&availability_vote.block)
+                    .is_some_and(|truth| self.holds(from, truth));
+                held.then_some(())
+                    .ok_or(Violation::FalseAvailabilityVote(from, availability_vote.block))
             }
             Message::Share(share) => {
                 self.shares.entry(share.height).or_insert((from, self.final_view));
@@ -154,7 +167,7 @@ impl Witness {
     }
 
     fn holds(&self, holder: ValidatorIndex, truth: &Truth) -> bool {
-        self.is_synced(holder, &truth.chunk_for(self.roster.committee(), holder))
+        self.is_synced(holder, &truth.chunk_for(self.validator_set.thresholds(), holder))
     }
 
     /// R10, at a vote's first sending. A record may leave out the votes in views that are final.
@@ -166,7 +179,7 @@ impl Witness {
         sound.then_some(()).ok_or(Violation::UnsyncedVote(signer, view))
     }
 
-    /// R10. The gate files a verdict under this hash.
+    /// R10. The signer files a verdict under this hash.
     fn on_record(
         &self,
         signer: ValidatorIndex,
@@ -189,10 +202,10 @@ impl Witness {
                 .any(|(owner, disk)| *owner == validator && disk.contains(bytes))
     }
 
-    /// Checks what needed the final `log`: verdicts on serials, and the timing of shares.
+    /// Checks what needed the final `consensus`: verdicts on serials, and the timing of shares.
     pub fn review(
         &self,
-        log: &[RelayHeader],
+        consensus: &[RelayHeader],
         truth: impl Fn(Serial) -> Option<Arc<Truth>>,
     ) -> Result<(), Violation> {
         for &(serial, signer, verdict) in &self.verdicts {
@@ -201,7 +214,7 @@ impl Witness {
             }
         }
         for (&height, &(signer, final_view)) in &self.shares {
-            let header = log.iter().find(|header| header.height == height);
+            let header = consensus.iter().find(|header| header.height == height);
             if header.is_some_and(|header| header.view > final_view) {
                 return Err(Violation::EarlyShare(signer, height));
             }

@@ -2,12 +2,12 @@
 
 use crate::{Flaw, Packet, Truth, World};
 use lattice_adversary::Mutator;
-use lattice_consensus::wire::LogMessage;
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
 use lattice_protocol::{
-    Entry, Header, Order, Registration, SignedOrder, SigningKey, decode, encode,
+    ChainUpdate, Entry, Header, Registration, SignedChainUpdate, SigningKey, decode, encode,
 };
-use lattice_validator::wire::{Message, Spread};
+use lattice_validator::wire::{ChunkDelivery, Message};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
@@ -39,44 +39,61 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
     producer.hand_in_to(&truth, backers.clone());
     world.count("hand-ins", 1);
 
-    let (to, committee) = (rng.random_range(2..7), world.roster().committee());
+    let (to, thresholds) = (rng.random_range(2..7), world.validator_set().thresholds());
     let period = world.handle(to).map_or(0, |handle| handle.state().period());
-    let chunk = truth.chunks.chunk(committee.chunk_of(&truth.id(), to));
-    let spread = Spread { header: truth.header.clone(), period, backers, chunk };
-    let bytes = encode(&Message::Spread(Box::new(spread))).into();
+    let chunk = truth.chunks.chunk(thresholds.chunk_of(&truth.id(), to));
+    let delivery = ChunkDelivery { header: truth.header.clone(), period, backers, chunk };
+    let bytes = encode(&Message::ChunkDelivery(Box::new(delivery))).into();
     if same_length {
         world.net().inject(Packet { from: 0, to, lane: Lane::Bulk, bytes });
     }
 }
 
-/// Orders about chains that the registrar owns, and on which nobody produces.
-pub fn real_orders(world: &World, rng: &mut ChaCha8Rng) -> Vec<Order> {
+/// Chain updates about chains that the registrar owns, and on which nobody produces.
+pub fn real_chain_updates(world: &World, rng: &mut ChaCha8Rng) -> Vec<ChainUpdate> {
     let (owner, model) = (SigningKey::new(&world.registrar).public(), &world.producers[0].chain);
     let name = format!("spare-{}", rng.random_range(0..4)).parse().expect("a good name");
-    let mut orders = vec![Order::Register(Registration::new(name, owner, model.rules.clone()))];
-    let Some(state) = world.handle(2).map(|handle| handle.state()) else { return orders };
+    let mut chain_updates =
+        vec![ChainUpdate::Register(Registration::new(name, owner, model.rules.clone()))];
+    let Some(state) = world.handle(2).map(|handle| handle.state()) else { return chain_updates };
     if let Some(own) = state.chains().filter(|chain| chain.owner == owner).choose(rng) {
         let (chain, sequence, rules) = (own.name.clone(), own.sequence, model.rules.clone());
-        orders.push(Order::Upgrade { chain: chain.clone(), sequence, rules, from_number: 20 });
-        orders.push(Order::SetProducers { chain, sequence, producers: vec![owner, model.owner] });
+        chain_updates.push(ChainUpdate::Upgrade {
+            chain: chain.clone(),
+            sequence,
+            rules,
+            from_number: 20,
+        });
+        chain_updates.push(ChainUpdate::SetProducers {
+            chain,
+            sequence,
+            producers: vec![owner, model.owner],
+        });
     }
-    orders
+    chain_updates
 }
 
-/// Sends a mutated order under a good signature, as a client or straight to a leader.
-pub fn order(world: &mut World, rng: &mut ChaCha8Rng) {
-    let real = real_orders(world, rng).into_iter().choose(rng).expect("an order");
-    let Ok(order) = decode(&Mutator::scramble(rng, &encode(&real), &[])) else { return };
-    let order = SignedOrder::new(world.roster(), &SigningKey::new(&world.registrar), order);
+/// Sends a mutated chain update under a good signature, as a client or straight to a leader.
+pub fn chain_update(world: &mut World, rng: &mut ChaCha8Rng) {
+    let real = real_chain_updates(world, rng).into_iter().choose(rng).expect("an order");
+    let Ok(chain_update) = decode(&Mutator::scramble(rng, &encode(&real), &[])) else { return };
+    let chain_update = SignedChainUpdate::new(
+        world.validator_set(),
+        &SigningKey::new(&world.registrar),
+        chain_update,
+    );
     let to = rng.random_range(2..7);
     // Most are only checked, since every chain that is registered slows the rest of the run.
     match (world.handle(to), rng.random_range(0..20)) {
-        (Some(handle), 0) => _ = handle.submit_order(order),
+        (Some(handle), 0) => _ = handle.submit_chain_update(chain_update),
         (Some(_), 1) => {
-            let bytes = LogMessage::Entries(vec![Entry::Order(Box::new(order))]).encode();
+            let bytes = ConsensusMessage::Entries(vec![Entry::ChainUpdate(Box::new(chain_update))])
+                .encode();
             world.net().inject(Packet { from: 0, to, lane: Lane::Log, bytes });
         }
-        (Some(handle), _) => _ = handle.state().check_order(world.roster(), &order),
+        (Some(handle), _) => {
+            _ = handle.state().check_chain_update(world.validator_set(), &chain_update)
+        }
         (None, _) => return,
     }
     world.count("orders", 1);

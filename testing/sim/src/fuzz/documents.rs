@@ -4,7 +4,7 @@ use super::json;
 use crate::{Violation, World, world::EXECUTOR};
 use lattice_adversary::Mutator;
 use lattice_executor::{Limits, admit};
-use lattice_protocol::{Proof, Roster, decode, encode};
+use lattice_protocol::{Proof, ValidatorSet, decode, encode};
 use lattice_relay::State;
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -20,8 +20,10 @@ pub async fn offer(world: &mut World, rng: &mut ChaCha8Rng) {
         proofs(world, rng, &proof);
     }
     module(world, rng);
-    if let Ok(roster) = Roster::from_json(&json::mutant(rng, world.roster().genesis())) {
-        let _ = (roster.engine_keys(), State::genesis(&roster));
+    if let Ok(validator_set) =
+        ValidatorSet::from_json(&json::mutant(rng, world.validator_set().genesis()))
+    {
+        let _ = (validator_set.engine_keys(), State::genesis(&validator_set));
     }
     world.count("geneses", 1);
 }
@@ -44,7 +46,8 @@ fn snapshots(world: &mut World, rng: &mut ChaCha8Rng, state: &State) {
 fn proofs(world: &mut World, rng: &mut ChaCha8Rng, real: &Proof) {
     let (text, bytes) = (json::mutant(rng, real), Mutator::scramble(rng, &encode(real), &[]));
     for mutant in [serde_json::from_slice::<Proof>(&text).ok(), decode(&bytes).ok()] {
-        let proven = mutant.as_ref().and_then(|proof| proof.verify_ruling(world.roster()).ok());
+        let proven =
+            mutant.as_ref().and_then(|proof| proof.verify_ruling(world.validator_set()).ok());
         if proven.is_some_and(|ruling| ruling != real.ruling) {
             refuse(world, "a changed proof proves something else", &encode(&mutant));
         }

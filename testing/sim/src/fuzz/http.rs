@@ -3,10 +3,10 @@
 //! The server has threads and a clock of its own, so unlike all else here this does not replay
 //! exactly. A failure shows the request instead.
 
-use super::{clients::real_orders, json};
+use super::{clients::real_chain_updates, json};
 use crate::{Failure, Setup, Summary, Violation, World, simulate};
 use lattice_adversary::Mutator;
-use lattice_protocol::{Candidate, Entry, SignedOrder, SigningKey, encode};
+use lattice_protocol::{Candidate, Entry, SignedChainUpdate, SigningKey, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -23,7 +23,7 @@ use std::{
 const CLIENTS: u64 = 8;
 
 /// Many mutants are unfinished requests, or long polls, and are rightly never answered.
-const PATIENCE: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// `{}` stands for a number, `{id}` for a block and `{chain}` for a chain.
 const READS: [&str; 20] = [
@@ -54,7 +54,7 @@ struct Stock {
     block: Arc<crate::Truth>,
     next: Arc<crate::Truth>,
     candidate: Candidate,
-    order: SignedOrder,
+    chain_update: SignedChainUpdate,
 }
 
 /// Sends `requests` mutants to validator 0 of four.
@@ -106,18 +106,23 @@ async fn stock(world: &mut World, seed: u64) -> Stock {
     let block = world.finalize_one(0).await;
     let (handle, mut candidate) = (world.handle(0).expect("it is up"), None);
     for height in 1..=handle.state().height() {
-        let entries = handle.log().block(height).await.into_iter().flat_map(|one| one.0.entries);
+        let entries =
+            handle.consensus().block(height).await.into_iter().flat_map(|one| one.0.entries);
         candidate = entries.fold(candidate, |found, entry| match entry {
             Entry::Candidate(candidate) => Some(*candidate),
             _ => found,
         });
     }
-    let order = real_orders(world, &mut ChaCha8Rng::seed_from_u64(seed)).remove(0);
+    let chain_update = real_chain_updates(world, &mut ChaCha8Rng::seed_from_u64(seed)).remove(0);
     Stock {
         next: world.producers[0].make(block.header.body.tip(), None),
         block,
         candidate: candidate.expect("the block was included"),
-        order: SignedOrder::new(world.roster(), &SigningKey::new(&world.registrar), order),
+        chain_update: SignedChainUpdate::new(
+            world.validator_set(),
+            &SigningKey::new(&world.registrar),
+            chain_update,
+        ),
     }
 }
 
@@ -152,7 +157,7 @@ fn pester(
         let mut stream = TcpStream::connect(address).map_err(|_| fooled("the server is gone"))?;
         let mut status = [0; 12];
         let answer = stream
-            .set_read_timeout(Some(PATIENCE))
+            .set_read_timeout(Some(TIMEOUT))
             .and_then(|()| stream.write_all(&request))
             .and_then(|()| stream.read_exact(&mut status));
         answered += u64::from(answer.is_ok());
@@ -167,7 +172,7 @@ fn request(rng: &mut ChaCha8Rng, stock: &Stock) -> Vec<u8> {
     let (method, path, body) = match rng.random_range(0..8) {
         0 => ("POST", "/v1/hand-in?backers=0,1,{}", stock.next.bundle.to_vec()),
         1 => ("POST", "/v1/candidates", json::mutant(rng, &stock.candidate)),
-        2 => ("POST", "/v1/orders", json::mutant(rng, &stock.order)),
+        2 => ("POST", "/v1/orders", json::mutant(rng, &stock.chain_update)),
         _ => ("GET", *READS.choose(rng).expect("routes"), Vec::new()),
     };
     let mut header = encode(&stock.next.header);

@@ -20,8 +20,8 @@ use rand_chacha::ChaCha8Rng;
 const MESSAGES_PER_TICK: u64 = 40;
 const TICK_MS: u64 = 50;
 
-/// Sends about `messages` mutants from two validators, and in proportion mutated hand-ins, orders,
-/// snapshots, proofs, geneses and modules.
+/// Sends about `messages` mutants from two validators, and in proportion mutated hand-ins, chain
+/// updates, snapshots, proofs, geneses and modules.
 pub fn run(seed: u64, messages: u64) -> Result<Summary, Failure> {
     // The senders are also liars, so that there are disputes to overhear.
     let lies = vec![Behaviour::BackInvalid, Behaviour::BadEncoding];
@@ -43,7 +43,7 @@ pub fn run(seed: u64, messages: u64) -> Result<Summary, Failure> {
             world.run_for(TICK_MS).await;
             (0..MESSAGES_PER_TICK).for_each(|_| peers.send(world, rng));
             clients::hand_in(world, rng);
-            clients::order(world, rng);
+            clients::chain_update(world, rng);
             documents::offer(world, rng).await;
         }
         world.machines.iter_mut().for_each(|machine| machine.start());

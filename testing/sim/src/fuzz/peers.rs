@@ -3,7 +3,7 @@
 use crate::{Packet, World};
 use bytes::Bytes;
 use lattice_adversary::Mutator;
-use lattice_consensus::wire::LogMessage;
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
 use lattice_protocol::{Entry, RelayBlock, decode, encode};
 use parking_lot::Mutex;
@@ -40,16 +40,17 @@ impl Peers {
     pub fn new(world: &World) -> Self {
         let mut corpus = Corpus::default();
         // A run is too short for anyone to ask for a snapshot.
-        let bytes = encode(&world.roster().genesis().params).into();
-        corpus.keep(Lane::Log, &LogMessage::WantSnapshot { height: 0, piece: 0 }.encode());
+        let bytes = encode(&world.validator_set().genesis().params).into();
+        corpus.keep(Lane::Log, &ConsensusMessage::WantSnapshot { height: 0, piece: 0 }.encode());
         corpus.keep(
             Lane::Log,
-            &LogMessage::Snapshot { height: 9, piece: 0, pieces: 1, bytes }.encode(),
+            &ConsensusMessage::Snapshot { height: 9, piece: 0, pieces: 1, bytes }.encode(),
         );
         let corpus = Arc::new(Mutex::new(corpus));
         let heard = corpus.clone();
         world.net().tap(move |_, lane, message| heard.lock().keep(lane, message));
-        let mutator = |i: usize| Mutator::new(world.roster().clone(), &world.machines[i].keys);
+        let mutator =
+            |i: usize| Mutator::new(world.validator_set().clone(), &world.machines[i].keys);
         Self { corpus, mutators: [0, 1].map(mutator) }
     }
 
@@ -60,7 +61,8 @@ impl Peers {
         if let Some(state) = world.handle(packet.to).map(|handle| handle.state())
             && let Some((time_ms, entries)) = proposal(&packet, state.time_ms())
         {
-            let _ = state.apply(world.roster(), time_ms, &entries).map(|next| next.state.root());
+            let _ =
+                state.apply(world.validator_set(), time_ms, &entries).map(|next| next.state.root());
             world.count("relay blocks", 1);
         }
         if world.net().inject(packet) {
@@ -78,9 +80,9 @@ impl Peers {
 }
 
 fn proposal(packet: &Packet, now_ms: u64) -> Option<(u64, Vec<Entry>)> {
-    match LogMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Log)? {
-        LogMessage::Entries(entries) => Some((now_ms, entries)),
-        LogMessage::Block { block, .. } => {
+    match ConsensusMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Log)? {
+        ConsensusMessage::Entries(entries) => Some((now_ms, entries)),
+        ConsensusMessage::Block { block, .. } => {
             let RelayBlock { header, entries } = decode(&block).ok()?;
             // Voters apply nothing that is ahead of their clocks.
             Some((header.time_ms.clamp(now_ms, now_ms + 1000), entries))

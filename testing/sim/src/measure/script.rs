@@ -108,14 +108,14 @@ impl Script {
     }
 
     /// Times in the plan count from the network's first relay block.
-    pub fn plan(&self, pace_ms: u32, checkers: usize) -> Result<Plan, ScriptError> {
-        self.check(pace_ms, checkers).map_err(ScriptError::Senseless)?;
+    pub fn plan(&self, block_time_ms: u32, checkers: usize) -> Result<Plan, ScriptError> {
+        self.check(block_time_ms, checkers).map_err(ScriptError::Senseless)?;
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
         let Network { round_trip_ms, mbit_s } = self.network;
         let mut setup = Setup {
             chains: Vec::new(),
-            pace_ms,
-            period_heights: Params::paced(pace_ms).period_heights,
+            block_time_ms,
+            period_heights: Params::with_block_time(block_time_ms).period_heights,
             hardware: Some(Hardware { round_trip_ms, mbit_s, checkers }),
             ..Setup::new(self.seed, self.validators)
         };
@@ -150,7 +150,7 @@ impl Script {
         })
     }
 
-    fn check(&self, pace_ms: u32, checkers: usize) -> Result<(), &'static str> {
+    fn check(&self, block_time_ms: u32, checkers: usize) -> Result<(), &'static str> {
         let (size, groups) = (usize::from(self.validators), &self.adversaries);
         let fits = |group: &Chains| {
             let ([least, most], [cheapest, dearest]) = (group.bundle_bytes, group.cost_ms);
@@ -159,7 +159,7 @@ impl Script {
         };
         let rules = [
             ((4..=MAX_VALIDATORS).contains(&size), "validators must be 4 to 1024"),
-            (Params::paced(pace_ms).check().is_ok(), "the pace is out of range"),
+            (Params::with_block_time(block_time_ms).check().is_ok(), "the pace is out of range"),
             (self.network.mbit_s > 0 && checkers > 0, "links and workers must be above zero"),
             (self.chains.iter().all(fits), "a chain's interval, sizes or costs are out of range"),
             (groups.iter().map(|one| one.count).sum::<usize>() <= size / 3, "over a third attack"),

@@ -2,7 +2,7 @@
 
 use super::{LimitArgs, carry::carry_out, show};
 use crate::{network::Network, secrets};
-use lattice_protocol::{Allowance, ChainName, Order, SigningKey};
+use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey};
 use std::path::PathBuf;
 
 /// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
@@ -43,13 +43,18 @@ impl SetLimits {
                 module_quota: self.module_quota.unwrap_or(now.allowance.module_quota),
             };
             let (chain, from_number) = (self.name, self.from);
-            let order = if key.public() == client.roster().genesis().registrar {
+            let chain_update = if key.public() == client.validator_set().genesis().registrar {
                 let sequence = now.registrar_sequence;
-                Order::SetAllowance { chain, sequence, allowance, from_number }
+                ChainUpdate::SetAllowance { chain, sequence, allowance, from_number }
             } else {
-                Order::LowerAllowance { chain, sequence: now.sequence, allowance, from_number }
+                ChainUpdate::LowerAllowance {
+                    chain,
+                    sequence: now.sequence,
+                    allowance,
+                    from_number,
+                }
             };
-            show(&carry_out(client, &key, order).await?, output)
+            show(&carry_out(client, &key, chain_update).await?, output)
         })
     }
 }
@@ -69,8 +74,8 @@ impl Suspension {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
             let sequence = client.certain_chain(&self.name).await?.registrar_sequence;
-            let order = Order::SetSuspended { chain: self.name, sequence, suspended };
-            show(&carry_out(client, &key, order).await?, output)
+            let chain_update = ChainUpdate::SetSuspended { chain: self.name, sequence, suspended };
+            show(&carry_out(client, &key, chain_update).await?, output)
         })
     }
 }

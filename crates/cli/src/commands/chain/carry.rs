@@ -1,13 +1,15 @@
-//! Seeing orders onto the log.
+//! Seeing chain updates onto the relay chain.
 
 use crate::output::waiting;
 use anyhow::{Context, anyhow, ensure};
 use lattice_client::{Client, wire::ChainInfo};
-use lattice_protocol::{Order, PART_BYTES, Part, Registration, Rules, SignedOrder, SigningKey};
+use lattice_protocol::{
+    ChainUpdate, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey,
+};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// Looks between two sendings of the order.
+/// Looks between two sendings of the chain update.
 const LOOKS: usize = 15;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
@@ -26,30 +28,32 @@ pub async fn upgrade(
     if !inline && !is_kept {
         let received = now.upload.filter(|it| it.module == module).map_or(0, |it| it.received);
         for part in Part::split(&rules).filter(|part| part.offset >= received) {
-            let order = Order::Upload { chain: chain.clone(), sequence: now.sequence, part };
-            now = carry_out(client, key, order).await?;
+            let chain_update =
+                ChainUpdate::Upload { chain: chain.clone(), sequence: now.sequence, part };
+            now = carry_out(client, key, chain_update).await?;
         }
     }
     let (sequence, from_number) = (now.sequence, from.unwrap_or(now.included.number + 1));
-    let order = match inline {
-        true => Order::Upgrade { chain, sequence, rules, from_number },
-        false => Order::UpgradeToStored { chain, sequence, module, limits, from_number },
+    let chain_update = match inline {
+        true => ChainUpdate::Upgrade { chain, sequence, rules, from_number },
+        false => ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number },
     };
-    carry_out(client, key, order).await
+    carry_out(client, key, chain_update).await
 }
 
-/// Returns once the order has taken effect.
+/// Returns once the chain update has taken effect.
 pub async fn carry_out(
     client: &Client,
     key: &SigningKey,
-    order: Order,
+    chain_update: ChainUpdate,
 ) -> anyhow::Result<ChainInfo> {
-    let signed = SignedOrder::new(client.roster(), key, order);
+    let signed = SignedChainUpdate::new(client.validator_set(), key, chain_update);
     let mut delay = None;
     let effort = async {
         loop {
-            // An order that has just taken effect is rejected too, so look before believing that.
-            let error = client.order(&signed).await.err();
+            // A chain update that has just taken effect is rejected too, so look before believing
+            // that.
+            let error = client.chain_update(&signed).await.err();
             delay = error.as_ref().map(ToString::to_string);
             let rejected = error.filter(|error| error.code().is_some_and(|c| !c.is_passing()));
             for _ in 0..if rejected.is_some() { 1 } else { LOOKS } {
@@ -71,7 +75,7 @@ pub async fn carry_out(
         }
     };
     let doing = || match &signed.body {
-        Order::Upload { part, .. } => {
+        ChainUpdate::Upload { part, .. } => {
             format!("uploaded {} of {} bytes", part.offset, part.module_bytes)
         }
         _ => "waiting for the log to take the order".into(),
@@ -86,28 +90,27 @@ pub fn is_registered(new: &Registration, chain: &ChainInfo) -> bool {
     chain.owner == new.owner && chain.rules == new.rules.hash()
 }
 
-/// Whether the order's place on the log is taken.
-fn is_decided(order: &Order, chain: &ChainInfo) -> bool {
-    let next = if order.is_registrars() { chain.registrar_sequence } else { chain.sequence };
-    order.sequence().is_none_or(|sequence| next > sequence)
+/// Whether the chain update's place on the relay chain is taken.
+fn is_decided(chain_update: &ChainUpdate, chain: &ChainInfo) -> bool {
+    let next = if chain_update.is_registrars() { chain.registrar_sequence } else { chain.sequence };
+    chain_update.sequence().is_none_or(|sequence| next > sequence)
 }
 
-fn is_obeyed(order: &Order, chain: &ChainInfo) -> bool {
-    match order {
-        Order::Register(new) => is_registered(new, chain),
-        Order::SetProducers { producers, .. } => chain.producers == *producers,
-        Order::Upgrade { rules, from_number, .. } => {
+fn is_obeyed(chain_update: &ChainUpdate, chain: &ChainInfo) -> bool {
+    match chain_update {
+        ChainUpdate::Register(new) => is_registered(new, chain),
+        ChainUpdate::SetProducers { producers, .. } => chain.producers == *producers,
+        ChainUpdate::Upgrade { rules, from_number, .. } => {
             chain.rules_at(*from_number).hash == rules.hash()
         }
-        Order::Upload { part, .. } => chain
+        ChainUpdate::Upload { part, .. } => chain
             .upload
             .is_some_and(|upload| upload.module == part.module && upload.received > part.offset),
-        Order::UpgradeToStored { module, limits, from_number, .. } => {
+        ChainUpdate::UpgradeToStored { module, limits, from_number, .. } => {
             chain.rules_at(*from_number).hash == Rules::hash_of(*module, *limits)
         }
-        Order::SetAllowance { allowance, .. } | Order::LowerAllowance { allowance, .. } => {
-            chain.allowance == *allowance
-        }
-        Order::SetSuspended { suspended, .. } => chain.suspended == *suspended,
+        ChainUpdate::SetAllowance { allowance, .. }
+        | ChainUpdate::LowerAllowance { allowance, .. } => chain.allowance == *allowance,
+        ChainUpdate::SetSuspended { suspended, .. } => chain.suspended == *suspended,
     }
 }

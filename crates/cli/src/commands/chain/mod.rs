@@ -1,7 +1,7 @@
 mod allowance;
 mod carry;
+mod chain_updates;
 mod check;
-mod orders;
 
 use crate::{
     network::{self, Network},
@@ -22,9 +22,9 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Check(check::Args),
-    Register(orders::Register),
-    Producers(orders::Producers),
-    Upgrade(orders::Upgrade),
+    Register(chain_updates::Register),
+    Producers(chain_updates::Producers),
+    Upgrade(chain_updates::Upgrade),
     Limits(allowance::SetLimits),
     /// Stop backers from taking a chain's blocks. Those that are saved already still become final
     Suspend(allowance::Suspension),

@@ -1,0 +1,148 @@
+//! The chain updates that change the set of chains. Each waits until it has taken effect.
+
+use super::{
+    LimitArgs,
+    carry::{carry_out, is_registered, upgrade},
+    show,
+};
+use crate::{network::Network, secrets};
+use anyhow::{bail, ensure};
+use lattice_client::Code;
+use lattice_protocol::{
+    ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration, SigningKey,
+};
+use std::path::PathBuf;
+
+/// Register a chain on a running network
+#[derive(clap::Args)]
+pub struct Register {
+    #[command(flatten)]
+    network: Network,
+    name: ChainName,
+    /// A .wasm or .wat file
+    rules: PathBuf,
+    /// The registrar's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// A public key that may sign its blocks. Give it once for each
+    #[arg(long, value_name = "HEX", required = true)]
+    producer: Vec<PublicKey>,
+    /// The public key that may change its producers and rules [default: the first producer]
+    #[arg(long, value_name = "HEX")]
+    owner: Option<PublicKey>,
+    /// The head that its first block starts from [default: zeros]
+    #[arg(long, value_name = "HEX")]
+    first_head: Option<Head>,
+    /// The usual time between its blocks
+    #[arg(long, value_name = "MS", default_value_t = 6000)]
+    interval_ms: u32,
+    /// Blocks that it may hand in at once after a pause
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    burst: u32,
+    /// Room for all its modules together [default: three times this one, and at least 256 KiB]
+    #[arg(long, value_name = "BYTES")]
+    module_quota: Option<u32>,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+impl Register {
+    pub fn run(self) -> anyhow::Result<()> {
+        let key = SigningKey::new(&secrets::read(&self.key)?);
+        self.network.run(async |client, output| {
+            let params = client.validator_set().params();
+            let rules = self.limits.rules(&self.rules, Limits::default().capped(params.caps))?;
+            let (bytes, cap) = (rules.module.len(), params.module_bytes);
+            let quota = self.module_quota.unwrap_or(rules.usual_quota());
+            for (name, limit) in [("network's cap on a module", cap), ("module quota", quota)] {
+                ensure!(
+                    bytes <= limit as usize,
+                    "the {name} is {limit}, and this would need {bytes}"
+                );
+            }
+            let mut registration = Registration {
+                name: self.name.clone(),
+                owner: self.owner.unwrap_or(self.producer[0]),
+                producers: self.producer,
+                rules: rules.clone(),
+                interval_ms: self.interval_ms,
+                burst: self.burst,
+                module_quota: quota,
+                first_head: self.first_head.unwrap_or(Head::ZERO),
+            };
+            if bytes > PART_BYTES {
+                registration.rules.module.clear();
+            }
+            let mut chain = match client.certain_chain(&self.name).await {
+                // An earlier run was cut short during the upload.
+                Ok(chain) if bytes > PART_BYTES && is_registered(&registration, &chain) => chain,
+                Ok(_) => bail!("a chain named {} is registered already", self.name),
+                Err(error) if error.code() == Some(Code::UnknownChain) => {
+                    carry_out(client, &key, ChainUpdate::Register(registration)).await?
+                }
+                Err(error) => return Err(error.into()),
+            };
+            if bytes > PART_BYTES {
+                chain = upgrade(client, &key, chain, rules, Some(1)).await?;
+            }
+            show(&chain, output)
+        })
+    }
+}
+
+/// Replace a chain's producers
+#[derive(clap::Args)]
+pub struct Producers {
+    #[command(flatten)]
+    network: Network,
+    name: ChainName,
+    /// The public keys that may sign its blocks from now on
+    #[arg(value_name = "HEX", required = true)]
+    producers: Vec<PublicKey>,
+    /// The owner's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+impl Producers {
+    pub fn run(self) -> anyhow::Result<()> {
+        let key = SigningKey::new(&secrets::read(&self.key)?);
+        self.network.run(async |client, output| {
+            let sequence = client.certain_chain(&self.name).await?.sequence;
+            let chain_update =
+                ChainUpdate::SetProducers { chain: self.name, sequence, producers: self.producers };
+            show(&carry_out(client, &key, chain_update).await?, output)
+        })
+    }
+}
+
+/// Give a chain new rules, from a definite block on
+#[derive(clap::Args)]
+pub struct Upgrade {
+    #[command(flatten)]
+    network: Network,
+    name: ChainName,
+    /// A .wasm or .wat file
+    rules: PathBuf,
+    /// The owner's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The first block under the new rules [default: the next]. On a busy chain, leave some room
+    #[arg(long, value_name = "NUMBER")]
+    from: Option<u64>,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+impl Upgrade {
+    pub fn run(self) -> anyhow::Result<()> {
+        let key = SigningKey::new(&secrets::read(&self.key)?);
+        self.network.run(async |client, output| {
+            let now = client.certain_chain(&self.name).await?;
+            // The last rules have the newest limits, which may not have started yet.
+            let usual = now.rules_at(u64::MAX).limits.capped(now.allowance.limits);
+            let rules = self.limits.rules(&self.rules, usual)?;
+            show(&upgrade(client, &key, now, rules, self.from).await?, output)
+        })
+    }
+}

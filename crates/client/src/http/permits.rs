@@ -1,0 +1,194 @@
+//! Bounds on what clients can make a server hold.
+//!
+//! A plain limit lets a few slow clients shut everyone else out. So when the permits are full, the
+//! address that holds most gives up its oldest: at once for an address that holds less, and
+//! otherwise after a fair time. Whatever is cut off this way can be asked for again.
+
+use super::Caller;
+use crate::{Code, Problem};
+use parking_lot::Mutex;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{sync::watch, time::Instant};
+
+#[derive(Clone)]
+pub struct Permits(Arc<Terms>);
+
+struct Terms {
+    name: String,
+    capacity: usize,
+    fair_time: Duration,
+    room: Mutex<Room>,
+}
+
+#[derive(Default)]
+struct Room {
+    accounts: BTreeMap<Account, Holding>,
+    next: u64,
+    taken: usize,
+    refused: usize,
+    evicted: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Of(Caller),
+    /// Permits that some other limit bounds, and that are never evicted.
+    Reserved,
+}
+
+#[derive(Default)]
+struct Holding {
+    taken: usize,
+    /// Longest seated first.
+    admitted: BTreeMap<u64, Sitter>,
+}
+
+type Place = (Account, u64);
+
+struct Sitter {
+    since: Instant,
+    size: usize,
+    /// Dropping it tells the holder to leave.
+    _stay: watch::Sender<()>,
+}
+
+impl Room {
+    fn permit(&mut self, (account, number): Place, sitter: Sitter) {
+        let holding = self.accounts.entry(account).or_default();
+        self.taken += sitter.size;
+        holding.taken += sitter.size;
+        holding.admitted.insert(number, sitter);
+    }
+
+    fn admit_last(&mut self, account: Account, sitter: Sitter) -> Place {
+        self.next += 1;
+        self.permit((account, self.next), sitter);
+        (account, self.next)
+    }
+
+    fn unseat(&mut self, (account, number): Place) -> Option<Sitter> {
+        let holding = self.accounts.get_mut(&account)?;
+        let sitter = holding.admitted.remove(&number)?;
+        self.taken -= sitter.size;
+        holding.taken -= sitter.size;
+        if holding.admitted.is_empty() {
+            self.accounts.remove(&account);
+        }
+        Some(sitter)
+    }
+
+    /// Who must leave so that `asker` can have `size` more, if anyone.
+    fn to_evict(&self, asker: Account, size: usize, fair_time: Duration) -> Option<Place> {
+        let wanted = self.accounts.get(&asker).map_or(0, |own| own.taken) + size;
+        let callers = self.accounts.iter().filter(|(account, _)| **account != Account::Reserved);
+        let oldest = callers.filter_map(|(&account, holding)| {
+            let (&number, sitter) = holding.admitted.iter().find(|(_, sitter)| sitter.size > 0)?;
+            let held = if account == asker { wanted } else { holding.taken };
+            Some((held, Reverse(number), account, sitter.since))
+        });
+        let (held, Reverse(number), account, since) = oldest.max()?;
+        (held > wanted || since.elapsed() >= fair_time).then_some((account, number))
+    }
+}
+
+impl Permits {
+    /// `name` is that of the limit, for errors and metrics.
+    pub fn new(name: impl Into<String>, capacity: usize, fair_time: Duration) -> Self {
+        Self(Arc::new(Terms { name: name.into(), capacity, fair_time, room: Mutex::default() }))
+    }
+
+    pub fn taken(&self) -> usize {
+        self.0.room.lock().taken
+    }
+
+    /// The name, and how much is taken, was refused and was evicted.
+    pub(super) fn readings(&self) -> (&str, [usize; 3]) {
+        let room = self.0.room.lock();
+        (&self.0.name, [room.taken, room.refused, room.evicted])
+    }
+
+    fn full(&self, outcome: &str) -> Problem {
+        let Terms { name, capacity, .. } = &*self.0;
+        Code::Busy.because(format!("{outcome}: the limit on {name} is {capacity}"))
+    }
+
+    fn make_room(&self, room: &mut Room, asker: Account, size: usize) -> Result<(), Problem> {
+        while room.taken + size > self.0.capacity {
+            let Some(place) = room.to_evict(asker, size, self.0.fair_time) else {
+                room.refused += 1;
+                return Err(self.full("there is no room"));
+            };
+            room.unseat(place);
+            room.evicted += 1;
+        }
+        Ok(())
+    }
+
+    /// On the account of the caller whose request this task is serving.
+    pub fn take(&self, size: usize) -> Result<Permit, Problem> {
+        self.take_for(Caller::current(), size)
+    }
+
+    pub(super) fn take_for(&self, caller: Caller, size: usize) -> Result<Permit, Problem> {
+        let (mut room, account) = (self.0.room.lock(), Account::Of(caller));
+        self.make_room(&mut room, account, size)?;
+        let (stay, leave) = watch::channel(());
+        let place = room.admit_last(account, Sitter { since: Instant::now(), size, _stay: stay });
+        Ok(Permit { permits: self.clone(), caller, place: Mutex::new(place), leave })
+    }
+}
+
+/// Dropping it frees the permit.
+pub struct Permit {
+    permits: Permits,
+    caller: Caller,
+    place: Mutex<Place>,
+    leave: watch::Receiver<()>,
+}
+
+impl Permit {
+    pub(super) fn grow(&self, by: usize) -> Result<(), Problem> {
+        let (place, room) = (*self.place.lock(), &mut *self.permits.0.room.lock());
+        self.permits.make_room(room, place.0, by)?;
+        let sitter = room.unseat(place).ok_or_else(|| self.evicted())?;
+        room.permit(place, Sitter { size: sitter.size + by, ..sitter });
+        Ok(())
+    }
+
+    /// Counts as newly seated, and is no longer reserved.
+    pub(super) fn renew(&self) {
+        self.move_to(Account::Of(self.caller));
+    }
+
+    /// It is not evicted until it is renewed.
+    pub(super) fn reserve(&self) {
+        self.move_to(Account::Reserved);
+    }
+
+    fn move_to(&self, account: Account) {
+        let (mut place, mut room) = (self.place.lock(), self.permits.0.room.lock());
+        if let Some(sitter) = room.unseat(*place) {
+            *place = room.admit_last(account, Sitter { since: Instant::now(), ..sitter });
+        }
+    }
+
+    fn evicted(&self) -> Problem {
+        self.permits.full("the request had to make room for others")
+    }
+
+    /// Runs `work`, unless the permit is needed first.
+    pub async fn hold<T>(&self, work: impl Future<Output = T>) -> Result<T, Problem> {
+        let mut leave = self.leave.clone();
+        tokio::select! {
+            biased;
+            _ = leave.changed() => Err(self.evicted()),
+            value = work => Ok(value),
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.permits.0.room.lock().unseat(*self.place.get_mut());
+    }
+}

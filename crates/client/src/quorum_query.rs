@@ -1,0 +1,202 @@
+//! Putting one question to as many validators as it takes.
+
+use crate::{Client, Code, Error};
+use futures::{StreamExt, stream::FuturesUnordered};
+use lattice_protocol::ValidatorIndex;
+use std::{collections::BTreeMap, time::Duration};
+
+/// The most requests in flight for one question.
+const IN_FLIGHT: usize = 48;
+/// The most validators asked for something that any one of them can prove.
+pub(crate) const MAX_ASKED: usize = 24;
+/// Answers that make an unprovable, but harmless, claim worth repeating.
+const WITNESSES: usize = 4;
+/// Asked at once to confirm a denial.
+const CONFIRMING: usize = 12;
+
+/// Whether denials are confirmed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Care {
+    Thorough,
+    Hasty,
+}
+
+impl Client {
+    /// For a caller that neither acts on a denial nor passes it on, so that a few may give it.
+    pub(crate) fn hasty(&self) -> Self {
+        Self(self.0.clone(), Care::Hasty)
+    }
+
+    /// Validators among whom one is certainly honest. Decisions need this many.
+    pub(crate) fn certain(&self) -> usize {
+        self.validator_set().thresholds().faulty() + 1
+    }
+
+    /// Enough for an answer on which no decision rests.
+    pub(crate) fn witnesses(&self) -> usize {
+        self.certain().min(WITNESSES)
+    }
+
+    /// Up to `most` validators, best records first.
+    pub(crate) fn some(&self, most: usize) -> Vec<ValidatorIndex> {
+        let mut order = self.0.peers.lock().order();
+        order.truncate(most);
+        order
+    }
+
+    /// Asks `width` of `order` at once, another for each answer that settles nothing, and more
+    /// whenever `time_limit` passes without one. `judge` sees each answer, and ends the query.
+    pub(crate) async fn quorum_query<T, R, F: Future<Output = Result<T, Error>>>(
+        &self,
+        (width, order): (usize, Vec<ValidatorIndex>),
+        time_limit: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+        mut judge: impl FnMut(Result<T, Error>) -> Option<R>,
+    ) -> Option<R> {
+        let mut waiting = order.into_iter();
+        let mut open = FuturesUnordered::new();
+        let (mut more, mut answered) = (width, 0);
+        loop {
+            for validator in waiting.by_ref().take(more.min(IN_FLIGHT - open.len())) {
+                let answer = ask(validator);
+                open.push(async move { (validator, answer.await) });
+            }
+            let Ok(next) = tokio::time::timeout(time_limit, open.next()).await else {
+                more = open.len().div_ceil(2);
+                continue;
+            };
+            let (validator, answer) = next?;
+            if let Err(Error::Lie(what)) = &answer {
+                tracing::debug!(validator, what, "a false answer");
+                self.0.peers.lock().strike(validator);
+            }
+            answered += usize::from(answer.is_ok());
+            // While the first `width` may still settle it, nobody else is troubled.
+            more =
+                usize::from(answer.is_err() || answered + open.len() < width || answered >= width);
+            if let Some(result) = judge(answer) {
+                return Some(result);
+            }
+        }
+    }
+
+    /// The first answer that `ask`, which must verify it, accepts. A denial is confirmed.
+    pub(crate) async fn first<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        self.first_among(self.some(MAX_ASKED), self.silence(), ask).await
+    }
+
+    pub(crate) async fn first_among<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        order: Vec<ValidatorIndex>,
+        time_limit: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        match self.search((1, order), time_limit, self.denials(), &ask).await {
+            Err(denial) => self.confirm(denial, time_limit, ask).await,
+            found => found,
+        }
+    }
+
+    /// Whether `error`, as `voices` validators gave it, could be a lie that a caller would believe.
+    /// "Not final" only means "ask again", which any validator that lags may truly say.
+    pub(crate) fn is_doubtful(&self, error: &Error, voices: usize) -> bool {
+        let lasting = error.code().is_some_and(|code| !code.is_passing() && code != Code::NotFinal);
+        lasting && voices < self.certain() && self.1 == Care::Thorough
+    }
+
+    /// Asks on until an answer disproves one of [`Self::denials`], or `faulty + 1` give it.
+    pub(crate) async fn confirm<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        denial: Error,
+        time_limit: Duration,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        if !self.is_doubtful(&denial, self.denials().enough) {
+            return Err(denial);
+        }
+        let everyone = (CONFIRMING, self.some(usize::MAX));
+        self.search(everyone, time_limit, Denials::new(self.certain()), ask).await
+    }
+
+    async fn search<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        reach: (usize, Vec<ValidatorIndex>),
+        time_limit: Duration,
+        mut denials: Denials,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        let judge = |answer| match answer {
+            Ok(value) => Some(Ok(value)),
+            Err(error) => denials.add(error).map(Err),
+        };
+        let found = self.quorum_query(reach, time_limit, ask, judge).await;
+        found.unwrap_or_else(|| Err(denials.undecided()))
+    }
+
+    /// The answer, or the denial, that `count` validators give alike.
+    pub(crate) async fn agreed<T: PartialEq, F: Future<Output = Result<T, Error>>>(
+        &self,
+        count: usize,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Result<T, Error> {
+        let mut denials = Denials::new(count);
+        let mut tally: Vec<(T, usize)> = Vec::new();
+        let judge = |answer| match answer {
+            Ok(value) => {
+                let place = tally.iter().position(|(seen, _)| *seen == value);
+                let (value, votes) = place.map_or((value, 0), |place| tally.swap_remove(place));
+                if votes + 1 >= count {
+                    return Some(Ok(value));
+                }
+                tally.push((value, votes + 1));
+                None
+            }
+            Err(error) => denials.add(error).map(Err),
+        };
+        let reach = (count, self.some(MAX_ASKED.max(count * 4)));
+        let found = self.quorum_query(reach, self.silence(), ask, judge).await;
+        found.unwrap_or_else(|| Err(denials.undecided()))
+    }
+
+    /// A denial cannot be proven. Hundreds are asked only once this many have given it.
+    pub(crate) fn denials(&self) -> Denials {
+        Denials::new(self.certain().min(MAX_ASKED / 2))
+    }
+
+    pub(crate) fn silence(&self) -> Duration {
+        self.0.peers.lock().silence()
+    }
+}
+
+/// Counts errors, until enough validators have given the same lasting one.
+pub(crate) struct Denials {
+    enough: usize,
+    counts: BTreeMap<Code, usize>,
+    last: Option<Error>,
+}
+
+impl Denials {
+    pub fn new(enough: usize) -> Self {
+        Self { enough, counts: BTreeMap::new(), last: None }
+    }
+
+    pub fn add(&mut self, error: Error) -> Option<Error> {
+        if let Some(code) = error.code().filter(|code| !code.is_passing()) {
+            let count = self.counts.entry(code).or_default();
+            *count += 1;
+            if *count >= self.enough {
+                return Some(error);
+            }
+        }
+        self.last = Some(error);
+        None
+    }
+
+    pub fn undecided(self) -> Error {
+        let last = self.last.map(|error| format!("; the last said: {error}")).unwrap_or_default();
+        Code::Unavailable.because(format!("too few validators answered alike{last}")).into()
+    }
+}

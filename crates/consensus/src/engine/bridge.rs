@@ -1,0 +1,405 @@
+//! The bridge: everything that the engine says or hears crosses it.
+//!
+//! What the engine says leaves in order, and only once every vote before it is synced (R10). That
+//! goes for certificates too, since they may hold a vote of ours.
+
+use super::{
+    News, Standing,
+    instance::{Instance, Launcher},
+    ports::{Channel, sign_of_life},
+    record::{RecordFile, VoteRecord},
+    restart::{Handshake, Sightings},
+    router::{Router, Sends},
+};
+use crate::{
+    Error,
+    budget::{BanList, Budgets},
+    handle::Shared,
+    wire::{self, About, EngineMessage, Kind, Shown},
+};
+use bytes::Bytes;
+use futures::future::{BoxFuture, OptionFuture};
+use lattice_net::{Inbox, Runtime, To};
+use lattice_protocol::ValidatorIndex;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+/// What may wait for a sync. Beyond it things are dropped, as the network might drop them.
+const MAX_HELD: usize = 4096;
+/// The engine's largest message is a certificate inside a resolver's answer.
+const MAX_MESSAGE_BYTES: usize = 4096;
+const HANDSHAKE_TICK_MS: u64 = 50;
+/// Simplex frees a view only when a later one is final. Once it holds this many that the record
+/// has forgotten, it is started anew from the record.
+const MAX_FORGOTTEN_VIEWS: usize = 256;
+
+/// What the bridge is told, by the engine or by the importer.
+pub enum Note {
+    Vote(Bytes),
+    Certificate(Bytes),
+    Certified(u64),
+    Resolver(Vec<ValidatorIndex>, Bytes),
+    Block(ValidatorIndex),
+    /// The view has changed, or this validator has become fit to lead.
+    Entered,
+    /// Our fresh nonce is final by the finalization of this view (R12).
+    Unfence(u64),
+}
+
+/// Something that waits for the record to be synced.
+enum Held {
+    Vote(About, Bytes),
+    Certificate(About, Bytes),
+    Resolver(Vec<ValidatorIndex>, Bytes),
+    Standing(Standing),
+}
+
+pub struct Bridge<E> {
+    context: E,
+    shared: Arc<Shared>,
+    launcher: Launcher<E>,
+    engine: Instance,
+    /// Views that the engine holds and the record does not.
+    forgotten: usize,
+    importer: mpsc::UnboundedSender<News>,
+    record: VoteRecord,
+    /// Counts the changes to the record that must be synced, and those that are.
+    version: u64,
+    synced: u64,
+    held: VecDeque<(u64, Held)>,
+    router: Router,
+    sightings: Sightings,
+    handshake: Option<Handshake>,
+    budgets: Budgets,
+    blocks: BanList,
+    /// The turn that was last announced, and when to repeat that if it has not come by then.
+    announced: (u64, u64),
+    /// The present view, and since when.
+    entered: (u64, u64),
+}
+
+impl<E: Runtime> Bridge<E> {
+    pub fn new(context: E, launcher: Launcher<E>, engine: Instance, record: VoteRecord) -> Self {
+        let (shared, voice) = (launcher.shared.clone(), launcher.voice.clone());
+        let (thresholds, me) = (shared.validator_set.thresholds(), shared.me);
+        let size = thresholds.size();
+        let mut bridge = Self {
+            // A fenced validator asks too, to learn how far the relay chain has got.
+            handshake: Some(Handshake::new(thresholds, me, voice, record.clone())),
+            router: Router::new(thresholds, me, shared.timing),
+            sightings: Sightings::new(size),
+            budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
+            blocks: BanList::new(size),
+            held: VecDeque::new(),
+            announced: (0, 0),
+            entered: (0, 0),
+            version: 0,
+            synced: 0,
+            context,
+            shared,
+            importer: launcher.importer.clone(),
+            launcher,
+            engine,
+            forgotten: 0,
+            record,
+        };
+        for certificate in bridge.record.certificates() {
+            if let Some(about) = About::read(&certificate) {
+                bridge.sightings.note_certificate(
+                    &bridge.shared.validator_set,
+                    about,
+                    &certificate,
+                );
+            }
+        }
+        if bridge.record.signs_from.is_none() {
+            bridge.fence("its record of votes is missing or damaged, or it was fenced before");
+        }
+        bridge
+    }
+
+    pub async fn run(
+        mut self,
+        file: RecordFile,
+        mut from_follower: mpsc::UnboundedReceiver<Note>,
+        mut inbox: Inbox,
+    ) -> Result<(), Error> {
+        let mut write: Option<BoxFuture<Result<u64, Error>>> = None;
+        loop {
+            while let Ok(note) = self.engine.notes.try_recv() {
+                self.note(note);
+            }
+            let wake_ms = self.tick();
+            self.release();
+            self.renew_engine().await?;
+            if write.is_none() && self.synced < self.version {
+                let (written, version) = (file.write(&self.record), self.version);
+                write = Some(Box::pin(async move { written.await.map(|()| version) }));
+            }
+            let wake_ms = wake_ms.min(self.router.next_retry_ms().unwrap_or(u64::MAX));
+            let wait = Duration::from_millis(wake_ms.saturating_sub(self.context.monotonic_ms()));
+            tokio::select! {
+                biased;
+                Some(version) = OptionFuture::from(write.as_mut()) => {
+                    (self.synced, write) = (version?, None);
+                }
+                Some(note) = self.engine.notes.recv() => self.note(note),
+                Some(note) = from_follower.recv() => self.note(note),
+                _ = &mut self.engine.task => return Err(Error::EngineStopped),
+                envelope = inbox.recv() => {
+                    let Some((from, message)) = envelope else { return Ok(()) };
+                    self.hear(from, &message);
+                    for (from, message) in std::iter::from_fn(|| inbox.try_recv().ok()).take(64) {
+                        self.hear(from, &message);
+                    }
+                }
+                () = self.context.sleep(wait) => {}
+            }
+        }
+    }
+
+    async fn renew_engine(&mut self) -> Result<(), Error> {
+        // A standing that is still to be released could open the forgotten views to signing again.
+        if self.forgotten < MAX_FORGOTTEN_VIEWS || self.handshake.is_some() || !self.held.is_empty()
+        {
+            return Ok(());
+        }
+        tracing::warn!(
+            final_view = self.record.floor,
+            "views are notarized, but none is finalized"
+        );
+        self.launcher.voice.close_before(self.record.signs_from.unwrap_or(u64::MAX));
+        self.engine = self.launcher.launch(&self.record).await?;
+        self.forgotten = 0;
+        Ok(())
+    }
+
+    fn note(&mut self, note: Note) {
+        let about = |bytes: &Bytes| About::read(bytes).expect("the engine wrote it");
+        match note {
+            Note::Vote(vote) => {
+                self.version += u64::from(self.record.add_vote(about(&vote), &vote));
+                self.hold(Held::Vote(about(&vote), vote));
+            }
+            Note::Certificate(bytes) if self.router.knows(about(&bytes)) => {}
+            Note::Certificate(bytes) => {
+                if about(&bytes).kind == Kind::Finalize && about(&bytes).view > self.record.floor {
+                    self.forgotten = 0;
+                }
+                self.record.add_certificate(about(&bytes), &bytes);
+                self.hold(Held::Certificate(about(&bytes), bytes));
+            }
+            Note::Certified(view) => {
+                self.record.add_certified(view);
+                self.forgotten += self.record.forget_old_views();
+            }
+            Note::Resolver(peers, message) => self.hold(Held::Resolver(peers, message)),
+            Note::Block(peer) => self.blocks.block(peer, self.context.monotonic_ms()),
+            Note::Entered => drop(self.importer.send(News::Entered)),
+            // No view after this one could begin before the nonce existed.
+            Note::Unfence(view) if self.record.signs_from.is_none() => {
+                self.handshake = None;
+                self.record.signs_from = Some(view + 1);
+                self.version += 1;
+                self.held.push_back((self.version, Held::Standing(Standing::Signing(view + 1))));
+            }
+            Note::Unfence(_) => {}
+        }
+    }
+
+    fn hold(&mut self, held: Held) {
+        if self.held.len() < MAX_HELD {
+            self.held.push_back((self.version, held));
+        } else {
+            self.shared.counters.dropped.inc();
+        }
+    }
+
+    fn release(&mut self) {
+        let now_ms = self.context.monotonic_ms();
+        while let Some((_, held)) = self.held.pop_front_if(|(needs, _)| *needs <= self.synced) {
+            let sends = match held {
+                Held::Vote(about, vote) => self.route(about, vote, now_ms),
+                Held::Certificate(about, certificate) => self.publish(about, certificate, now_ms),
+                Held::Resolver(to, bytes) => vec![(To::Some(to), EngineMessage::Resolver(bytes))],
+                Held::Standing(standing) => {
+                    if let Standing::Signing(first_view) = standing {
+                        self.launcher.voice.open_from(first_view);
+                    }
+                    let _ = self.importer.send(News::Standing(standing));
+                    continue;
+                }
+            };
+            self.send(sends);
+        }
+    }
+
+    fn publish(&mut self, about: About, certificate: Bytes, now_ms: u64) -> Sends {
+        self.sightings.note_certificate(&self.shared.validator_set, about, &certificate);
+        self.tell_finalization(about, &certificate);
+        if about.kind == Kind::Nullify {
+            let _ = self.importer.send(News::Nullified(about.view));
+        }
+        let lot = self.context.next_u64();
+        let schedule = self.shared.schedule.lock();
+        let sends = self.router.certificate(&schedule, about, certificate, now_ms, lot);
+        let percent = self.router.stretch_percent();
+        self.shared.counters.stretch.set(percent.into());
+        self.launcher.time.stretch(self.context.current(), percent);
+        sends
+    }
+
+    fn tell_finalization(&self, about: About, certificate: &Bytes) {
+        if let About { view, kind: Kind::Finalize, payload: Some(block) } = about {
+            let finalization = wire::finalization(certificate);
+            let _ = self.importer.send(News::Finalization { view, block, finalization });
+        }
+    }
+
+    fn send(&self, sends: Sends) {
+        for (to, message) in sends {
+            self.shared.send_engine(to, &message);
+        }
+    }
+
+    /// Does what is due, and says when to come back.
+    fn tick(&mut self) -> u64 {
+        let now_ms = self.context.monotonic_ms();
+        let sends = self.router.retries(&self.shared.schedule.lock(), now_ms);
+        let is_vote = |send: &&(To, EngineMessage)| matches!(send.1, EngineMessage::Vote { .. });
+        self.shared.counters.retries.inc_by(sends.iter().filter(is_vote).count() as u64);
+        self.send(sends);
+        let announce_ms = self.announce(now_ms);
+        self.shake_hands(now_ms);
+        let leader_timeout_ms = self.shared.timing.leader_timeout_ms;
+        announce_ms.min(
+            now_ms + if self.handshake.is_some() { HANDSHAKE_TICK_MS } else { leader_timeout_ms },
+        )
+    }
+
+    /// Announces our coming turn, and again whenever a view is late. Says when that will be.
+    fn announce(&mut self, now_ms: u64) -> u64 {
+        let (mut schedule, timing) = (self.shared.schedule.lock(), self.shared.timing);
+        if self.entered.0 != schedule.view() {
+            self.entered = (schedule.view(), now_ms);
+            self.announced.1 = now_ms + timing.late_ms();
+        }
+        let Some(turn) = schedule.turn_to_announce() else { return u64::MAX };
+        let late = now_ms >= self.announced.1;
+        if late {
+            // If the relay chain is stalled, peers may start meanwhile.
+            self.announced.1 = now_ms + 4 * timing.leader_ms();
+        }
+        if std::mem::replace(&mut self.announced.0, turn) != turn || late {
+            schedule.note_ready(self.shared.me, turn);
+            drop(schedule);
+            self.shared.send_engine(To::Others, &EngineMessage::Ready { view: turn });
+        }
+        self.announced.1
+    }
+
+    fn route(&mut self, about: About, vote: Bytes, now_ms: u64) -> Sends {
+        let mut schedule = self.shared.schedule.lock();
+        let (view, entered_ms) = self.entered;
+        let timed_out = now_ms.saturating_sub(entered_ms) > self.shared.timing.timed_out_ms();
+        if timed_out && (about.view, about.kind) == (view, Kind::Nullify) && view == schedule.view()
+        {
+            schedule.doubt_announcements();
+        }
+        self.router.vote(&schedule, about, vote, now_ms)
+    }
+
+    fn shake_hands(&mut self, now_ms: u64) {
+        let links = self.shared.links.clone();
+        let connected = |peer| links.connected(peer);
+        if let Some(over) = self.handshake.take_if(|it| it.is_over(now_ms, connected)) {
+            let newest = over.newest(&mut self.context);
+            let newest = newest.and_then(|bytes| Some((About::read(&bytes)?, bytes)));
+            let final_view = newest.as_ref().map_or(0, |(about, _)| about.view);
+            if let Some((about, certificate)) = newest {
+                self.tell_finalization(about, &certificate);
+                self.pass_in(Channel::Certificates, self.shared.me, certificate);
+            }
+            // Votes in final views help nobody, and a rollback that nobody saw could be in them.
+            if let Some(first_view) = self.record.signs_from {
+                let standing = Standing::Signing(first_view.max(final_view + 1));
+                self.held.push_back((self.version, Held::Standing(standing)));
+            }
+        } else if let Some(handshake) = &mut self.handshake {
+            let due = handshake.due(now_ms, connected);
+            if !due.is_empty() {
+                self.shared.send_engine(To::Some(due), &EngineMessage::Hello);
+            }
+        }
+    }
+
+    fn hear(&mut self, from: ValidatorIndex, message: &[u8]) {
+        let now_ms = self.context.monotonic_ms();
+        let allowed = message.len() <= MAX_MESSAGE_BYTES && self.budgets.allow(from, 1, now_ms);
+        let Some(message) = allowed.then(|| EngineMessage::decode(message)).flatten() else {
+            self.shared.counters.refused.inc();
+            return;
+        };
+        self.shared.schedule.lock().note_heard(from);
+        let blocked = self.blocks.is_blocked(from, now_ms);
+        match message {
+            EngineMessage::Hello => {
+                let newest = self.router.finalization().or(self.found_finalization());
+                let shown = self.sightings.show(from, newest);
+                self.shared.send_engine(To::One(from), &EngineMessage::Shown(shown));
+            }
+            EngineMessage::Shown(shown) => self.shown(from, shown),
+            EngineMessage::Ready { view } => {
+                self.shared.schedule.lock().note_ready(from, view);
+                self.pass_in(Channel::Votes, from, sign_of_life());
+            }
+            _ if blocked => drop(self.shared.counters.refused.inc()),
+            EngineMessage::Vote { vote, again } => {
+                let Some(about) = About::read(&vote) else { return };
+                self.sightings.note_vote(from, about, &vote);
+                let schedule = self.shared.schedule.lock();
+                let sends = self.router.heard(&schedule, from, (about, again), now_ms);
+                drop(schedule);
+                self.send(sends);
+                if !self.router.knows(about) {
+                    self.pass_in(Channel::Votes, from, vote);
+                }
+            }
+            EngineMessage::Certificate(certificate) => {
+                if About::read(&certificate).is_some_and(|about| !self.router.knows(about)) {
+                    self.pass_in(Channel::Certificates, from, certificate);
+                }
+            }
+            EngineMessage::Resolver(message) => self.pass_in(Channel::Resolver, from, message),
+        }
+    }
+
+    /// The record's finalization, unless it may hold a vote that is not synced yet.
+    fn found_finalization(&self) -> Option<Bytes> {
+        self.record.finalization.clone().filter(|_| self.synced == self.version)
+    }
+
+    fn pass_in(&self, channel: Channel, from: ValidatorIndex, message: Bytes) {
+        if self.engine.inlets[channel as usize].try_send((from, message)).is_err() {
+            self.shared.counters.dropped.inc();
+        }
+    }
+
+    fn shown(&mut self, from: ValidatorIndex, mut shown: Shown) {
+        let Some(handshake) = &mut self.handshake else { return };
+        if self.record.signs_from.is_none() {
+            shown = Shown { newest: shown.newest, ..Shown::default() };
+        }
+        if handshake.shows_rollback(&mut self.context, from, shown) {
+            self.fence("a peer holds a signature of its own that is not in its record");
+        }
+    }
+
+    /// R12. It is written down, so that a crash does not lift it.
+    fn fence(&mut self, why: &str) {
+        tracing::warn!("this validator is fenced until a nonce of its own is final: {why}");
+        self.record.fence();
+        self.version += 1;
+        self.held.push_back((self.version, Held::Standing(Standing::Fenced)));
+    }
+}

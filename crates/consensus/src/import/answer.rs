@@ -1,0 +1,203 @@
+//! Answering the engine: propose, verify and certify.
+
+use super::{
+    Done, Importer, UNFINALIZED_VIEWS,
+    block::{Block, Outcome},
+    tree::{Check, ImportStep, Storage},
+};
+use crate::{
+    engine::{Question, Standing},
+    timing::CLOCK_SLACK_MS,
+};
+use commonware_utils::channel::oneshot;
+use lattice_net::Runtime;
+use lattice_protocol::{Digest, EngineDigest};
+use lattice_relay::State;
+
+impl<E: Runtime> Importer<E> {
+    /// Answers `question` if it can, and otherwise gives it back.
+    pub(super) fn try_answer(&mut self, question: Question, asked_ms: u64) -> Option<Question> {
+        // A vote that is cast before the signer opens is lost.
+        if self.standing == Standing::Starting {
+            return Some(question).filter(|question| !question.is_closed());
+        }
+        match question {
+            _ if question.is_closed() => None,
+            Question::Propose { view, .. } if !self.signs_in(view) => None,
+            Question::Propose { view, parent, reply } if !self.takes_new_block(view) => {
+                // The engine keeps something of every view until one is final, so do not hurry.
+                let due_ms = asked_ms + self.shared.timing.heartbeat_ms();
+                if self.now_ms() < due_ms {
+                    self.wake_at(due_ms);
+                    return Some(Question::Propose { view, parent, reply });
+                }
+                if reply.send(parent.0.into()).is_ok() {
+                    self.shared.schedule.lock().note_proposal(view);
+                }
+                None
+            }
+            Question::Propose { view, parent, reply } => match self.reach(parent) {
+                ImportStep::Have(state) if self.is_time_to_propose(&state, asked_ms) => {
+                    let (pool, time_ms) = (self.pool.clone(), self.block_time_ms(&state, asked_ms));
+                    self.work(move || {
+                        Done::Built(
+                            Box::new(Block::build(&pool, (parent, &state), view, time_ms)),
+                            reply,
+                        )
+                    });
+                    None
+                }
+                _ => Some(Question::Propose { view, parent, reply }),
+            },
+            Question::Verify { view, parent, block, reply } => {
+                let Some(valid) = self.verify(view, parent, block) else {
+                    return Some(Question::Verify { view, parent, block, reply });
+                };
+                let _ = reply.send(valid);
+                None
+            }
+            // Some honest validator has verified it, so it is enough that it survives a power cut.
+            Question::Certify { block, reply } => {
+                if !self.store(block) {
+                    return Some(Question::Certify { block, reply });
+                }
+                let _ = reply.send(true);
+                None
+            }
+        }
+    }
+
+    fn signs_in(&self, view: u64) -> bool {
+        matches!(self.standing, Standing::Signing(first) if view >= first)
+    }
+
+    fn takes_new_block(&self, view: u64) -> bool {
+        view <= self.applied_view + UNFINALIZED_VIEWS
+    }
+
+    /// If relay time is ahead of our clock, it advances by as long as we have waited in this view.
+    /// That keeps rate limits and timers going, and the clocks gain on it while votes travel.
+    fn block_time_ms(&mut self, parent: &State, asked_ms: u64) -> u64 {
+        let waited_ms = (self.now_ms() - asked_ms).min(self.shared.timing.heartbeat_ms());
+        self.wall_ms().max(parent.time_ms() + waited_ms)
+    }
+
+    /// A block's time must be near our clock, or no further past its parent's than its view has
+    /// lasted. Either way, no leader can make relay time outrun the honest clocks.
+    fn is_timely(&mut self, view: u64, parent: Digest, time_ms: u64) -> bool {
+        let early_ms = time_ms.saturating_sub(self.wall_ms() + CLOCK_SLACK_MS);
+        if early_ms == 0 {
+            return true;
+        }
+        let (now_ms, (entered, entered_ms)) = (self.now_ms(), self.entered);
+        let mut due_ms = now_ms.saturating_add(early_ms);
+        if entered == view
+            && let ImportStep::Have(parent) = self.reach(parent)
+        {
+            due_ms =
+                due_ms.min(entered_ms.saturating_add(time_ms.saturating_sub(parent.time_ms())));
+        }
+        if now_ms < due_ms {
+            self.wake_at(due_ms);
+        }
+        now_ms >= due_ms
+    }
+
+    fn is_time_to_propose(&mut self, parent: &State, asked_ms: u64) -> bool {
+        let (now_ms, timing) = (self.now_ms(), self.shared.timing);
+        // If our clock is behind the relay chain's, the wait starts when we were asked.
+        let age_ms = self.wall_ms().saturating_sub(parent.time_ms());
+        let since_ms = now_ms.saturating_sub(age_ms).min(asked_ms);
+        let mut earliest_ms = since_ms + timing.block_time_ms;
+        if parent.awaited_beacons().contains(&parent.height()) {
+            let heard = self.beacon.filter(|(height, _)| *height >= parent.height());
+            earliest_ms = timing.after_beacon_ms(since_ms, heard.map(|(_, at_ms)| at_ms));
+        }
+        let idle_ms = earliest_ms.max(since_ms + timing.heartbeat_ms());
+        if now_ms >= idle_ms || (now_ms >= earliest_ms && self.pool.has_work(parent)) {
+            return true;
+        }
+        self.wake_at(if now_ms < earliest_ms { earliest_ms } else { idle_ms });
+        false
+    }
+
+    pub(super) fn on_built(
+        &mut self,
+        (block, outcome): (Block, Outcome),
+        reply: oneshot::Sender<EngineDigest>,
+    ) {
+        if reply.send(block.digest.0.into()).is_ok() {
+            self.shared.schedule.lock().note_proposal(block.header.view);
+            self.push(&block);
+            let digest = block.digest;
+            self.tree.insert(block).check = Check::Valid(outcome);
+            self.store(digest);
+            self.set_head(digest);
+        }
+    }
+
+    /// `None` until it is known.
+    fn verify(&mut self, view: u64, parent: Digest, digest: Digest) -> Option<bool> {
+        // The parent again. A quorum has accepted it, and the relay chain does not grow.
+        if digest == parent {
+            return Some(true);
+        }
+        // No refusal, since the leader may know of a finalization that is on its way to us.
+        if !self.takes_new_block(view) {
+            return None;
+        }
+        let Some(node) = self.tree.get(&digest) else {
+            self.wanted.insert(digest);
+            self.reach(parent);
+            return None;
+        };
+        let header = &node.block.header;
+        if header.view != view || header.parent != parent {
+            return Some(false);
+        }
+        if !self.is_timely(view, parent, header.time_ms) {
+            return None;
+        }
+        match self.reach(digest) {
+            ImportStep::Have(_) => {
+                // The write runs while the votes travel, so that certifying need not wait for it.
+                self.store(digest);
+                self.set_head(digest);
+                Some(true)
+            }
+            ImportStep::Invalid => Some(false),
+            _ => None,
+        }
+    }
+
+    /// Works towards having the block synced, and says whether it is.
+    fn store(&mut self, digest: Digest) -> bool {
+        // A final block that is proposed again was synced by those who finalized it.
+        if digest == self.tree.tip.digest {
+            return true;
+        }
+        let Some(node) = self.tree.get_mut(&digest) else {
+            self.wanted.insert(digest);
+            return false;
+        };
+        node.needed = true;
+        if node.storage == Storage::Memory {
+            node.storage = Storage::Writing;
+            let (archive, block) = (self.shared.archive.clone(), node.block.clone());
+            self.jobs.push(Box::pin(async move {
+                let stored = archive.put_block(&block.header, block.bytes).await;
+                stored.map_or_else(Done::Failed, |()| Done::Stored(digest))
+            }));
+        }
+        node.storage == Storage::Synced
+    }
+}
+
+impl Question {
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Propose { reply, .. } => reply.is_closed(),
+            Self::Verify { reply, .. } | Self::Certify { reply, .. } => reply.is_closed(),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Turning the engine's finalizations into the validator's updates, and its mode.
+
+use super::{Importer, tree::ImportStep};
+use crate::{Mode, Update, archiver::Delivery, engine::Standing};
+use lattice_net::Runtime;
+use lattice_protocol::{Digest, Entry, Finalization, Nonce, Signed};
+use std::sync::Arc;
+
+/// Finalizations whose blocks are not here yet. The newest is enough; others shorten the finality
+/// certificates.
+const MAX_FINALIZATIONS: usize = 64;
+/// A validator is behind when this many final heights are not applied.
+const SLACK_HEIGHTS: u64 = 4;
+/// The tip stops while this many deliveries wait for the archiver.
+const MAX_DELIVERIES: usize = 4;
+
+impl<E: Runtime> Importer<E> {
+    pub(super) fn on_finalization(&mut self, view: u64, block: Digest, signed: Finalization) {
+        if view > self.final_view {
+            (self.final_view, self.final_block) = (view, block);
+        }
+        if block == self.tree.tip.digest {
+            self.applied_view = self.applied_view.max(view);
+        } else if view > self.applied_view {
+            self.finalizations.insert(view, (block, signed));
+            if self.finalizations.len() > MAX_FINALIZATIONS {
+                self.finalizations.pop_first();
+            }
+            self.stuck_ms.get_or_insert(self.context.monotonic_ms());
+        }
+    }
+
+    pub(super) fn finalize(&mut self) {
+        let applied_view = self.applied_view;
+        self.finalizations.retain(|&view, (block, finalization)| {
+            let height = self.tree.add_certificate(block, finalization);
+            self.catch_up.known = self.catch_up.known.max(height.unwrap_or(0));
+            view > applied_view && height.is_none()
+        });
+        if let Some((_, (block, _))) = self.finalizations.last_key_value() {
+            self.wanted.insert(*block);
+        }
+        while self.deliveries.len() < MAX_DELIVERIES
+            && let Some((finalized, block)) = self.tree.finalize_next()
+        {
+            self.deliveries.push_back(Delivery::Final(Arc::new(finalized), block));
+            self.on_new_tip();
+        }
+        if let Some(certified) = self.tree.lowest_certified()
+            && matches!(self.reach(certified), ImportStep::Invalid | ImportStep::Past)
+        {
+            self.fail(format!(
+                "a quorum finalized relay block {certified}, which is not valid on top of this \
+                 validator's log: its software differs from theirs, or over a third is faulty"
+            ));
+        }
+    }
+
+    pub(super) fn on_new_tip(&mut self) {
+        let (now_ms, tip) = (self.now_ms(), &self.tree.tip);
+        let view = if self.final_block == tip.digest { self.final_view } else { tip.view() };
+        self.applied_view = self.applied_view.max(view);
+        self.stuck_ms = (self.final_view > self.applied_view).then_some(now_ms);
+        self.catch_up.known = self.catch_up.known.max(tip.height());
+        self.pool.prune(&tip.state);
+        self.outbox.prune(&self.shared.validator_set, &tip.state);
+        self.shared.schedule.lock().note_disabled(|peer| tip.state.is_disabled(peer));
+        self.again = true;
+        // R12. Only the certificate's view is sure not to have been skipped before the nonce
+        // existed. The header's may be earlier, if the block was proposed again.
+        let certificate = tip.finality_certificate.as_ref().filter(|_| self.nonce.is_some());
+        if let Some(certificate) = certificate.and_then(|finality_certificate| {
+            finality_certificate.finalization.parsed(&self.shared.validator_set)
+        }) && self
+            .nonce
+            .take_if(|it| tip.state.nonce(self.shared.me) == Some(it.nonce))
+            .is_some()
+        {
+            self.engine.unfence(certificate.proposal.round.view().get());
+        }
+        // An earlier run of this validator has used the number.
+        if self.nonce.as_ref().is_some_and(|it| it.number <= tip.state.nonce_number(it.validator)) {
+            self.submit_nonce();
+        }
+    }
+
+    pub(super) fn on_standing(&mut self, standing: Standing) {
+        self.standing = standing;
+        if standing == Standing::Fenced {
+            self.submit_nonce();
+        }
+    }
+
+    fn submit_nonce(&mut self) {
+        let mut nonce = Digest::ZERO;
+        self.context.fill_bytes(&mut nonce.0);
+        // A disk image cannot repeat the clock, even if it repeats the random numbers.
+        let nonce = Digest::of("nonce", &(nonce, lattice_net::now_ms(&self.context)));
+        let validator = self.shared.me;
+        let number = self.tree.tip.state.nonce_number(validator).saturating_add(1);
+        let body = Nonce { validator, number, nonce };
+        self.nonce = Some(body.clone());
+        self.submit(Entry::Nonce(Signed::new(&self.shared.validator_set, &self.identity, body)));
+    }
+
+    fn is_behind(&mut self) -> bool {
+        let (tip, known) = (&self.tree.tip, self.catch_up.known);
+        if self.mode != Mode::Voting {
+            let unapplied = known > tip.height() || self.final_view > self.applied_view;
+            return !self.catch_up.replayed || unapplied;
+        }
+        let too_long_ms =
+            self.stuck_ms.map(|since_ms| since_ms + self.shared.timing.leader_timeout_ms);
+        let far = known > tip.height() + SLACK_HEIGHTS;
+        self.wake_at(too_long_ms.unwrap_or(u64::MAX));
+        far || too_long_ms.is_some_and(|at_ms| at_ms <= self.now_ms())
+    }
+
+    pub(super) fn update_mode(&mut self) {
+        let mode = match self.standing {
+            Standing::Starting => Mode::Starting,
+            Standing::Fenced => Mode::Fenced,
+            Standing::Signing(_) => match self.is_behind() {
+                true => Mode::Behind,
+                false => Mode::Voting,
+            },
+        };
+        if mode != self.mode {
+            tracing::info!(?mode, height = self.tree.tip.height(), "the log's mode has changed");
+            self.mode = mode;
+            self.shared.schedule.lock().fit_to_lead = mode == Mode::Voting;
+            self.engine.wake();
+            self.deliveries.push_back(Delivery::Update(Update::Mode(mode)));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Answering peers that are missing something.
+
+use super::{
+    Done, Importer,
+    catch_up::{PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    requests::{Request, Requests},
+};
+use crate::wire::ConsensusMessage;
+use bytes::Bytes;
+use lattice_net::{Runtime, To};
+use lattice_protocol::{Digest, ValidatorIndex};
+use std::collections::BTreeSet;
+
+/// A snapshot is offered for this long after it was made, and kept this long after its last use.
+const SNAPSHOT_MS: u64 = 10_000;
+
+struct Offer {
+    height: u64,
+    bytes: Bytes,
+    made_ms: u64,
+    used_ms: u64,
+}
+
+pub struct BlockServer {
+    requests: Requests,
+    offer: Option<Offer>,
+    /// Who waits for the snapshot that is being made.
+    waiting: BTreeSet<ValidatorIndex>,
+}
+
+impl BlockServer {
+    pub fn new(size: usize) -> Self {
+        Self { requests: Requests::new(size), offer: None, waiting: BTreeSet::new() }
+    }
+
+    pub fn expire(&mut self, now_ms: u64) {
+        self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
+    }
+}
+
+impl<E: Runtime> Importer<E> {
+    pub(super) fn on_request(&mut self, peer: ValidatorIndex, request: Request) {
+        let fits = self.server.requests.add(peer, request);
+        self.shared.counters.refused.inc_by(u64::from(!fits));
+    }
+
+    pub(super) fn serve(&mut self) {
+        let now_ms = self.now_ms();
+        while let Some((peer, request)) = self.server.requests.next(now_ms) {
+            match request {
+                Request::Block(digest) => self.serve_block(peer, digest),
+                Request::Finals { from } => self.serve_finals(peer, from),
+                Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
+            }
+        }
+        if let Some(due_ms) = self.server.requests.due_ms(now_ms) {
+            self.wake_at(due_ms);
+        }
+    }
+
+    fn answer(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
+        self.server.requests.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
+        self.shared.send_consensus(To::One(peer), message);
+    }
+
+    pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
+        self.server.requests.reading.remove(&peer);
+        self.answer(peer, message);
+    }
+
+    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest) {
+        let message = move |block: Option<Bytes>| match block {
+            Some(block) => ConsensusMessage::Block { block, forward: Vec::new() },
+            None => ConsensusMessage::NoBlock(digest),
+        };
+        let block = self.tree.get(&digest).map(|node| node.block.bytes.clone());
+        let archive = self.shared.archive.clone();
+        if block.is_none() && archive.has_block(digest) {
+            self.server.requests.reading.insert(peer);
+            let read = async move { Done::Answer(peer, message(archive.block(digest).await)) };
+            self.jobs.push(Box::pin(read));
+        } else {
+            self.answer(peer, &message(block));
+        }
+    }
+
+    fn serve_finals(&mut self, peer: ValidatorIndex, from: u64) {
+        self.server.requests.reading.insert(peer);
+        let archive = self.shared.archive.clone();
+        self.jobs.push(Box::pin(async move {
+            let blocks = archive.run_of_certified(from, RUN_HEIGHTS, RUN_BYTES).await;
+            Done::Answer(peer, ConsensusMessage::Finals { from, blocks })
+        }));
+    }
+
+    fn serve_snapshot(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
+        let now_ms = self.now_ms();
+        let offer = self.server.offer.as_ref();
+        // An old offer stays while it is being fetched, but nobody can keep it for ever.
+        let fresh = offer.is_some_and(|offer| {
+            let in_use = offer.used_ms.abs_diff(now_ms) < SNAPSHOT_MS / 5;
+            offer.made_ms.abs_diff(now_ms) < SNAPSHOT_MS * if in_use { 6 } else { 1 }
+        });
+        if piece > 0 || fresh {
+            let height = offer.filter(|_| piece == 0).map_or(height, |offer| offer.height);
+            return self.send_piece(peer, height, piece);
+        }
+        if self.server.waiting.is_empty() {
+            let tip = self.tree.tip.clone();
+            self.work(move || Done::Offer(tip.height(), tip.to_snapshot().unwrap_or_default()));
+        }
+        self.server.waiting.insert(peer);
+    }
+
+    pub(super) fn on_offer(&mut self, height: u64, bytes: Bytes) {
+        let now_ms = self.now_ms();
+        self.server.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
+        for peer in std::mem::take(&mut self.server.waiting) {
+            // Back into the queue, or all of them would be sent a piece outside the budget.
+            self.on_request(peer, Request::Snapshot { height, piece: 0 });
+        }
+    }
+
+    fn send_piece(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
+        let now_ms = self.now_ms();
+        let (mut pieces, mut bytes) = (0, Bytes::new());
+        if let Some(offer) = self.server.offer.as_mut().filter(|offer| offer.height == height)
+            && let Some(part) = offer.bytes.chunks(PIECE_BYTES).nth(piece as usize)
+        {
+            pieces = offer.bytes.len().div_ceil(PIECE_BYTES) as u32;
+            (bytes, offer.used_ms) = (offer.bytes.slice_ref(part), now_ms);
+        }
+        self.answer(peer, &ConsensusMessage::Snapshot { height, piece, pieces, bytes });
+    }
+}

@@ -1,0 +1,208 @@
+//! A genesis made ready for use: its hash, its thresholds and its parsed keys.
+
+use crate::{
+    Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
+    Thresholds, ValidatorIndex, bls, lately::Lately,
+};
+use blst::MultiPoint;
+use borsh::BorshSerialize;
+use commonware_codec::{Copying, DecodeExt};
+use commonware_consensus::simplex::{scheme::bls12381_multisig, types::Finalization};
+use commonware_cryptography::{
+    bls12381::primitives::{group::G2, variant::MinSig},
+    ed25519,
+};
+use commonware_utils::ordered::BiMap;
+use std::sync::{Arc, OnceLock};
+
+/// How the engine names a relay block.
+pub type EngineDigest = commonware_cryptography::blake3::Digest;
+/// How the engine signs.
+pub type EngineScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
+/// The engine's certificate that a relay block is final.
+pub type EngineFinalization = Finalization<EngineScheme, EngineDigest>;
+
+/// Signatures remembered as good.
+const REMEMBERED: usize = 4096;
+/// Messages whose points are remembered.
+const HASHED: usize = 512;
+
+/// What is needed to check any signature of one network.
+pub struct ValidatorSet {
+    genesis: Genesis,
+    hash: Digest,
+    needs: Needs,
+    identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
+    voting: Vec<bls::PublicKey>,
+    voting_sum: blst::min_sig::AggregatePublicKey,
+    beacon_key: bls::PublicKey,
+    // These take tens of milliseconds to parse, and not every client needs them.
+    engine_keys: OnceLock<Option<BiMap<ed25519::PublicKey, G2>>>,
+    good: Lately<(), REMEMBERED>,
+    hashed: Lately<bls::Hashed, HASHED>,
+}
+
+impl ValidatorSet {
+    /// See also [`Genesis::check_possession`].
+    pub fn new(genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
+        genesis.check_shape()?;
+        let keys = genesis.validators.iter().enumerate();
+        let voting: Vec<_> = keys
+            .map(|(index, member)| member.voting.point().ok_or(GenesisError::Key(index)))
+            .collect::<Result<_, _>>()?;
+        let beacon_key = bls::PublicKey::key_validate(&genesis.beacon_key.0);
+        Ok(Arc::new(Self {
+            hash: genesis.hash(),
+            needs: Needs::new(Thresholds::new(voting.len()).faulty(), SOUNDNESS_BITS),
+            identities: vec![OnceLock::new(); voting.len()],
+            voting_sum: voting.add(),
+            voting,
+            beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
+            genesis,
+            engine_keys: OnceLock::new(),
+            good: Lately::new(),
+            hashed: Lately::new(),
+        }))
+    }
+
+    /// A copy for one validator of a simulated network. It remembers no signature yet, and takes
+    /// `soundness_bits` for R6. No genesis and no setting can give a real validator such a
+    /// validator set.
+    pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
+        Arc::new(Self {
+            genesis: self.genesis.clone(),
+            needs: Needs::new(self.thresholds().faulty(), soundness_bits),
+            identities: self.identities.clone(),
+            voting: self.voting.clone(),
+            engine_keys: OnceLock::from(self.engine_keys().cloned()),
+            good: Lately::new(),
+            hashed: Lately::new(),
+            ..*self
+        })
+    }
+
+    pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
+        crate::format::GENESIS.check_json(json)?;
+        Self::new(serde_json::from_slice(json)?)
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The genesis hash, which is also the parent of relay block 1.
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.genesis.params
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds::new(self.voting.len())
+    }
+
+    pub fn needs(&self) -> &Needs {
+        &self.needs
+    }
+
+    pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {
+        self.genesis.validators.get(usize::from(validator))
+    }
+
+    pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
+        let found = self.genesis.validators.binary_search_by(|m| m.identity.cmp(identity));
+        found.ok().map(|index| index as ValidatorIndex)
+    }
+
+    /// What the engine's signatures, and the mesh's handshakes, are bound to.
+    pub fn namespace(&self) -> Vec<u8> {
+        [b"lattice-relay".as_slice(), &self.hash.0].concat()
+    }
+
+    /// Identity and voting keys as the engine wants them, unless one is outside its group.
+    pub fn engine_keys(&self) -> Option<&BiMap<ed25519::PublicKey, G2>> {
+        let parse = |m: &Member| m.identity.parsed().zip(G2::decode(Copying(&m.voting.0)).ok());
+        let all = || self.genesis.validators.iter().map(parse).collect::<Option<Vec<_>>>();
+        self.engine_keys.get_or_init(|| BiMap::try_from(all()?).ok()).as_ref()
+    }
+
+    /// The same as [`PublicKey::parsed`], but a validator's key is parsed only once.
+    pub(crate) fn parsed(&self, key: &PublicKey) -> Option<ed25519::PublicKey> {
+        match self.index_of(key) {
+            Some(index) => self.identities[usize::from(index)].get_or_init(|| key.parsed()).clone(),
+            None => key.parsed(),
+        }
+    }
+
+    pub(crate) fn beacon_key(&self) -> &bls::PublicKey {
+        &self.beacon_key
+    }
+
+    pub(crate) fn voting_key(&self, validator: ValidatorIndex) -> Option<&bls::PublicKey> {
+        self.voting.get(usize::from(validator))
+    }
+
+    /// The sum of the voting keys of `signers`. They are most validators, so subtract the rest.
+    pub(crate) fn voting_sum(&self, signers: &Signers) -> bls::PublicKey {
+        let absent = self.thresholds().indices().filter(|&index| !signers.contains(index));
+        let absent: Vec<_> = absent.map(|index| self.voting[usize::from(index)]).collect();
+        let mut sum = self.voting_sum;
+        if !absent.is_empty() {
+            sum.sub_aggregate(&absent.add());
+        }
+        sum.to_public_key()
+    }
+
+    /// What is signed for a statement of this kind on this network.
+    pub(crate) fn message(&self, kind: &str, body: &impl BorshSerialize) -> Digest {
+        Digest::of(kind, &(self.hash, body))
+    }
+
+    /// The point that BLS keys sign for a statement of this kind on this network.
+    pub(crate) fn hashed(&self, kind: &str, body: &impl BorshSerialize) -> bls::Hashed {
+        self.hashed_under(bls::DST, &self.message(kind, body).0)
+    }
+
+    /// A validator signs most messages before it verifies them, and need hash them only once.
+    pub(crate) fn hashed_under(&self, dst: &[u8], message: &[u8]) -> bls::Hashed {
+        let key = Digest::of("hashed", &(dst, message));
+        self.hashed.get(&key).unwrap_or_else(|| {
+            let hashed = bls::Hashed::under(dst, message);
+            self.hashed.insert(key, hashed);
+            hashed
+        })
+    }
+
+    /// Runs `check`, unless it passed lately for the same `subject`. A validator meets most
+    /// signatures twice: on their own, and then in a relay block.
+    pub(crate) fn remembering(
+        &self,
+        subject: &impl BorshSerialize,
+        check: impl FnOnce() -> bool,
+    ) -> bool {
+        if self.recalls(subject) {
+            return true;
+        }
+        let holds = check();
+        if holds {
+            self.remember(subject);
+        }
+        holds
+    }
+
+    pub(crate) fn recalls(&self, subject: &impl BorshSerialize) -> bool {
+        self.good.get(&Digest::of("checked", subject)).is_some()
+    }
+
+    pub(crate) fn remember(&self, subject: &impl BorshSerialize) {
+        self.good.insert(Digest::of("checked", subject), ());
+    }
+}
+
+impl std::fmt::Debug for ValidatorSet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Roster({:?})", self.hash)
+    }
+}

@@ -1,0 +1,232 @@
+//! The handle that callers hold.
+
+use crate::{
+    Config, Cursor, Error, Key, MAX_VALUE_BYTES,
+    files::Files,
+    index::{Found, Index},
+    record::Kind,
+    recover::{Recovered, recover},
+    writer::{QueuedRecord, Reply, Request, Writer},
+};
+use bytes::Bytes;
+use commonware_runtime::{
+    Clock, Metrics, Spawner, Storage,
+    telemetry::metrics::{Counter, Gauge, MetricsExt},
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
+
+/// Requests that may wait for the writer. Further callers wait for room.
+const QUEUE: usize = 1024;
+
+pub struct StoreMetrics {
+    pub syncs: Counter,
+    pub damaged: Counter,
+    pub queued: Gauge,
+}
+
+/// What the handles and the writer share.
+pub struct Shared {
+    name: String,
+    damage_at_open: u64,
+    pub index: Mutex<Index>,
+    pub metrics: StoreMetrics,
+}
+
+impl Shared {
+    /// Forgets a record that failed its checksum, unless a newer one has taken its place.
+    pub fn drop_damaged(&self, found: &Found) {
+        let mut index = self.index.lock();
+        if index.find(&found.key).is_some_and(|newest| newest.at == found.at) {
+            index.remove(&found.key);
+            self.metrics.damaged.inc();
+            tracing::warn!(store = self.name, "dropped a damaged record");
+        }
+    }
+}
+
+/// A keyed, expiring, append-only store. Clones share it, and dropping the last one closes it.
+///
+/// Writes take effect in the order in which they were queued. A crash keeps every synced write,
+/// and of the unsynced ones only a prefix. A write whose caller stops waiting may still happen.
+#[derive(Clone)]
+pub struct SegmentStore {
+    shared: Arc<Shared>,
+    requests: mpsc::Sender<Request>,
+}
+
+impl SegmentStore {
+    /// Opens or creates a segment store. All that it then holds is synced.
+    ///
+    /// The segment store's writer is spawned on `context`, so the task that made `context` must
+    /// outlive it.
+    pub async fn open<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+    ) -> Result<Self, Error> {
+        Self::start(context, config, None).await
+    }
+
+    /// Opens a segment store that only ever gets [`put_twice`](Self::put_twice) for `key`, one at a
+    /// time. Knowing that, it tells far more kinds of damage from a torn write.
+    pub async fn open_for_one<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        key: Key,
+    ) -> Result<Self, Error> {
+        Self::start(context, config, Some(key)).await
+    }
+
+    async fn start<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        only_key: Option<Key>,
+    ) -> Result<Self, Error> {
+        let name = config.name.clone();
+        let context = context.child("shelf").with_attribute("shelf", &name);
+        let files = Files {
+            context: context.child("files"),
+            partition: name.clone(),
+            version: config.version,
+        };
+        let Recovered { index, open, indexed, damage } =
+            recover(&files, only_key).await.map_err(|cause| Error::disk(&name, &cause))?;
+        let metrics = StoreMetrics {
+            syncs: context.counter("syncs", "Group commits"),
+            damaged: context.counter("damaged", "Records lost to damage"),
+            queued: context.gauge("queued", "Requests that wait for the writer"),
+        };
+        metrics.damaged.inc_by(damage);
+        let index = Mutex::new(index);
+        let shared = Arc::new(Shared { name, damage_at_open: damage, index, metrics });
+        let (requests, queue) = mpsc::channel(QUEUE);
+        let writer = Writer { files, config, shared: shared.clone(), open, indexed, failure: None };
+        context.spawn(|_| writer.run(queue));
+        Ok(Self { shared, requests })
+    }
+
+    /// Sets a key's value and deadline, and returns once that is synced.
+    pub async fn put(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
+        self.write(key, value, keep_until_ms, true).await
+    }
+
+    /// Like [`put`](Self::put), for a value that must never quietly go back to an older one.
+    /// After a power cut, a flipped bit in the last record looks like a torn write. So it writes
+    /// two copies, with one sync, and either will do.
+    pub async fn put_twice(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
+        let first = self.put_unsynced(key, value.clone(), keep_until_ms);
+        futures::future::try_join(first, self.put(key, value, keep_until_ms)).await.map(drop)
+    }
+
+    /// Like [`put`](Self::put), but durable only after the next `put` or [`sync`](Self::sync).
+    pub async fn put_unsynced(
+        &self,
+        key: Key,
+        value: Bytes,
+        keep_until_ms: u64,
+    ) -> Result<(), Error> {
+        self.write(key, value, keep_until_ms, false).await
+    }
+
+    /// Makes every earlier write durable.
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.ask(|reply| Request::Append { record: None, sync: true, reply }).await.map(drop)
+    }
+
+    /// A key's newest value. A record that fails its checksum gives [`Error::Damaged`], and is
+    /// absent from then on.
+    pub async fn get(&self, key: Key) -> Result<Option<Bytes>, Error> {
+        let Some(found) = self.shared.index.lock().find(&key) else { return Ok(None) };
+        let value = found.read().await.map_err(|cause| Error::disk(&self.shared.name, &cause))?;
+        if value.is_none() {
+            self.shared.drop_damaged(&found);
+            return Err(Error::Damaged);
+        }
+        Ok(value)
+    }
+
+    /// Whether the index has the key. A [`put`](Self::put) shows only once it is synced.
+    pub fn contains(&self, key: Key) -> bool {
+        self.kept_until(key).is_some()
+    }
+
+    /// The record's deadline.
+    pub fn kept_until(&self, key: Key) -> Option<u64> {
+        self.shared.index.lock().deadline_ms(&key)
+    }
+
+    /// Durably moves a record's deadline later, if it is earlier. False if there is no such record.
+    pub async fn keep_until(&self, key: Key, ms: u64) -> Result<bool, Error> {
+        match self.kept_until(key) {
+            None => Ok(false),
+            Some(deadline_ms) if deadline_ms >= ms => Ok(true),
+            Some(_) => {
+                let record = Some(QueuedRecord::new(Kind::Extend, key, Bytes::new(), ms));
+                self.ask(|reply| Request::Append { record, sync: true, reply }).await
+            }
+        }
+    }
+
+    /// Forgets the records whose deadline is before `now_ms`, and returns the bytes freed on disk.
+    ///
+    /// Space comes back a segment at a time. Until then a restart brings a forgotten record back,
+    /// with its old deadline. Records that outlive their segment by far are copied forward.
+    pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
+        let through = self.ask(|reply| Request::Expire { now_ms, reply }).await?;
+        let Some(through) = through else { return Ok(0) };
+        let mut freed = 0;
+        // One request a segment, so that puts get their turn in between.
+        while let Some(bytes) = self.ask(|reply| Request::Retire { through, reply }).await? {
+            freed += bytes;
+        }
+        Ok(freed)
+    }
+
+    /// Up to `limit` keys, last written first, and where to go on if there are more. A record that
+    /// [`prune`](Self::prune) copied forward counts as written then.
+    pub async fn list(
+        &self,
+        before: Option<Cursor>,
+        limit: usize,
+    ) -> Result<(Vec<Key>, Option<Cursor>), Error> {
+        Ok(self.shared.index.lock().list(before, limit))
+    }
+
+    /// How many keys it holds.
+    pub fn len(&self) -> usize {
+        self.shared.index.lock().len()
+    }
+
+    /// Whether it holds no key.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The length of all records on disk, with those whose space is not freed yet.
+    pub fn bytes(&self) -> u64 {
+        self.shared.index.lock().bytes()
+    }
+
+    /// At least how many synced records opening found lost. A torn, unsynced tail does not count
+    /// (R11). Damage counts at every opening until its key is put again or its segment is pruned.
+    ///
+    /// Values in sealed segments of a MiB or more are checked only by [`get`](Self::get).
+    pub fn damage_at_open(&self) -> u64 {
+        self.shared.damage_at_open
+    }
+
+    async fn write(&self, key: Key, value: Bytes, until_ms: u64, sync: bool) -> Result<(), Error> {
+        if value.len() > MAX_VALUE_BYTES {
+            return Err(Error::TooLarge(value.len()));
+        }
+        let record = Some(QueuedRecord::new(Kind::Put, key, value, until_ms));
+        self.ask(|reply| Request::Append { record, sync, reply }).await.map(drop)
+    }
+
+    async fn ask<T>(&self, request: impl FnOnce(Reply<T>) -> Request) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        self.requests.send(request(reply)).await.map_err(|_| Error::Closed)?;
+        answer.await.map_err(|_| Error::Closed)?
+    }
+}

@@ -1,0 +1,143 @@
+//! What every stage has to hand, and the effects that it can ask for.
+
+use crate::{
+    Case, Check, Known, Validation,
+    absence::Nonce,
+    chunks::Chunks,
+    meters::Meters,
+    peers::Peers,
+    recent::Recent,
+    recovery::whole::Whole,
+    scheduler::{Footprint, Owner, Scheduler, Share, Task},
+    signer::Signer,
+    throttle::Throttle,
+    wire::{Message, Query},
+};
+use bytes::Bytes;
+use lattice_consensus::Mode;
+use lattice_erasure::{Code, ProvenChunk};
+use lattice_net::To;
+use lattice_protocol::{
+    AvailabilityVotes, BeaconShares, BlockId, ChainName, Entry, Header, SavedCertificate,
+    SignedHeader, Thresholds, ValidatorIndex, ValidatorSet, Verdict, encode,
+};
+use lattice_relay::{Registered, State};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+pub enum Effect {
+    Send(To, lattice_net::Lane, Bytes),
+    /// To the next leaders, until it is on the relay chain.
+    Submit(Entry),
+    /// To this validator's own pool.
+    Offer(Entry),
+    Job(Job),
+}
+
+/// Disk or CPU work. Its result comes back as a [`Done`](crate::jobs::Done).
+pub enum Job {
+    Slice(Owner, Box<dyn Check>),
+    Compile(ChainName, Arc<Registered>),
+    Record(BlockId, Verdict),
+    /// Syncs a chunk, or makes sure of one that is held, and signs the availability vote.
+    Hold {
+        block: BlockId,
+        period: u64,
+        new: Option<Box<(SignedHeader, ProvenChunk)>>,
+    },
+    /// With the certificate that some of the availability votes have made already.
+    Certify(BlockId, AvailabilityVotes, Option<SavedCertificate>),
+    Recover(u64, BeaconShares),
+    ReadChunk(BlockId),
+    ReadRecord(ValidatorIndex, Nonce, Query),
+    ReadInventory(ValidatorIndex, Option<u64>),
+    Rebuild(Box<Header>, Vec<ProvenChunk>),
+    /// Reads the archive's record of a block that repair wants.
+    Recall(BlockId),
+    /// Cuts this validator's chunk from a rebuilt bundle, and stores it.
+    Restore(Box<Known>, Bytes),
+    /// Notes that repair has made good a loss of data.
+    MarkIntact,
+}
+
+pub struct Context {
+    /// Milliseconds on a clock that never jumps. Only timers use it.
+    pub now: u64,
+    /// The time that `now` has left out. Each move of the relay chain forgives a part of it.
+    pub loop_lag_ms: u64,
+    /// The newest final state.
+    pub state: Arc<State>,
+    pub mode: Mode,
+    pub validator_set: Arc<ValidatorSet>,
+    pub policy: Arc<lattice_policy::Config>,
+    pub me: ValidatorIndex,
+    pub code: Code,
+    pub signer: Arc<Signer>,
+    pub validation: Arc<dyn Validation>,
+    /// Stages only ask its index. Reads and writes are jobs.
+    pub chunks: Chunks,
+    pub peers: Peers,
+    pub scheduler: Scheduler,
+    /// Small bundles that this validator found valid, for peers who want them whole.
+    pub bundles: Recent<BlockId, Bytes>,
+    /// The stages feed it, and the handle asks it before a bundle is read.
+    pub throttle: Arc<Mutex<Throttle>>,
+    pub whole: Whole,
+    pub meters: Meters,
+    pub effects: Vec<Effect>,
+}
+
+impl Context {
+    pub const BUNDLES_BYTES: usize = 8 << 20;
+
+    pub fn thresholds(&self) -> Thresholds {
+        self.validator_set.thresholds()
+    }
+
+    /// R11, R12.
+    pub fn may_sign(&self) -> bool {
+        matches!(self.mode, Mode::Behind | Mode::Voting)
+    }
+
+    pub fn synced(&self) -> bool {
+        matches!(self.mode, Mode::Voting)
+    }
+
+    /// Whether this machine is so short of CPU that new work would keep the relay chain from
+    /// moving.
+    pub fn is_loop_lagging(&self) -> bool {
+        self.loop_lag_ms > u64::from(self.validator_set.params().leader_timeout_ms / 2)
+    }
+
+    /// Whether a bundle is so small that messages would cost more than its bytes.
+    pub fn fetched_whole(&self, bundle_bytes: usize) -> bool {
+        self.whole.is_fetched(bundle_bytes, self.now)
+    }
+
+    /// Queues a check for the workers, on its chain's account.
+    pub fn queue_check(&mut self, owner: Owner, share: Share, rank: u64, case: Case) {
+        let footprint = Footprint::new(&case.rules.rules.limits, case.header.bundle_bytes);
+        let (chain, rules) = (case.header.chain.clone(), case.rules.clone());
+        let task = Task { chain, rules, share, rank, footprint };
+        self.scheduler.add(owner, task, self.validation.begin(case));
+    }
+
+    pub fn keep_bundle(&mut self, block: BlockId, bundle: Bytes) {
+        if self.whole.is_served(bundle.len()) {
+            // The floor bounds the count. The copy lets go of any larger buffer behind the bytes.
+            self.bundles.insert(block, Bytes::copy_from_slice(&bundle), bundle.len().max(4096));
+        }
+    }
+
+    pub fn send(&mut self, to: To, message: &Message) {
+        self.effects.push(Effect::Send(to, message.lane(), encode(message).into()));
+    }
+
+    pub fn submit(&mut self, entry: Entry) {
+        self.effects.push(Effect::Submit(entry));
+    }
+
+    pub fn job(&mut self, job: Job) {
+        self.effects.push(Effect::Job(job));
+    }
+}

@@ -1,0 +1,165 @@
+//! Carries out the stages' jobs on the disk and the workers.
+
+use crate::{
+    BlockRecord, Check, CheckStep, Error, Handle, Known, Validation,
+    absence::Failure,
+    archive::ruled_ms,
+    chunks::{Held, life_ms},
+    context::Job,
+    recovery::{inventories::INVENTORY_PAGE, repair::Outcome},
+    scheduler::Owner,
+    signer::Recorded,
+    validation::code,
+    wire::{Found, Message, Query},
+};
+use bytes::Bytes;
+use lattice_erasure::{Chunk, RebuildError};
+use lattice_net::{Urgency, Workers};
+use lattice_protocol::{
+    Beacon, BlockId, ChainName, RulingKind, SavedCertificate, Sifted, ValidatorIndex,
+};
+use lattice_relay::Registered;
+use std::sync::Arc;
+
+/// The result of a [`Job`].
+pub enum Done {
+    Slice { owner: Owner, check: Box<dyn Check>, step: CheckStep, took_ms: u64 },
+    Compiled { chain: ChainName, rules: Arc<Registered>, took_ms: u64 },
+    Recorded(Recorded),
+    Held { block: BlockId, period: u64, held: Option<Held> },
+    Certified(BlockId, Result<SavedCertificate, Sifted>),
+    Recovered(u64, Result<Beacon, Sifted>),
+    ChunkRead(BlockId, Option<Chunk>),
+    Answer(ValidatorIndex, Message),
+    Rebuilt(BlockId, Result<Bytes, Failure>),
+    Recalled(BlockId, Option<Box<BlockRecord>>),
+    Restored(BlockId, Outcome),
+    MarkedIntact,
+}
+
+pub struct JobRunner {
+    pub handle: Handle,
+    pub workers: Arc<dyn Workers>,
+    pub validation: Arc<dyn Validation>,
+}
+
+impl JobRunner {
+    async fn work<T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        lattice_net::run(&*self.workers, urgency, work).await.ok_or(Error::Stopped)
+    }
+
+    pub async fn run(self: Arc<Self>, job: Job) -> Result<Done, Error> {
+        let shared = &self.handle.0;
+        let (validator_set, chunks) = (shared.validator_set.clone(), &shared.chunks);
+        Ok(match job {
+            Job::Slice(owner, mut check) => {
+                let began_ms = shared.local_ms();
+                let (step, check) =
+                    self.work(Urgency::Check, move || (check.step(), check)).await?;
+                Done::Slice {
+                    owner,
+                    check,
+                    step,
+                    took_ms: shared.local_ms().saturating_sub(began_ms),
+                }
+            }
+            Job::Compile(chain, rules) => self.compile(chain, rules).await?,
+            Job::Record(block, verdict) => {
+                let until_ms = shared.latest_ms() + life_ms(validator_set.params());
+                let recorded = shared.signer.record(block, verdict, until_ms).await?;
+                let ruling = shared.archive.get(&Query::Block(block)).await.and_then(|r| r.proof);
+                if ruling.is_some_and(|proof| proof.ruling.kind == RulingKind::Final) {
+                    shared.sound_alarm_if_invalid(block);
+                }
+                Done::Recorded(recorded)
+            }
+            Job::Hold { block, period, new } => {
+                let held = match new {
+                    _ if shared.is_far_ahead_of_log() => None,
+                    Some(new) => Some(chunks.hold(new.0, new.1, shared.latest_ms()).await?),
+                    None => chunks.confirm(block, shared.latest_ms()).await,
+                };
+                Done::Held { block, period, held }
+            }
+            Job::Certify(block, availability_votes, earlier) => {
+                let certify =
+                    move || availability_votes.certify_beyond(&validator_set, earlier.as_ref());
+                Done::Certified(block, self.work(Urgency::Prompt, certify).await?)
+            }
+            Job::Recover(height, shares) => Done::Recovered(
+                height,
+                self.work(Urgency::Prompt, move || shares.recover(&validator_set)).await?,
+            ),
+            Job::ReadChunk(block) => {
+                Done::ChunkRead(block, chunks.read(&block).await.map(|stored| stored.chunk))
+            }
+            Job::ReadRecord(peer, nonce, query) => {
+                let record = shared.archive.get_or_header(&query, chunks).await.map(Box::new);
+                let state = self.handle.state();
+                let released = matches!(&query, Query::Block(id) if chunks.has_lapsed(id, &state));
+                Done::Answer(peer, Message::Found(Found { nonce, record, released }))
+            }
+            Job::ReadInventory(peer, before) => {
+                let (blocks, next) = chunks.inventory(before, INVENTORY_PAGE).await;
+                Done::Answer(peer, Message::Inventory { before, blocks, next })
+            }
+            Job::Rebuild(header, proven) => {
+                let (root, length) = (header.chunk_root.0, header.bundle_bytes as usize);
+                let rebuild = move || code(&validator_set).rebuild(&root, length, &proven);
+                let result =
+                    self.work(Urgency::Check, rebuild).await?.map_err(|error| match error {
+                        RebuildError::BadEncoding => Failure::BadEncoding,
+                        RebuildError::TooFew => Failure::Silence,
+                    });
+                Done::Rebuilt(header.id(), result)
+            }
+            Job::Recall(block) => {
+                Done::Recalled(block, shared.archive.get(&Query::Block(block)).await.map(Box::new))
+            }
+            Job::Restore(known, bundle) => {
+                Done::Restored(known.header.body.id(), self.restore(*known, bundle).await?)
+            }
+            Job::MarkIntact => shared.intact.set(true).await.map(|()| Done::MarkedIntact)?,
+        })
+    }
+
+    async fn compile(&self, chain: ChainName, rules: Arc<Registered>) -> Result<Done, Error> {
+        let (validation, began_ms) = (self.validation.clone(), self.handle.0.local_ms());
+        let compile = move || {
+            validation.prepare(&chain, &rules);
+            (chain, rules)
+        };
+        let (chain, rules) = self.work(Urgency::Compile, compile).await?;
+        let took_ms = self.handle.0.local_ms().saturating_sub(began_ms);
+        Ok(Done::Compiled { chain, rules, took_ms })
+    }
+
+    async fn restore(&self, known: Known, bundle: Bytes) -> Result<Outcome, Error> {
+        let (shared, block) = (&self.handle.0, known.header.body.id());
+        let (code, header) = (code(&shared.validator_set), &known.header.body);
+        let (root, length) = (header.chunk_root.0, bundle.len());
+        let index = shared.validator_set.thresholds().chunk_of(&block, shared.me);
+        let cut = move || code.prove(&root, length, code.encode(&bundle).chunk(index));
+        let Ok(chunk) = self.work(Urgency::Check, cut).await? else {
+            return Ok(Outcome::Failed(Failure::BadEncoding));
+        };
+        // Counting from the ruling, or as the other holders do, keeps repair from making a block
+        // immortal.
+        let held_ms = known.kept_until_ms.unwrap_or(u64::MAX);
+        let held_ms = held_ms.saturating_sub(life_ms(shared.validator_set.params()));
+        let relay_ms = self.handle.state().time_ms();
+        let now_ms = if shared.is_far_ahead_of_log() { relay_ms } else { shared.latest_ms() };
+        let from_ms = known.proof.as_ref().map_or(held_ms.min(now_ms), ruled_ms);
+        let Known { header, proof, timeline, .. } = known;
+        let record = BlockRecord { header: header.clone(), proof, timeline, kept_until_ms: None };
+        if shared.archive.get(&Query::Block(block)).await.is_none() {
+            shared.archive.put(record).await?;
+        }
+        shared.chunks.hold(header, chunk, from_ms).await?;
+        Ok(Outcome::Restored(length as u64))
+    }
+}

@@ -1,0 +1,197 @@
+//! R10: the one place that holds the validator's keys, apart from the engine.
+//!
+//! A verdict can be signed only with a [`Recorded`], and an availability vote only with a [`Held`].
+//! Neither exists before its record is synced.
+
+use crate::{Error, chunks::Held};
+use bytes::Bytes;
+use lattice_protocol::{
+    Approval, AvailabilityVote, Backing, BeaconShare, BlockId, Book, Claim, Digest, Serial, Signed,
+    SigningKey, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+};
+use lattice_relay::Pending;
+use lattice_store::{Key, SegmentStore};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// This validator's only verdict on a block, safely on disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Recorded {
+    block: BlockId,
+    verdict: Verdict,
+}
+
+impl Recorded {
+    pub fn block(&self) -> BlockId {
+        self.block
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    fn is_valid(&self) -> bool {
+        self.verdict == Verdict::Valid
+    }
+}
+
+pub struct Signer {
+    validator_set: Arc<ValidatorSet>,
+    me: ValidatorIndex,
+    keys: ValidatorKeys,
+    identity: SigningKey,
+    tickets: Tickets,
+    verdicts: SegmentStore,
+    /// Verdicts on their way to the disk, with the number of writers of each.
+    unsynced: Mutex<BTreeMap<BlockId, (Verdict, usize)>>,
+}
+
+/// The verdict is part of the key, so the index alone answers what was signed.
+fn key(block: &BlockId, verdict: Verdict) -> Key {
+    Digest::of("verdict", &(block, verdict)).0
+}
+
+impl Signer {
+    pub fn new(
+        validator_set: Arc<ValidatorSet>,
+        keys: ValidatorKeys,
+        me: ValidatorIndex,
+        verdicts: SegmentStore,
+    ) -> Self {
+        let (identity, tickets) =
+            (keys.seed.identity(), Tickets::new(validator_set.clone(), &keys, me));
+        Self { validator_set, me, keys, identity, tickets, verdicts, unsynced: Mutex::default() }
+    }
+
+    /// The verdict reached earlier, perhaps before a restart. It reads no disk.
+    pub fn recall(&self, block: BlockId) -> Option<Recorded> {
+        let recorded = |verdict: &Verdict| self.verdicts.contains(key(&block, *verdict));
+        let verdict = [Verdict::Valid, Verdict::Invalid].into_iter().find(recorded)?;
+        Some(Recorded { block, verdict })
+    }
+
+    /// Syncs a verdict, unless it contradicts an earlier one.
+    pub async fn record(
+        &self,
+        block: BlockId,
+        verdict: Verdict,
+        until_ms: u64,
+    ) -> Result<Recorded, Error> {
+        {
+            let mut unsynced = self.unsynced.lock();
+            let earlier = self.recall(block).map(|recorded| recorded.verdict);
+            let (first, writers) = unsynced.entry(block).or_insert((earlier.unwrap_or(verdict), 0));
+            if *first != verdict {
+                return Err(Error::Contradiction(block));
+            }
+            *writers += 1;
+        }
+        self.verdicts.put(key(&block, verdict), Bytes::new(), until_ms).await?;
+        let mut unsynced = self.unsynced.lock();
+        match unsynced.get_mut(&block) {
+            Some((_, writers)) if *writers > 1 => *writers -= 1,
+            _ => drop(unsynced.remove(&block)),
+        }
+        Ok(Recorded { block, verdict })
+    }
+
+    /// Frees verdicts that are past their time, except on blocks that are still `pending`.
+    pub async fn prune(
+        &self,
+        pending: &[BlockId],
+        until_ms: u64,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        for Recorded { block, verdict } in pending.iter().filter_map(|&block| self.recall(block)) {
+            self.verdicts.keep_until(key(&block, verdict), until_ms).await?;
+        }
+        self.verdicts.prune(now_ms).await?;
+        Ok(())
+    }
+
+    pub fn backing(&self, recorded: &Recorded, cost_ms: u32) -> Option<Signed<Backing>> {
+        let backing = Backing { validator: self.me, block: recorded.block, cost_ms };
+        recorded.is_valid().then(|| Signed::new(&self.validator_set, &self.identity, backing))
+    }
+
+    pub fn approval(&self, recorded: &Recorded, pending: &Pending) -> Option<Approval> {
+        let approves = recorded.is_valid() && recorded.block == pending.id;
+        approves.then(|| self.tickets.approval(pending.serial))
+    }
+
+    pub fn votes(&self, verdicts: &[(Recorded, &Pending)]) -> Signed<Votes> {
+        let own = verdicts.iter().filter(|(recorded, pending)| recorded.block == pending.id);
+        let verdicts = own.map(|(recorded, pending)| (pending.serial, recorded.verdict)).collect();
+        Signed::new(&self.validator_set, &self.identity, Votes { validator: self.me, verdicts })
+    }
+
+    /// R3.
+    pub fn availability_vote(&self, held: &Held, period: u64) -> AvailabilityVote {
+        AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), period)
+    }
+
+    // Books, claims and shares are functions of the keys alone, so they cannot contradict.
+
+    pub fn book(&self, number: u64) -> Signed<Book> {
+        Signed::new(&self.validator_set, &self.identity, self.tickets.book(number))
+    }
+
+    pub fn claim(&self, serial: Serial) -> Claim {
+        self.tickets.claim(serial)
+    }
+
+    /// R5: `finalized` is the newest height that this validator has seen finalized.
+    pub fn share(&self, height: u64, finalized: u64) -> Option<BeaconShare> {
+        BeaconShare::new(&self.validator_set, &self.keys, height).filter(|_| height <= finalized)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use lattice_protocol::{Params, deal};
+    use lattice_store::disk::{SimDisk, WithDisk};
+
+    #[test]
+    fn it_refuses_a_contradiction_during_the_write_and_after_a_power_cut() {
+        deterministic::Runner::default().start(async |mut context| {
+            let founded =
+                deal(&mut context, 4, Params::with_block_time(500), vec![], |_| Default::default());
+            let (validator_set, disk) =
+                (ValidatorSet::new(founded.genesis).unwrap(), SimDisk::new(0));
+            let open = async |run| {
+                let config = lattice_store::Config {
+                    name: "gate".into(),
+                    segment_bytes: 1000,
+                    version: 1,
+                    segment_ms: 1,
+                };
+                let store =
+                    SegmentStore::open(WithDisk::new(context.child(run), disk.clone()), config);
+                Signer::new(
+                    validator_set.clone(),
+                    founded.validators[0].clone(),
+                    0,
+                    store.await.unwrap(),
+                )
+            };
+            let (signer, block) = (open("first").await, BlockId([1; 32]));
+            let both = [Verdict::Invalid, Verdict::Valid].map(|one| signer.record(block, one, 9));
+            let answers = futures::future::join_all(both).await;
+            let [Ok(recorded), Err(Error::Contradiction(_))] = &answers[..] else {
+                panic!("{answers:?}");
+            };
+            assert!(signer.backing(recorded, 0).is_none());
+
+            disk.crash();
+            let signer = open("second").await;
+            let answer = signer.record(block, Verdict::Valid, 9).await;
+            assert!(matches!(answer, Err(Error::Contradiction(_))), "{answer:?}");
+            assert_eq!(
+                signer.recall(block).map(|recorded| recorded.verdict),
+                Some(Verdict::Invalid)
+            );
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! What a liar lets its validator hear.
+
+use crate::{
+    Behaviour,
+    outbound::{Outbound, is_finalize},
+};
+use bytes::Bytes;
+use lattice_consensus::wire::{ConsensusMessage, EngineMessage, Shown};
+use lattice_net::{Inbox, Lane, Runtime, To};
+use lattice_protocol::{ValidatorIndex, decode};
+use lattice_validator::wire::Message;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// When this many wait, the liar stops reading, as its validator has.
+const WAITING: usize = 16;
+
+pub fn wrap(context: impl Runtime, outbound: Arc<Outbound>, lane: Lane, mut inbox: Inbox) -> Inbox {
+    let listens =
+        [Behaviour::Censor, Behaviour::DoubleVote, Behaviour::Garbage, Behaviour::NeverFinalize];
+    if !listens.into_iter().any(|behaviour| outbound.liar_state.will(behaviour)) {
+        return inbox;
+    }
+    let (passed, wrapped) = mpsc::channel(WAITING);
+    context.spawn(move |_| async move {
+        while let Some((from, message)) = inbox.recv().await {
+            if let Some(message) = hear(&outbound, from, lane, message)
+                && passed.send((from, message)).await.is_err()
+            {
+                return;
+            }
+        }
+    });
+    wrapped
+}
+
+fn hear(outbound: &Outbound, from: ValidatorIndex, lane: Lane, message: Bytes) -> Option<Bytes> {
+    let liar_state = &outbound.liar_state;
+    if liar_state.will(Behaviour::Garbage) {
+        liar_state.scraps.lock().keep(lane, &message);
+    }
+    // Shown the votes that were forged in its name, its validator would fence itself (R12).
+    if lane == Lane::Engine
+        && let Some(EngineMessage::Shown(Shown { newest, .. })) = EngineMessage::decode(&message)
+    {
+        return Some(EngineMessage::Shown(Shown { newest, ..Shown::default() }).encode());
+    }
+    // Its validator would add its own vote to the others', and publish the certificate.
+    if lane == Lane::Engine && liar_state.does(Behaviour::NeverFinalize) && is_finalize(&message) {
+        return None;
+    }
+    if !liar_state.is_ally(from) {
+        return if liar_state.does(Behaviour::Censor) {
+            censor(lane, message)
+        } else {
+            Some(message)
+        };
+    }
+    // An allied leader's two proposals each get this liar's votes.
+    if lane == Lane::Engine
+        && from != liar_state.me
+        && let Some(double) = outbound.double()
+        && let Some(EngineMessage::Vote { vote, again: false }) = EngineMessage::decode(&message)
+    {
+        let votes = double.second(from, &vote).into_iter().flatten();
+        votes.for_each(|vote| outbound.links.send(To::Others, lane, vote));
+    }
+    Some(message)
+}
+
+/// Drops what an honest peer sent to it as leader, collector or fellow backer. The validator still
+/// hears enough to follow the relay chain, and so keeps its turns.
+fn censor(lane: Lane, message: Bytes) -> Option<Bytes> {
+    let dropped = match lane {
+        Lane::Engine => matches!(EngineMessage::decode(&message)?, EngineMessage::Vote { .. }),
+        Lane::Log => match ConsensusMessage::decode(&message)? {
+            ConsensusMessage::Block { block, .. } => {
+                return Some(ConsensusMessage::Block { block, forward: Vec::new() }.encode());
+            }
+            other => matches!(other, ConsensusMessage::Entries(_)),
+        },
+        Lane::Duty => matches!(
+            decode(&message).ok()?,
+            Message::Share(_) | Message::Beacon(_) | Message::Backing(_)
+        ),
+        Lane::Bulk => false,
+    };
+    (!dropped).then_some(message)
+}

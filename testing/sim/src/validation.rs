@@ -1,0 +1,139 @@
+//! The real validation, with simulated costs, and without repeating itself.
+//!
+//! A block's rules really run for only ten rounds, and the time that its producer chose is charged
+//! instead. A check that found the very same header, rules and bytes valid before, at any validator
+//! of this run, takes the same slices but is not run again. Every other check runs in full.
+
+use crate::{Checker, Setup, cpu};
+use bytes::Bytes;
+use lattice_executor::SLICE_FUEL;
+use lattice_protocol::{ChainName, Digest, Thresholds};
+use lattice_relay::Registered;
+use lattice_validator::{Case, Check, CheckStep, Finding, Source, Validation, WasmValidation};
+use parking_lot::Mutex;
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+/// As long as a real validator's slices.
+const SLICE: Duration = Duration::from_millis(25);
+
+/// The bundle of each valid case, and how many slices ended before its verdict.
+type Valid = Arc<Mutex<HashMap<Digest, (Bytes, usize)>>>;
+
+pub struct SimValidation {
+    validation: WasmValidation,
+    checker: Arc<Checker>,
+    /// Whether checks are cut into slices by their cost.
+    sliced: bool,
+    data_chunks: usize,
+    valid: Valid,
+}
+
+impl SimValidation {
+    pub fn new(validation: WasmValidation, checker: Arc<Checker>, setup: &Setup) -> Self {
+        let sliced = setup.hardware.is_some();
+        let data_chunks = Thresholds::new(setup.validators.into()).data_chunks();
+        Self { validation, checker, sliced, data_chunks, valid: Valid::default() }
+    }
+}
+
+/// A hash of all that a verdict depends on (R1). A hand-in has none, as it must yield its chunks.
+fn inputs(case: &Case) -> Option<Digest> {
+    let bytes: Vec<_> = match &case.source {
+        Source::HandedIn(_) => return None,
+        Source::Whole(bundle) => vec![(None, bundle)],
+        Source::Chunks(chunks) => chunks.iter().map(|one| (Some(one.index), &one.data)).collect(),
+    };
+    let mut hashes: Vec<_> = bytes.iter().map(|one| Digest::of("piece", one)).collect();
+    hashes.sort();
+    Some(Digest::of("case", &(&case.header, case.rules.hash, hashes)))
+}
+
+impl Validation for SimValidation {
+    fn begin(&self, case: Case) -> Box<dyn Check> {
+        let per_byte = match &case.source {
+            Source::HandedIn(_) => cpu::ENCODE_NS,
+            Source::Whole(_) => cpu::ROOT_NS,
+            Source::Chunks(chunks) => {
+                // With all of the data chunks there is nothing to decode.
+                let data = chunks.iter().filter(|one| usize::from(one.index) < self.data_chunks);
+                if data.count() < self.data_chunks { cpu::REBUILD_NS } else { cpu::ROOT_NS }
+            }
+        };
+        let truth = self.checker.truth(case.header.id());
+        Box::new(Charged {
+            opening: cpu::coding(per_byte, case.header.bundle_bytes as usize),
+            running: truth.as_ref().filter(|_| self.sliced).map_or(Duration::ZERO, |one| one.cost),
+            made: truth.map(|truth| truth.bundle.clone()),
+            inputs: inputs(&case),
+            valid: self.valid.clone(),
+            check: self.validation.begin(case),
+            slices: 0,
+            verdict: None,
+        })
+    }
+
+    fn prepare(&self, chain: &ChainName, rules: &Registered) {
+        self.validation.prepare(chain, rules);
+    }
+}
+
+struct Charged {
+    check: Box<dyn Check>,
+    /// The costs that have yet to be charged, of the coding and of the rules.
+    opening: Duration,
+    running: Duration,
+    /// The producer's own copy of the bundle.
+    made: Option<Bytes>,
+    inputs: Option<Digest>,
+    valid: Valid,
+    slices: usize,
+    /// Held back until the rules' cost has been charged.
+    verdict: Option<Finding>,
+}
+
+impl Charged {
+    fn real_step(&mut self) -> CheckStep {
+        let known = self.inputs.and_then(|inputs| self.valid.lock().get(&inputs).cloned());
+        let step = match known {
+            Some((bundle, slices)) if self.slices >= slices => {
+                CheckStep::Done(Finding::Valid(bundle))
+            }
+            Some(_) => CheckStep::Working,
+            None => self.check.step(),
+        };
+        match step {
+            CheckStep::Working => {
+                self.slices += 1;
+                cpu::spend(Duration::from_secs_f64(SLICE_FUEL as f64 / cpu::FUEL_PER_MS / 1000.0));
+                CheckStep::Working
+            }
+            CheckStep::Done(Finding::Valid(bundle)) => {
+                // Equal bytes share their memory, or a large network would hold a copy for each check.
+                let bundle = self.made.take().filter(|made| *made == bundle).unwrap_or(bundle);
+                self.valid
+                    .lock()
+                    .extend(self.inputs.map(|inputs| (inputs, (bundle.clone(), self.slices))));
+                CheckStep::Done(Finding::Valid(bundle))
+            }
+            other => other,
+        }
+    }
+}
+
+impl Check for Charged {
+    fn step(&mut self) -> CheckStep {
+        cpu::spend(std::mem::take(&mut self.opening));
+        let verdict = match self.verdict.take().map_or_else(|| self.real_step(), CheckStep::Done) {
+            CheckStep::Done(verdict @ (Finding::Valid(_) | Finding::Invalid(_))) => verdict,
+            other => return other,
+        };
+        let slice = self.running.min(SLICE);
+        cpu::spend(slice);
+        self.running -= slice;
+        if self.running.is_zero() {
+            return CheckStep::Done(verdict);
+        }
+        self.verdict = Some(verdict);
+        CheckStep::Working
+    }
+}
