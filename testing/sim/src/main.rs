@@ -1,10 +1,11 @@
 //! Runs as many seeds as one likes, or one scenario.
 
 use clap::Parser;
+use lattice_protocol::Digest;
 use lattice_sim::{Counts, Failure, Plan, Scale, Summary, Tally, fuzz, measure, play};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     error::Error,
     fs,
     num::NonZeroUsize,
@@ -151,6 +152,9 @@ fn batch(args: &Args) -> bool {
         print_counts(&counts);
     }
     println!("{tally:?}");
+    // A change that is meant to alter no behaviour must leave this as it was.
+    let prints: BTreeSet<_> = results.iter().flatten().map(|summary| summary.fingerprint).collect();
+    println!("fingerprint {}", Digest::of("batch", &prints));
     println!(
         "{} seeds from {}, {} simulated s in {:.1} s, {} failed {failed:?}",
         results.len(),
