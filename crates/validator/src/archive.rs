@@ -141,7 +141,7 @@ impl Archive {
         match (self.get(query).await, query) {
             (None, Query::Block(block)) => {
                 let header = chunks.read(block).await?.header;
-                let kept_until_ms = chunks.kept_until(block);
+                let kept_until_ms = chunks.index.kept_until(block);
                 Some(BlockRecord { header, proof: None, timeline: None, kept_until_ms })
             }
             (record, _) => record,

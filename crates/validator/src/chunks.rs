@@ -1,11 +1,11 @@
 //! R3: the chunks that this validator holds, one for each block.
 
-use crate::Error;
+use crate::{Error, index::ChunkIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
-use lattice_relay::State;
 use lattice_store::{Cursor, Key, SegmentStore};
+use std::sync::Arc;
 
 /// The life given to a new record. The slack spares a rewrite when its block becomes final.
 pub fn life_ms(params: &Params) -> u64 {
@@ -38,25 +38,23 @@ impl Held {
     pub fn block(&self) -> BlockId {
         self.0
     }
+
+    #[cfg(test)]
+    pub fn without_a_disk(block: BlockId) -> Self {
+        Self(block)
+    }
 }
 
 #[derive(Clone)]
 pub struct Chunks {
+    pub index: ChunkIndex,
     store: SegmentStore,
     params: Params,
 }
 
 impl Chunks {
     pub fn new(store: SegmentStore, params: Params) -> Self {
-        Self { store, params }
-    }
-
-    pub fn contains(&self, block: &BlockId) -> bool {
-        self.store.contains(block.0)
-    }
-
-    pub fn count(&self) -> usize {
-        self.store.len()
+        Self { index: ChunkIndex::new(Arc::new(store.clone()), &params), store, params }
     }
 
     pub async fn read(&self, block: &BlockId) -> Option<Stored> {
@@ -82,23 +80,7 @@ impl Chunks {
     /// The same for a chunk that needs no write for it. Asking is free, so it must not prolong a
     /// chunk's life, or one peer could keep every chunk on this disk for ever.
     pub async fn confirm(&self, block: BlockId, from_ms: u64) -> Option<Held> {
-        (self.lasts(&block, from_ms) && self.reads_back(&block).await).then_some(Held(block))
-    }
-
-    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
-        self.store.kept_until(block.0)
-    }
-
-    /// Whether a chunk is here, and will be for the retention time from `from_ms`.
-    pub fn lasts(&self, block: &BlockId, from_ms: u64) -> bool {
-        self.kept_until(block).is_some_and(|ms| ms >= from_ms + self.params.retention_ms)
-    }
-
-    /// Whether a chunk is here past its deadline. It goes by relay time, which no one clock can
-    /// move.
-    pub fn has_lapsed(&self, block: &BlockId, state: &State) -> bool {
-        self.kept_until(block).is_some_and(|ms| ms < state.time_ms())
-            && state.pending_block(block).is_none()
+        (self.index.lasts(&block, from_ms) && self.reads_back(&block).await).then_some(Held(block))
     }
 
     async fn reads_back(&self, block: &BlockId) -> bool {
@@ -107,7 +89,7 @@ impl Chunks {
 
     /// Makes a chunk last for the retention time from `from_ms`. False if it is not here.
     pub async fn extend(&self, block: &BlockId, from_ms: u64) -> Result<bool, Error> {
-        if self.lasts(block, from_ms) {
+        if self.index.lasts(block, from_ms) {
             return Ok(true);
         }
         match self.store.keep_until(block.0, from_ms + life_ms(&self.params)).await {

@@ -1,14 +1,17 @@
 //! What every stage has to hand, and the effects that it can ask for.
+//!
+//! Nothing here reaches a disk, a socket or a clock, so a test can run any stage with `harness`.
 
 use crate::{
     Case, Check, Known, Validation,
     absence::Nonce,
-    chunks::Chunks,
+    duties::EventLoop,
+    index::ChunkIndex,
     meters::Meters,
-    peers::Peers,
+    peers::{IsConnected, Peers},
     recent::Recent,
     recovery::whole::Whole,
-    scheduler::{Footprint, Owner, Scheduler, Share, Task},
+    scheduler::{Budget, Footprint, Owner, Scheduler, Share, Task},
     signer::Signer,
     throttle::Throttle,
     wire::{Message, Query},
@@ -23,7 +26,7 @@ use lattice_protocol::{
 };
 use lattice_relay::{Registered, State};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 pub enum Effect {
     Send(To, lattice_net::Lane, Bytes),
@@ -60,7 +63,8 @@ pub enum Job {
     MarkIntact,
 }
 
-pub struct Context {
+/// What a stage may read but not change. It is reached through the context, as in `ctx.state`.
+pub struct Facts {
     /// Milliseconds on a clock that never jumps. Only timers use it.
     pub now: u64,
     /// The time that `now` has left out. Each move of the relay chain forgives a part of it.
@@ -72,10 +76,17 @@ pub struct Context {
     pub policy: Arc<lattice_policy::Config>,
     pub me: ValidatorIndex,
     pub code: Code,
-    pub signer: Arc<Signer>,
+    pub signer: Signer,
     pub validation: Arc<dyn Validation>,
-    /// Stages only ask its index. Reads and writes are jobs.
-    pub chunks: Chunks,
+    /// Reads and writes of chunks are jobs.
+    pub chunks: ChunkIndex,
+    /// Whether the disk still has every chunk that this validator signed an availability vote for.
+    pub is_disk_intact: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// The facts, the bookkeeping that the stages share, and the effects that they have asked for.
+pub struct Context {
+    facts: Facts,
     pub peers: Peers,
     pub scheduler: Scheduler,
     /// Small bundles that this validator found valid, for peers who want them whole.
@@ -87,8 +98,45 @@ pub struct Context {
     pub effects: Vec<Effect>,
 }
 
+/// There is no `DerefMut`, which is what keeps the stages from changing the facts.
+impl Deref for Context {
+    type Target = Facts;
+
+    fn deref(&self) -> &Facts {
+        &self.facts
+    }
+}
+
 impl Context {
-    pub const BUNDLES_BYTES: usize = 8 << 20;
+    const BUNDLES_BYTES: usize = 8 << 20;
+    /// Timers start here, so that "never" can be zero.
+    pub const START_MS: u64 = 1 << 20;
+
+    /// `checkers` is the number of workers for checks.
+    pub fn new(
+        facts: Facts,
+        is_connected: IsConnected,
+        checkers: usize,
+        throttle: Arc<Mutex<Throttle>>,
+        meters: Meters,
+    ) -> Self {
+        let thresholds = facts.validator_set.thresholds();
+        let memory = Budget::new(&facts.validator_set.params().caps, checkers);
+        Self {
+            peers: Peers::new(thresholds, facts.me, is_connected),
+            scheduler: Scheduler::new(checkers, memory),
+            bundles: Recent::new(Self::BUNDLES_BYTES),
+            throttle,
+            whole: Whole::new(thresholds),
+            meters,
+            effects: Vec::new(),
+            facts,
+        }
+    }
+
+    pub fn facts_mut(&mut self, _: EventLoop) -> &mut Facts {
+        &mut self.facts
+    }
 
     pub fn thresholds(&self) -> Thresholds {
         self.validator_set.thresholds()

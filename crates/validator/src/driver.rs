@@ -53,8 +53,8 @@ impl Driver {
             }
             let earlier_ms = std::mem::replace(&mut local_ms, lattice_net::now_ms(&clock));
             let step_ms = local_ms.saturating_sub(earlier_ms);
-            self.duties.ctx.now += step_ms.min(LONGEST_STEP_MS);
-            self.duties.ctx.loop_lag_ms += step_ms.saturating_sub(LONGEST_STEP_MS);
+            let counted_ms = step_ms.min(LONGEST_STEP_MS);
+            self.duties.on_time(counted_ms, step_ms - counted_ms);
             if relay_moved {
                 let Newest { state, mode } = self.newest.borrow_and_update().clone();
                 self.duties.on_consensus(state, mode);

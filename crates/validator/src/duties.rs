@@ -28,6 +28,12 @@ pub enum Request {
     ChecksBegun(oneshot::Sender<Vec<Serial>>),
 }
 
+/// Permission to change the context's facts. No stage can make one.
+pub struct EventLoop(());
+
+#[cfg(test)]
+pub const HARNESS: EventLoop = EventLoop(());
+
 pub struct Duties {
     pub ctx: Context,
     backer: Backer,
@@ -55,13 +61,21 @@ impl Duties {
         }
     }
 
+    /// Time has passed: `counted_ms` for the timers, and `lag_ms` more that they leave out.
+    pub fn on_time(&mut self, counted_ms: u64, lag_ms: u64) {
+        let facts = self.ctx.facts_mut(EventLoop(()));
+        facts.now += counted_ms;
+        facts.loop_lag_ms += lag_ms;
+    }
+
     /// The relay chain has a newer final state, or the validator's mode has changed.
     pub fn on_consensus(&mut self, state: Arc<State>, mode: Mode) {
         let ctx = &mut self.ctx;
         let (was_synced, seen) = (ctx.synced(), ctx.state.next_serial());
-        (ctx.state, ctx.mode) = (state.clone(), mode);
-        ctx.loop_lag_ms =
-            ctx.loop_lag_ms.min(ctx.validator_set.params().leader_timeout_ms.into()) * 2 / 3;
+        let facts = ctx.facts_mut(EventLoop(()));
+        (facts.state, facts.mode) = (state.clone(), mode);
+        let most_lag_ms = facts.validator_set.params().leader_timeout_ms.into();
+        facts.loop_lag_ms = facts.loop_lag_ms.min(most_lag_ms) * 2 / 3;
         ctx.throttle.lock().on_consensus(&state);
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
             ctx.peers.certified(&pending.holders, ctx.now);

@@ -97,7 +97,7 @@ impl RelayFollower {
         }
         shared.chunks.prune(now_ms).await?;
         let until_ms = state.time_ms() + shared.validator_set.params().retention_ms;
-        shared.signer.prune(&pending, until_ms, now_ms).await?;
+        shared.verdicts.prune(&pending, until_ms, now_ms).await?;
         shared.archive.prune(now_ms).await?;
         Ok(())
     }

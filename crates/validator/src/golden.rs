@@ -1,7 +1,8 @@
 //! Golden vectors of the erasure code, and of the keys and values that a validator stores.
 
 use crate::{
-    BlockRecord, archive::Archive, chunks::Chunks, signer::Signer, validation::code, wire::Message,
+    BlockRecord, archive::Archive, chunks::Chunks, signer::Verdicts, validation::code,
+    wire::Message,
 };
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use lattice_protocol::{Digest, Verdict};
@@ -42,8 +43,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
         golden.value("chunk message", &Message::Chunk { block, chunk: encoding.chunk(6) });
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
         Chunks::new(chunks, params.clone()).hold(record.header.clone(), chunk, 9).await.unwrap();
-        let signer = Signer::new(net.validator_set.clone(), net.keys[0].clone(), 0, verdicts);
-        signer.record(block, Verdict::Valid, 9).await.unwrap();
+        Verdicts::new(verdicts).record(block, Verdict::Valid, 9).await.unwrap();
         Archive::new(archive, params.retention_ms).put(record).await.unwrap();
 
         for (name, store) in stores {

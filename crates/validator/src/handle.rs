@@ -10,7 +10,7 @@ use crate::{
     follower::Newest,
     intact::Intact,
     meters::Meters,
-    signer::Signer,
+    signer::Verdicts,
     throttle::Throttle,
     wire::Query,
 };
@@ -31,7 +31,7 @@ pub(crate) struct Shared {
     pub me: ValidatorIndex,
     pub consensus: Consensus,
     pub links: Arc<dyn Links>,
-    pub signer: Arc<Signer>,
+    pub verdicts: Verdicts,
     pub chunks: Chunks,
     pub archive: Archive,
     pub intact: Intact,
@@ -66,7 +66,10 @@ impl Shared {
 
     /// R8: call for a final block. Nothing is reverted.
     pub fn sound_alarm_if_invalid(&self, block: BlockId) {
-        if self.signer.recall(block).is_some_and(|recorded| recorded.verdict() == Verdict::Invalid)
+        if self
+            .verdicts
+            .recall(block)
+            .is_some_and(|recorded| recorded.verdict() == Verdict::Invalid)
         {
             self.meters.alarms.inc();
             tracing::error!(%block, "ALARM: this validator found a final block invalid");
@@ -262,7 +265,7 @@ impl Handle {
         let retention = Retention { known: &known, params: self.validator_set().params(), now_ms };
         retention.check()?;
         let header = Box::new(known.header.body.clone());
-        let lapsed = self.0.chunks.has_lapsed(&block, &self.state());
+        let lapsed = self.0.chunks.index.has_lapsed(&block, &self.state());
         let answer = self.ask(|reply| Request::Rebuild(header, client, reply)).await;
         answer.unwrap_or(Err(Failure::Busy)).map_err(|failure| retention.of_bundle(failure, lapsed))
     }

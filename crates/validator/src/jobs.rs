@@ -70,7 +70,7 @@ impl JobRunner {
             Job::Compile(chain, rules) => self.compile(chain, rules).await?,
             Job::Record(block, verdict) => {
                 let until_ms = shared.latest_ms() + life_ms(validator_set.params());
-                let recorded = shared.signer.record(block, verdict, until_ms).await?;
+                let recorded = shared.verdicts.record(block, verdict, until_ms).await?;
                 let ruling = shared.archive.get(&Query::Block(block)).await.and_then(|r| r.proof);
                 if ruling.is_some_and(|proof| proof.ruling.kind == RulingKind::Final) {
                     shared.sound_alarm_if_invalid(block);
@@ -100,7 +100,8 @@ impl JobRunner {
             Job::ReadRecord(peer, nonce, query) => {
                 let record = shared.archive.get_or_header(&query, chunks).await.map(Box::new);
                 let state = self.handle.state();
-                let released = matches!(&query, Query::Block(id) if chunks.has_lapsed(id, &state));
+                let released =
+                    matches!(&query, Query::Block(id) if chunks.index.has_lapsed(id, &state));
                 Done::Answer(peer, Message::Found(Found { nonce, record, released }))
             }
             Job::ReadInventory(peer, before) => {

@@ -21,6 +21,9 @@ mod follower;
 #[cfg(test)]
 mod golden;
 mod handle;
+#[cfg(test)]
+mod harness;
+mod index;
 mod intact;
 mod jobs;
 mod meters;

@@ -108,6 +108,11 @@ impl Meters {
         self.dropped.get_or_create(&[("reason", reason)]).inc();
     }
 
+    #[cfg(test)]
+    pub fn times_dropped(&self, reason: &'static str) -> u64 {
+        self.dropped.get_or_create(&[("reason", reason)]).get()
+    }
+
     pub fn queued(&self, queue: &'static str, items: usize) {
         self.queued.get_or_create(&[("queue", queue)]).set(items as i64);
     }

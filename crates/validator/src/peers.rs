@@ -1,9 +1,7 @@
 //! Which peers are worth asking, and how much each may ask. Only speed depends on this.
 
 use crate::bucket::Bucket;
-use lattice_net::Links;
 use lattice_protocol::{Signers, Thresholds, ValidatorIndex};
-use std::sync::Arc;
 
 /// A peer that has owed an answer for this long is not counted on until it gives one.
 const OVERDUE_MS: u64 = 1000;
@@ -48,16 +46,19 @@ pub enum PeerScore {
     Disconnected,
 }
 
+/// Whether there is a connection to a peer.
+pub type IsConnected = Box<dyn Fn(ValidatorIndex) -> bool + Send + Sync>;
+
 pub struct Peers {
     peers: Vec<Peer>,
     me: ValidatorIndex,
-    links: Arc<dyn Links>,
+    is_connected: IsConnected,
     certified_at: u64,
 }
 
 impl Peers {
-    pub fn new(thresholds: Thresholds, me: ValidatorIndex, links: Arc<dyn Links>) -> Self {
-        Self { peers: vec![Peer::default(); thresholds.size()], me, links, certified_at: 0 }
+    pub fn new(thresholds: Thresholds, me: ValidatorIndex, is_connected: IsConnected) -> Self {
+        Self { peers: vec![Peer::default(); thresholds.size()], me, is_connected, certified_at: 0 }
     }
 
     fn peer(&mut self, peer: ValidatorIndex) -> &mut Peer {
@@ -65,7 +66,7 @@ impl Peers {
     }
 
     pub fn connected(&self, peer: ValidatorIndex) -> bool {
-        peer == self.me || self.links.connected(peer)
+        peer == self.me || (self.is_connected)(peer)
     }
 
     pub fn peer_score(&self, index: ValidatorIndex, now: u64) -> PeerScore {

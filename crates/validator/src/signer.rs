@@ -3,7 +3,7 @@
 //! A verdict can be signed only with a [`Recorded`], and an availability vote only with a [`Held`].
 //! Neither exists before its record is synced.
 
-use crate::{Error, chunks::Held};
+use crate::{Error, chunks::Held, index::Index};
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, AvailabilityVote, Backing, BeaconShare, BlockId, Book, Claim, Digest, Serial, Signed,
@@ -30,20 +30,15 @@ impl Recorded {
         self.verdict
     }
 
+    /// With the key under which it would be stored.
+    #[cfg(test)]
+    pub fn without_a_disk(block: BlockId, verdict: Verdict) -> (Self, Key) {
+        (Self { block, verdict }, key(&block, verdict))
+    }
+
     fn is_valid(&self) -> bool {
         self.verdict == Verdict::Valid
     }
-}
-
-pub struct Signer {
-    validator_set: Arc<ValidatorSet>,
-    me: ValidatorIndex,
-    keys: ValidatorKeys,
-    identity: SigningKey,
-    tickets: Tickets,
-    verdicts: SegmentStore,
-    /// Verdicts on their way to the disk, with the number of writers of each.
-    unsynced: Mutex<BTreeMap<BlockId, (Verdict, usize)>>,
 }
 
 /// The verdict is part of the key, so the index alone answers what was signed.
@@ -51,23 +46,26 @@ fn key(block: &BlockId, verdict: Verdict) -> Key {
     Digest::of("verdict", &(block, verdict)).0
 }
 
-impl Signer {
-    pub fn new(
-        validator_set: Arc<ValidatorSet>,
-        keys: ValidatorKeys,
-        me: ValidatorIndex,
-        verdicts: SegmentStore,
-    ) -> Self {
-        let (identity, tickets) =
-            (keys.seed.identity(), Tickets::new(validator_set.clone(), &keys, me));
-        Self { validator_set, me, keys, identity, tickets, verdicts, unsynced: Mutex::default() }
+fn recall(verdicts: &dyn Index, block: BlockId) -> Option<Recorded> {
+    let recorded = |verdict: &Verdict| verdicts.kept_until(key(&block, *verdict)).is_some();
+    let verdict = [Verdict::Valid, Verdict::Invalid].into_iter().find(recorded)?;
+    Some(Recorded { block, verdict })
+}
+
+/// The verdicts on disk. Only jobs write here; the stages see them through [`Signer::recall`].
+pub struct Verdicts {
+    store: SegmentStore,
+    /// Verdicts on their way to the disk, with the number of writers of each.
+    unsynced: Mutex<BTreeMap<BlockId, (Verdict, usize)>>,
+}
+
+impl Verdicts {
+    pub fn new(store: SegmentStore) -> Self {
+        Self { store, unsynced: Mutex::default() }
     }
 
-    /// The verdict reached earlier, perhaps before a restart. It reads no disk.
     pub fn recall(&self, block: BlockId) -> Option<Recorded> {
-        let recorded = |verdict: &Verdict| self.verdicts.contains(key(&block, *verdict));
-        let verdict = [Verdict::Valid, Verdict::Invalid].into_iter().find(recorded)?;
-        Some(Recorded { block, verdict })
+        recall(&self.store, block)
     }
 
     /// Syncs a verdict, unless it contradicts an earlier one.
@@ -86,7 +84,7 @@ impl Signer {
             }
             *writers += 1;
         }
-        self.verdicts.put(key(&block, verdict), Bytes::new(), until_ms).await?;
+        self.store.put(key(&block, verdict), Bytes::new(), until_ms).await?;
         let mut unsynced = self.unsynced.lock();
         match unsynced.get_mut(&block) {
             Some((_, writers)) if *writers > 1 => *writers -= 1,
@@ -103,10 +101,37 @@ impl Signer {
         now_ms: u64,
     ) -> Result<(), Error> {
         for Recorded { block, verdict } in pending.iter().filter_map(|&block| self.recall(block)) {
-            self.verdicts.keep_until(key(&block, verdict), until_ms).await?;
+            self.store.keep_until(key(&block, verdict), until_ms).await?;
         }
-        self.verdicts.prune(now_ms).await?;
+        self.store.prune(now_ms).await?;
         Ok(())
+    }
+}
+
+pub struct Signer {
+    validator_set: Arc<ValidatorSet>,
+    me: ValidatorIndex,
+    keys: ValidatorKeys,
+    identity: SigningKey,
+    tickets: Tickets,
+    verdicts: Arc<dyn Index>,
+}
+
+impl Signer {
+    pub fn new(
+        validator_set: Arc<ValidatorSet>,
+        keys: ValidatorKeys,
+        me: ValidatorIndex,
+        verdicts: Arc<dyn Index>,
+    ) -> Self {
+        let (identity, tickets) =
+            (keys.seed.identity(), Tickets::new(validator_set.clone(), &keys, me));
+        Self { validator_set, me, keys, identity, tickets, verdicts }
+    }
+
+    /// The verdict reached earlier, perhaps before a restart. It reads no disk.
+    pub fn recall(&self, block: BlockId) -> Option<Recorded> {
+        recall(&*self.verdicts, block)
     }
 
     pub fn backing(&self, recorded: &Recorded, cost_ms: u32) -> Option<Signed<Backing>> {
@@ -169,15 +194,14 @@ mod tests {
                 };
                 let store =
                     SegmentStore::open(WithDisk::new(context.child(run), disk.clone()), config);
-                Signer::new(
-                    validator_set.clone(),
-                    founded.validators[0].clone(),
-                    0,
-                    store.await.unwrap(),
+                let (store, keys) = (store.await.unwrap(), founded.validators[0].clone());
+                (
+                    Signer::new(validator_set.clone(), keys, 0, Arc::new(store.clone())),
+                    Verdicts::new(store),
                 )
             };
-            let (signer, block) = (open("first").await, BlockId([1; 32]));
-            let both = [Verdict::Invalid, Verdict::Valid].map(|one| signer.record(block, one, 9));
+            let ((signer, verdicts), block) = (open("first").await, BlockId([1; 32]));
+            let both = [Verdict::Invalid, Verdict::Valid].map(|one| verdicts.record(block, one, 9));
             let answers = futures::future::join_all(both).await;
             let [Ok(recorded), Err(Error::Contradiction(_))] = &answers[..] else {
                 panic!("{answers:?}");
@@ -185,8 +209,8 @@ mod tests {
             assert!(signer.backing(recorded, 0).is_none());
 
             disk.crash();
-            let signer = open("second").await;
-            let answer = signer.record(block, Verdict::Valid, 9).await;
+            let (signer, verdicts) = open("second").await;
+            let answer = verdicts.record(block, Verdict::Valid, 9).await;
             assert!(matches!(answer, Err(Error::Contradiction(_))), "{answer:?}");
             assert_eq!(
                 signer.recall(block).map(|recorded| recorded.verdict),

@@ -4,7 +4,7 @@ use crate::{
     Error, Handle, Progress, Validation,
     archive::Archive,
     chunks::{Chunks, slack_ms},
-    context::Context,
+    context::{Context, Facts},
     driver::Driver,
     duties::Duties,
     follower::{Newest, RelayFollower},
@@ -12,11 +12,8 @@ use crate::{
     intact::Intact,
     jobs::JobRunner,
     meters::Meters,
-    peers::Peers,
-    recent::Recent,
-    recovery::{Recovery, whole::Whole},
-    scheduler::{Budget, Scheduler},
-    signer::Signer,
+    recovery::Recovery,
+    signer::{Signer, Verdicts},
     throttle::Throttle,
     validation::code,
 };
@@ -38,8 +35,6 @@ const FINALIZED_KEPT: usize = 16;
 const SEGMENT_BYTES: u64 = 128 << 20;
 /// The signer asks only the index, and only small segments are checked whole when they are opened.
 const VERDICT_SEGMENT_BYTES: u64 = 256 << 10;
-/// Timers start here, so that "never" can be zero.
-const TIMERS_START_MS: u64 = 1 << 20;
 
 pub struct Config {
     pub validator_set: Arc<ValidatorSet>,
@@ -102,7 +97,7 @@ pub async fn start<E: Runtime>(
     if chunks.damage_at_open() > 0 {
         intact.set(false).await?;
     }
-    let recovery = Recovery::new(context.next_u64(), intact.clone());
+    let recovery = Recovery::new(context.next_u64());
     let chunks = Chunks::new(chunks, params.clone());
     let archive = Archive::new(
         open(&context, "archive", format::RULINGS, SEGMENT_BYTES, &validator_set).await?,
@@ -110,7 +105,7 @@ pub async fn start<E: Runtime>(
     );
     let verdicts =
         open(&context, "verdicts", format::VERDICTS, VERDICT_SEGMENT_BYTES, &validator_set).await?;
-    let signer = Arc::new(Signer::new(validator_set.clone(), keys.clone(), me, verdicts));
+    let signer = Signer::new(validator_set.clone(), keys.clone(), me, Arc::new(verdicts.clone()));
 
     let consensus = lattice_consensus::Config {
         validator_set: validator_set.clone(),
@@ -135,7 +130,7 @@ pub async fn start<E: Runtime>(
         me,
         consensus,
         links: links.clone(),
-        signer,
+        verdicts: Verdicts::new(verdicts),
         chunks,
         archive,
         intact,
@@ -148,8 +143,8 @@ pub async fn start<E: Runtime>(
         requests,
     }));
     let (stages, newest) = watch::channel(newest);
-    let duties =
-        Duties::new(ctx(&handle, policy, validation.clone(), workers.checkers()), recovery);
+    let ctx = stage_context(&handle, policy, signer, validation.clone(), workers.checkers());
+    let duties = Duties::new(ctx, recovery);
     let jobs = Arc::new(JobRunner { handle: handle.clone(), workers, validation });
     let driver =
         Driver { duties, jobs, links, newest, requests: requested, duty_inbox, bulk_inbox };
@@ -163,34 +158,29 @@ pub async fn start<E: Runtime>(
     Ok((handle, stopped))
 }
 
-fn ctx(
+fn stage_context(
     handle: &Handle,
     policy: Arc<lattice_policy::Config>,
+    signer: Signer,
     validation: Arc<dyn Validation>,
     checkers: usize,
 ) -> Context {
     let shared = &handle.0;
-    Context {
-        now: TIMERS_START_MS,
+    let (intact, links) = (shared.intact.clone(), shared.links.clone());
+    let facts = Facts {
+        now: Context::START_MS,
         loop_lag_ms: 0,
-        policy,
         state: handle.state(),
         mode: Mode::Starting,
         validator_set: shared.validator_set.clone(),
+        policy,
         me: shared.me,
         code: code(&shared.validator_set),
-        signer: shared.signer.clone(),
+        signer,
         validation,
-        chunks: shared.chunks.clone(),
-        peers: Peers::new(shared.validator_set.thresholds(), shared.me, shared.links.clone()),
-        scheduler: Scheduler::new(
-            checkers,
-            Budget::new(&shared.validator_set.params().caps, checkers),
-        ),
-        whole: Whole::new(shared.validator_set.thresholds()),
-        bundles: Recent::new(Context::BUNDLES_BYTES),
-        throttle: shared.throttle.clone(),
-        meters: shared.meters.clone(),
-        effects: Vec::new(),
-    }
+        chunks: shared.chunks.index.clone(),
+        is_disk_intact: Box::new(move || intact.get()),
+    };
+    let is_connected = Box::new(move |peer| links.connected(peer));
+    Context::new(facts, is_connected, checkers, shared.throttle.clone(), shared.meters.clone())
 }

@@ -1,5 +1,8 @@
 //! Holding: take this validator's chunk of a block, sync it, and sign the availability vote (R3).
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,

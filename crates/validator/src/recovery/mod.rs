@@ -14,7 +14,6 @@ use crate::{
     BlockRecord, Known,
     absence::{Failure, Nonce, Retention},
     context::{Context, Job},
-    intact::Intact,
     recovery::{
         lookups::Lookups,
         rebuilds::Rebuilds,
@@ -41,11 +40,11 @@ fn retention<'a>(ctx: &'a Context, known: &'a Known) -> Retention<'a> {
 
 impl Recovery {
     /// `nonce` must be random, so that no answer to an earlier run of this validator fits.
-    pub fn new(nonce: Nonce, intact: Intact) -> Self {
+    pub fn new(nonce: Nonce) -> Self {
         Self {
             lookups: Lookups::default(),
             rebuilds: Rebuilds::default(),
-            repair: Repair::new(intact),
+            repair: Repair::default(),
             rebuilding: BTreeMap::new(),
             nonce,
         }

@@ -10,7 +10,6 @@ use crate::{
     absence::Failure,
     bucket::Bucket,
     context::{Context, Job},
-    intact::Intact,
     recent::Recent,
     recovery::inventories::{Depth, INVENTORY_PAGE, Inventories},
 };
@@ -65,29 +64,30 @@ pub struct Repair {
     /// Blocks that too few hold, and whether they are proven not to be owed. A liar can make these
     /// at will, so they get their full number of tries only once.
     put_aside: Recent<BlockId, bool>,
-    intact: Intact,
     budget: Bucket,
     at_once: usize,
 }
 
-impl Repair {
-    pub fn new(intact: Intact) -> Self {
+impl Default for Repair {
+    fn default() -> Self {
         Self {
             inventories: Inventories::default(),
             gaps: BTreeMap::new(),
             gaps_seen: 0,
             given_up: Recent::new(GIVEN_UP_KEPT),
             put_aside: Recent::new(GIVEN_UP_KEPT),
-            intact,
             budget: Bucket::default(),
             at_once: *RESTORING.start(),
         }
     }
+}
 
+impl Repair {
     pub fn progress(&self, ctx: &Context) -> Progress {
         let restored = ctx.meters.chunks_restored.get();
         let gaps = self.gaps.values().filter(|gap| gap.tries < TRIES).count();
-        let in_doubt = if self.intact.get() { 0 } else { self.inventories.unsettled(ctx) as u64 };
+        let in_doubt =
+            if (ctx.is_disk_intact)() { 0 } else { self.inventories.unsettled(ctx) as u64 };
         let missing = (gaps + self.inventories.unread(ctx)) as u64 + in_doubt;
         Progress { missing, in_doubt, restored }
     }
@@ -257,7 +257,7 @@ impl Repair {
         for &lister in self.gaps.values().flat_map(|gap| &gap.listers) {
             *listed.entry(lister).or_default() += 1;
         }
-        if !self.intact.get() {
+        if !(ctx.is_disk_intact)() {
             self.inventories.read_more(ctx);
             if self.inventories.unsettled(ctx) == 0 {
                 ctx.job(Job::MarkIntact);

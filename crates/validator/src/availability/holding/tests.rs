@@ -1,0 +1,111 @@
+use super::*;
+use crate::harness::{Block, Harness};
+use lattice_consensus::Mode;
+use lattice_protocol::KeySigned;
+use lattice_relay::testing::chain;
+
+const BACKER: ValidatorIndex = 1;
+
+fn delivery(h: &Harness, block: &Block) -> ChunkDelivery {
+    let (header, chunk) = (block.header.clone(), h.chunk_of(block, h.ctx.me));
+    ChunkDelivery { header, period: h.ctx.state.period(), backers: vec![2], chunk }
+}
+
+/// Whether the chunk went to the disk.
+fn deliver(h: &mut Harness, holder: &mut Holder, delivery: ChunkDelivery) -> bool {
+    holder.on_delivery(&mut h.ctx, BACKER, delivery);
+    matches!(h.jobs()[..], [Job::Hold { new: Some(_), .. }])
+}
+
+fn sync(h: &mut Harness, holder: &mut Holder, block: &Block) {
+    let (held, period) = (h.hold(block.id), h.ctx.state.period());
+    holder.on_held(&mut h.ctx, period, block.id, Some(held));
+}
+
+/// A holder whose chunk of a block is on its way to the disk.
+fn writing() -> (Harness, Holder, Block) {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    let block = h.block(&chain(0), 1000);
+    let delivery = delivery(&h, &block);
+    assert!(deliver(&mut h, &mut holder, delivery));
+    (h, holder, block)
+}
+
+#[test]
+fn one_write_brings_the_vote_to_every_backer_who_asked_meanwhile() {
+    let (mut h, mut holder, block) = writing();
+    let again = delivery(&h, &block);
+    holder.on_delivery(&mut h.ctx, 3, again);
+    assert!(h.ctx.effects.is_empty());
+
+    sync(&mut h, &mut holder, &block);
+    let [(to, Message::AvailabilityVote(vote))] = &h.sent()[..] else { panic!("no vote") };
+    assert_eq!((&to[..], vote.block), (&[1, 2, 3][..], block.id));
+}
+
+#[test]
+fn a_fenced_validator_keeps_the_chunk_but_does_not_vote() {
+    let (mut h, mut holder, block) = writing();
+    h.facts().mode = Mode::Fenced;
+    sync(&mut h, &mut holder, &block);
+    assert!(h.sent().is_empty());
+}
+
+#[test]
+fn only_the_right_chunk_of_a_producers_block_is_kept_and_only_near_its_period() {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    let (block, other) = (h.block(&chain(0), 1000), h.block(&chain(0), 999));
+    let good = delivery(&h, &block);
+    let by_a_stranger =
+        KeySigned::new(&h.net.validator_set, &h.net.registrar, block.header.body.clone());
+    let mut forged = block.header.clone();
+    forged.signature = other.header.signature;
+    let foreign_chunk = other.encoding.chunk(good.chunk.index.into());
+    let bad = [
+        ("another validator's", ChunkDelivery { chunk: h.chunk_of(&block, 1), ..good.clone() }),
+        ("another block's", ChunkDelivery { chunk: foreign_chunk, ..good.clone() }),
+        ("a stranger's", ChunkDelivery { header: by_a_stranger, ..good.clone() }),
+        ("a forged header's", ChunkDelivery { header: forged, ..good.clone() }),
+        ("a far-off period's", ChunkDelivery { period: good.period + 2, ..good.clone() }),
+    ];
+    for (whose, delivery) in bad {
+        assert!(!deliver(&mut h, &mut holder, delivery), "{whose} chunk was kept");
+    }
+    assert!(deliver(&mut h, &mut holder, good));
+}
+
+#[test]
+fn a_vote_is_repeated_only_while_its_chunk_is_still_here() {
+    let (mut h, mut holder, block) = writing();
+    sync(&mut h, &mut holder, &block);
+    h.sent();
+    let period = h.ctx.state.period();
+    holder.on_ask(&mut h.ctx, 4, block.id, period);
+    assert!(matches!(&h.sent()[..], [(to, Message::AvailabilityVote(_))] if to == &[4]));
+
+    h.lose_chunk(block.id);
+    holder.on_ask(&mut h.ctx, 4, block.id, period);
+    assert!(h.ctx.effects.is_empty());
+}
+
+#[test]
+fn a_replayed_chunk_is_not_written_again() {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    let block = h.block(&chain(0), 1000);
+    h.hold(block.id);
+    let delivery = delivery(&h, &block);
+    holder.on_delivery(&mut h.ctx, BACKER, delivery);
+    assert!(matches!(h.jobs()[..], [Job::Hold { new: None, .. }]));
+}
+
+#[test]
+fn a_chain_that_floods_is_cut_off_and_its_neighbour_is_not() {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    let mut offer = |h: &mut Harness, name, bytes| {
+        let delivery = delivery(h, &h.block(&chain(name), bytes));
+        deliver(h, &mut holder, delivery)
+    };
+    assert!((100..200).any(|bytes| !offer(&mut h, 0, bytes)));
+    assert_eq!(h.ctx.meters.times_dropped("chain_over_rate"), 1);
+    assert!(offer(&mut h, 1, 100));
+}

@@ -1,0 +1,227 @@
+//! Runs a stage in a test: real keys, a real relay state and real rules, but no disk or network.
+//!
+//! A test gives the stage `&mut harness.ctx` and an event, and then takes the effects that the stage
+//! asked for. It plays the disk and the peers itself, and moves the relay chain through `net`.
+
+#![allow(dead_code, reason = "not every helper has a test yet")]
+
+use crate::{
+    CheckStep, WasmValidation,
+    chunks::{Held, life_ms},
+    context::{Context, Effect, Facts, Job},
+    duties::HARNESS,
+    index::{ChunkIndex, Index},
+    meters::Meters,
+    scheduler::Owner,
+    signer::{Recorded, Signer},
+    throttle::Throttle,
+    validation::code,
+    wire::Message,
+};
+use bytes::Bytes;
+use commonware_runtime::{Runner, deterministic};
+use lattice_consensus::Mode;
+use lattice_erasure::{Chunk, Encoding};
+use lattice_executor::{Executor, toy};
+use lattice_net::To;
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Entry, Head, Header, SignedHeader, ValidatorIndex, Verdict, decode,
+};
+use lattice_relay::testing::Net;
+use lattice_store::Key;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, LazyLock},
+};
+
+static EXECUTOR: LazyLock<Executor> = LazyLock::new(Executor::new);
+
+/// Records' deadlines, by key.
+type Deadlines = Mutex<BTreeMap<Key, u64>>;
+
+impl Index for Deadlines {
+    fn kept_until(&self, key: Key) -> Option<u64> {
+        self.lock().get(&key).copied()
+    }
+
+    fn count(&self) -> usize {
+        self.lock().len()
+    }
+}
+
+/// A valid block with its bundle.
+#[derive(Clone)]
+pub struct Block {
+    pub id: BlockId,
+    pub header: SignedHeader,
+    pub bundle: Bytes,
+    pub encoding: Arc<Encoding>,
+}
+
+pub struct Harness {
+    pub ctx: Context,
+    /// The stage sees a change to its state after [`Harness::follow`].
+    pub net: Net,
+    chunks: Arc<Deadlines>,
+    verdicts: Arc<Deadlines>,
+    disconnected: Arc<Mutex<BTreeSet<ValidatorIndex>>>,
+}
+
+impl Harness {
+    /// Validator 0 of a network with two chains.
+    pub fn new(validators: ValidatorIndex) -> Self {
+        Self::of(Net::new(validators, 2), 0)
+    }
+
+    /// It is caught up, its disk is empty and intact, and every peer is connected.
+    pub fn of(net: Net, me: ValidatorIndex) -> Self {
+        let validator_set = net.validator_set.clone();
+        let (chunks, verdicts) = (Arc::<Deadlines>::default(), Arc::<Deadlines>::default());
+        let keys = net.keys[usize::from(me)].clone();
+        let facts = Facts {
+            now: Context::START_MS,
+            loop_lag_ms: 0,
+            state: Arc::new(net.state.clone()),
+            mode: Mode::Voting,
+            validator_set: validator_set.clone(),
+            policy: Arc::default(),
+            me,
+            code: code(&validator_set),
+            signer: Signer::new(validator_set.clone(), keys, me, verdicts.clone()),
+            validation: Arc::new(WasmValidation::new(validator_set.clone(), EXECUTOR.clone())),
+            chunks: ChunkIndex::new(chunks.clone(), validator_set.params()),
+            is_disk_intact: Box::new(|| true),
+        };
+        let disconnected = Arc::new(Mutex::new(BTreeSet::new()));
+        let down = disconnected.clone();
+        let is_connected = Box::new(move |peer| !down.lock().contains(&peer));
+        let throttle = Arc::new(Mutex::new(Throttle::new(validator_set.params(), 0)));
+        // Metrics can be made only through a runtime. It ends here, and they outlive it.
+        let meters = deterministic::Runner::default().start(async |context| Meters::new(&context));
+        let ctx = Context::new(facts, is_connected, 1, throttle, meters);
+        Self { ctx, net, chunks, verdicts, disconnected }
+    }
+
+    /// For setting the mode, the policy or any other fact.
+    pub fn facts(&mut self) -> &mut Facts {
+        self.ctx.facts_mut(HARNESS)
+    }
+
+    pub fn pass(&mut self, ms: u64) {
+        self.facts().now += ms;
+    }
+
+    /// Makes the state of `net` the validator's newest final state.
+    pub fn follow(&mut self) {
+        self.facts().state = Arc::new(self.net.state.clone());
+    }
+
+    pub fn disconnect(&mut self, peer: ValidatorIndex) {
+        self.disconnected.lock().insert(peer);
+    }
+
+    /// A child of the chain's newest included block. Each length gives another block.
+    pub fn block(&self, chain: &ChainName, bytes: usize) -> Block {
+        let mut bundle: Vec<u8> = (0..bytes).map(|index| (index % 251) as u8).collect();
+        toy::set_cost(&mut bundle, 1);
+        let (encoding, template) = (self.ctx.code.encode(&bundle), self.net.header(chain, 0));
+        let header = Header {
+            head: Head(toy::head(0, template.parent_head.0, &bundle)),
+            bundle_bytes: bytes as u32,
+            chunk_root: Digest(encoding.root()),
+            ..template
+        };
+        let (id, header) = (header.id(), self.net.sign(header));
+        Block { id, header, bundle: bundle.into(), encoding: Arc::new(encoding) }
+    }
+
+    /// Puts the block on the relay chain, and follows.
+    pub fn include(&mut self, block: &Block) {
+        let candidate = self.net.candidate(block.header.body.clone());
+        self.net.step(&[Entry::Candidate(Box::new(candidate))]);
+        self.follow();
+    }
+
+    pub fn chunk_of(&self, block: &Block, holder: ValidatorIndex) -> Chunk {
+        block.encoding.chunk(self.ctx.thresholds().chunk_of(&block.id, holder))
+    }
+
+    /// Plays the disk's part in [`Job::Hold`].
+    pub fn hold(&mut self, block: BlockId) -> Held {
+        let life_ms = life_ms(self.ctx.validator_set.params());
+        self.hold_until(block, self.ctx.state.time_ms() + life_ms)
+    }
+
+    pub fn hold_until(&mut self, block: BlockId, until_ms: u64) -> Held {
+        self.chunks.lock().insert(block.0, until_ms);
+        Held::without_a_disk(block)
+    }
+
+    pub fn lose_chunk(&mut self, block: BlockId) {
+        self.chunks.lock().remove(&block.0);
+    }
+
+    /// Plays the disk's part in [`Job::Record`].
+    pub fn record(&mut self, block: BlockId, verdict: Verdict) -> Recorded {
+        let (recorded, key) = Recorded::without_a_disk(block, verdict);
+        self.verdicts.lock().insert(key, u64::MAX);
+        recorded
+    }
+
+    /// Runs one slice of the next queued check. Gives its owner, the step and its time so far.
+    pub fn run_slice(&mut self) -> Option<(Owner, CheckStep, u64)> {
+        let (owner, mut check) = self.ctx.scheduler.next_slice()?;
+        let mut step = check.step();
+        if matches!(step, CheckStep::Uncompiled) {
+            for chain in self.ctx.state.chains() {
+                self.ctx.validation.prepare(&chain.name, chain.rules_at(chain.included.number + 1));
+            }
+            step = check.step();
+        }
+        let ran_ms = self.ctx.scheduler.sliced(owner, check, &step, 1)?;
+        Some((owner, step, ran_ms))
+    }
+
+    /// Takes the messages sent so far, each with its receivers.
+    pub fn sent(&mut self) -> Vec<(Vec<ValidatorIndex>, Message)> {
+        let mut sent = Vec::new();
+        for effect in std::mem::take(&mut self.ctx.effects) {
+            let Effect::Send(to, _, bytes) = effect else {
+                self.ctx.effects.push(effect);
+                continue;
+            };
+            let receivers = match to {
+                To::One(peer) => vec![peer],
+                To::Some(peers) => peers,
+                To::Others => self.net.everyone().filter(|&peer| peer != self.ctx.me).collect(),
+            };
+            sent.push((receivers, decode(&bytes).expect("a well-formed message")));
+        }
+        sent
+    }
+
+    /// Takes the entries sent to the leaders so far.
+    pub fn submitted(&mut self) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        for effect in std::mem::take(&mut self.ctx.effects) {
+            match effect {
+                Effect::Submit(entry) => entries.push(entry),
+                other => self.ctx.effects.push(other),
+            }
+        }
+        entries
+    }
+
+    /// Takes the jobs asked for so far.
+    pub fn jobs(&mut self) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        for effect in std::mem::take(&mut self.ctx.effects) {
+            match effect {
+                Effect::Job(job) => jobs.push(job),
+                other => self.ctx.effects.push(other),
+            }
+        }
+        jobs
+    }
+}
