@@ -23,7 +23,7 @@ Each has a test. All but the two marked † were seen to fail without their fix.
 | Repair said "done" with saved blocks missing, in four ways: lost chunks, lost inventories, a liar who listed a real block first, and a spot check that did. | See [changed-tests.md](changed-tests.md). | `sim/tests/repair.rs` |
 | Once a producer's key was replaced, its saved but unincluded blocks were "unknown" to any validator without a chunk, and were not repaired. | Such a header is believed when over a third of those asked give it. | `sim/tests/repair.rs` |
 | A final block whose proof had expired answered 503 for ever, not 410. A new event stream on a chain idle for two days never started. | It is "expired". | `sim/tests/retention.rs` |
-| † A gateway's delivery that began while its ancestor was being buried lived on, and could later end the block that replaced it. | Burying stops it. | `client/src/gateway/ledger.rs` |
+| † A gateway's delivery that began while its ancestor was being buried lived on, and could later end the block that replaced it. | Burying stops it. | `gateway/src/ledger.rs` |
 
 A wrong guess: two of the repair tests at first passed without their fixes. A wiped validator had
 replayed the short log and found the block there. They now use blocks that only inventories name.

@@ -10,10 +10,10 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream;
-use lattice_client::{
+use lattice_client::is_saved;
+use lattice_http::{
     Code, Problem,
-    http::{Binary, Caller, Connection, Query, declared_length, receive, receive_on},
-    is_saved,
+    server::{Binary, Caller, Connection, Query, declared_length, receive, receive_on},
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
 use lattice_protocol::{

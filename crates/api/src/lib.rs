@@ -1,6 +1,6 @@
 //! A validator's HTTP server. `docs/api.md` lists the routes.
 //!
-//! The reads that a gateway answers too are in [`lattice_client::http`], and `reads` supplies
+//! The reads that a gateway answers too are in [`lattice_http::server`], and `reads` supplies
 //! their answers. `hand_in` and `records` hold the routes that only validators have.
 
 mod explorer;
@@ -11,14 +11,14 @@ mod reads;
 mod records;
 mod waiting;
 
-pub use lattice_client::http::serve_over;
+pub use lattice_http::server::serve_over;
 
 use axum::{
     Router,
     routing::{get, post},
 };
 use futures::{Stream, StreamExt};
-use lattice_client::http::{Limits, Site};
+use lattice_http::server::{Limits, Site};
 use lattice_validator::Handle;
 use std::sync::{Arc, OnceLock, Weak};
 use utoipa::OpenApi;
@@ -94,5 +94,5 @@ async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
 
 /// Serves `router`, with bounds on connections, until the future is dropped.
 pub async fn serve(listener: tokio::net::TcpListener, router: Router) -> std::io::Result<()> {
-    match lattice_client::http::serve(listener, router).await {}
+    match lattice_http::server::serve(listener, router).await {}
 }

@@ -1,9 +1,9 @@
 //! Places that anonymous requests cannot take: each chain's for its hand-ins, and each address's
 //! turn at the core that checks chain updates and candidates.
 
-use lattice_client::{
+use lattice_http::{
     Problem,
-    http::{Caller, Permit, Permits},
+    server::{Caller, Permit, Permits},
 };
 use lattice_protocol::{ChainName, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;

@@ -1,6 +1,6 @@
 //! The validator's refusals as problem documents.
 
-use lattice_client::{Code, Problem};
+use lattice_http::{Code, Problem};
 use lattice_relay::{Refusal, Rejection};
 use lattice_validator::{Declined, Missing};
 

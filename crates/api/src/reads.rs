@@ -4,12 +4,12 @@ use crate::{Api, problems, waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
-use lattice_client::{
+use lattice_consensus::{Finalized, Mode};
+use lattice_http::{
     Code, Problem,
-    http::{Caller, Reads},
+    server::{Caller, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, RulesInfo, Stage, UploadInfo, ValidatorStatus},
 };
-use lattice_consensus::{Finalized, Mode};
 use lattice_protocol::{BlockId, ChainName, Proof, Rules, RulingKind, ValidatorSet};
 use lattice_relay::{Chain, Event, State};
 use lattice_validator::{Known, Status};

@@ -8,9 +8,9 @@ use axum::{
     response::{IntoResponse, Response, sse},
 };
 use futures::{StreamExt, stream};
-use lattice_client::{
+use lattice_http::{
     Code, Problem,
-    http::{Binary, Path, Query, event_stream, send},
+    server::{Binary, Path, Query, event_stream, send},
     wire::{ChainInfo, RelayEntry, ValidatorInfo},
 };
 use lattice_protocol::{BlockId, ChainName, Proof, ValidatorIndex, Verdict, encode};

@@ -52,7 +52,7 @@ fn chunk_root(validator_set: &ValidatorSet, bundle: &[u8]) -> Digest {
 }
 
 /// Whether `bundle` is the one that `header` commits to. The root alone does not fix the length.
-pub(crate) fn describes(validator_set: &ValidatorSet, header: &Header, bundle: &[u8]) -> bool {
+pub fn describes(validator_set: &ValidatorSet, header: &Header, bundle: &[u8]) -> bool {
     bundle.len() == header.bundle_bytes as usize
         && chunk_root(validator_set, bundle) == header.chunk_root
 }

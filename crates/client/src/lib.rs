@@ -1,4 +1,4 @@
-//! Everything on the client's side of HTTP.
+//! The producers' library.
 //!
 //! A producer makes a [`Draft`] and gives it to [`Client::deliver`], which ends with a verified
 //! finality proof or with the reason why there will never be one. Up to a third of the validators
@@ -6,21 +6,17 @@
 
 mod deliver;
 mod draft;
-pub mod gateway;
 mod groups;
-pub mod http;
 mod peers;
-mod problem;
 mod quorum_query;
 mod reads;
 mod remote;
 mod rules;
 mod watch;
-pub mod wire;
 
 pub use deliver::{Progress, Undelivered, is_saved};
-pub use draft::Draft;
-pub use problem::{Code, Problem};
+pub use draft::{Draft, describes};
+pub use lattice_http::{Code, Problem, wire};
 pub use remote::Error;
 pub use rules::{Ran, RunError, Runner};
 
@@ -83,6 +79,11 @@ impl Client {
     pub fn validator_set(&self) -> &Arc<ValidatorSet> {
         &self.0.validator_set
     }
+
+    /// Runs rules, and keeps those that it has compiled.
+    pub fn runner(&self) -> &Runner {
+        &self.0.runner
+    }
 }
 
 fn http() -> reqwest::Client {
@@ -97,7 +98,7 @@ fn http() -> reqwest::Client {
 }
 
 /// Runs CPU or disk work off the async threads.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

@@ -23,17 +23,17 @@ pub(crate) enum Care {
 
 impl Client {
     /// For a caller that neither acts on a denial nor passes it on, so that a few may give it.
-    pub(crate) fn hasty(&self) -> Self {
+    pub fn hasty(&self) -> Self {
         Self(self.0.clone(), Care::Hasty)
     }
 
     /// Validators among whom one is certainly honest. Decisions need this many.
-    pub(crate) fn certain(&self) -> usize {
+    pub fn certain(&self) -> usize {
         self.validator_set().thresholds().faulty() + 1
     }
 
     /// Enough for an answer on which no decision rests.
-    pub(crate) fn witnesses(&self) -> usize {
+    pub fn witnesses(&self) -> usize {
         self.certain().min(WITNESSES)
     }
 
@@ -137,7 +137,7 @@ impl Client {
     }
 
     /// The answer, or the denial, that `count` validators give alike.
-    pub(crate) async fn agreed<T: PartialEq, F: Future<Output = Result<T, Error>>>(
+    pub async fn agreed<T: PartialEq, F: Future<Output = Result<T, Error>>>(
         &self,
         count: usize,
         ask: impl Fn(ValidatorIndex) -> F,

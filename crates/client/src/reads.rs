@@ -7,8 +7,9 @@ use crate::{
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use bytes::Bytes;
+use lattice_http::only_final;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, ProofError, Rules, RulingKind,
+    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, Rules, RulingKind,
     SignedChainUpdate, ValidatorIndex,
 };
 use std::time::Duration;
@@ -220,7 +221,7 @@ impl Client {
 
     /// A block's verified finality proof.
     pub async fn proof(&self, id: BlockId) -> Result<Proof, Error> {
-        only_final(self.ruling(id).await?)
+        Ok(only_final(self.ruling(id).await?)?)
     }
 
     /// Waits, through any outage, for the verified proof of a block's end.
@@ -266,12 +267,5 @@ impl Client {
             }
             answer => answer,
         }
-    }
-}
-
-pub(crate) fn only_final(proof: Proof) -> Result<Proof, Error> {
-    match proof.ruling.kind {
-        RulingKind::Final => Ok(proof),
-        other => Err(Code::NotFinal.because(ProofError::NotFinal(other)).into()),
     }
 }

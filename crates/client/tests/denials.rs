@@ -8,9 +8,9 @@ use axum::{
 use bytes::Bytes;
 use lattice_client::{
     Client, Code, Draft,
-    http::serve,
     wire::{BlockStatus, Stage},
 };
+use lattice_http::server::serve;
 use lattice_protocol::{BlockId, Head, Params, Registration, Seed, SigningKey, ValidatorSet, deal};
 use lattice_relay::testing::{chain, rules};
 use parking_lot::Mutex;

@@ -1,6 +1,5 @@
 use crate::{network, secrets};
 use anyhow::{Context, ensure};
-use lattice_client::gateway;
 use lattice_protocol::ChainName;
 use std::{net::SocketAddr, path::PathBuf};
 use tokio::net::TcpListener;
@@ -38,8 +37,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(token.as_deref() != Some(""), "the token is empty");
     let (validator_set, producer) =
         (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
-    let config =
-        gateway::Config { validator_set, chain: args.chain, producer, data: args.data, token };
+    let config = lattice_gateway::Config {
+        validator_set,
+        chain: args.chain,
+        producer,
+        data: args.data,
+        token,
+    };
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await.with_context(|| {
             format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
@@ -47,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let stop = lattice_node::stop_signal()?;
         // All that it has accepted is on disk, so it may stop at any moment.
         tokio::select! {
-            ended = gateway::serve(config, listener) => Ok(ended?),
+            ended = lattice_gateway::serve(config, listener) => Ok(ended?),
             () = stop => Ok(()),
         }
     })

@@ -141,7 +141,7 @@ pub fn one_liar_in_four_decides_nothing(net: &Devnet, chain: &str) {
                 count.fetch_add(1, Ordering::Relaxed);
                 tell(lie, &honest, method, uri).await
             });
-            tokio::spawn(lattice_client::http::serve(listener, routes));
+            tokio::spawn(lattice_http::server::serve(listener, routes));
 
             let draft =
                 producer.draft(tip.unwrap_or(producer.origin), &format!("{lie:?}").to_lowercase());

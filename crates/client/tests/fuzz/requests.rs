@@ -5,7 +5,7 @@ use crate::{
     validators::{PRODUCER, Validators},
 };
 use futures::{StreamExt, stream};
-use lattice_client::{Problem, gateway};
+use lattice_client::Problem;
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use tokio::{
@@ -159,7 +159,7 @@ async fn no_request_harms_the_gateway_or_gets_past_its_token() {
         let data = tempfile::tempdir().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let config = gateway::Config {
+        let config = lattice_gateway::Config {
             validator_set: truth.validator_set.clone(),
             chain: truth.draft.header.body.chain.clone(),
             producer: PRODUCER,
@@ -186,7 +186,7 @@ async fn no_request_harms_the_gateway_or_gets_past_its_token() {
         };
         tokio::select! {
             () = callers => assert_eq!(panics(), 0),
-            stopped = gateway::serve(config, listener) => panic!("{stopped:?}"),
+            stopped = lattice_gateway::serve(config, listener) => panic!("{stopped:?}"),
         }
     }
     println!("{} requests, by status: {statuses:?}", statuses.values().sum::<u32>());

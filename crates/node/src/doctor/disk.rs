@@ -1,7 +1,7 @@
 //! Every vote and every availability vote waits for a sync (R3, R10), and chunks stay for a day.
 
 use super::{Finding, Grade, median, millis};
-use lattice_client::wire::ChainInfo;
+use lattice_http::wire::ChainInfo;
 use lattice_protocol::ValidatorSet;
 use std::{
     fs,

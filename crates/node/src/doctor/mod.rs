@@ -10,7 +10,7 @@ pub use metrics::Metrics;
 pub use votes::{QUIET, SYMPTOMS};
 
 use crate::{Config, Identity, read_genesis};
-use lattice_client::wire::{ChainInfo, NodeStatus};
+use lattice_http::wire::{ChainInfo, NodeStatus};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},

@@ -1,7 +1,7 @@
 //! Why a running validator misses votes, from its status and from how its counters move.
 
 use super::{Finding, Grade, Http, Metrics};
-use lattice_client::wire::{NodeStatus, ValidatorStatus};
+use lattice_http::wire::{NodeStatus, ValidatorStatus};
 use lattice_protocol::ValidatorSet;
 use std::time::Duration;
 

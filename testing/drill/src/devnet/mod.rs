@@ -11,7 +11,6 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use founding::Founding;
-use lattice_client::gateway;
 use lattice_node::{files, keyfile};
 use lattice_protocol::{ChainName, ValidatorSet};
 use serde_json::json;
@@ -138,14 +137,16 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
     for (chain, port) in founding.gateways() {
         let listener = TcpListener::bind(("127.0.0.1", port)).await?;
         gateways.insert(chain.clone(), format!("http://{}", listener.local_addr()?));
-        let config = gateway::Config {
+        let config = lattice_gateway::Config {
             validator_set: validator_set.clone(),
             producer: keyfile::read(&founding::key_file(site, &chain), None)?,
             data: site.root.join(format!("chains/{chain}/gateway")),
             chain,
             token: None,
         };
-        tasks.spawn(async { gateway::serve(config, listener).await.context("a gateway failed") });
+        tasks.spawn(async {
+            lattice_gateway::serve(config, listener).await.context("a gateway failed")
+        });
     }
     let probe = Probe::new(validator_set.clone());
     await_finalizing(validator_set, &probe, fleet).await?;

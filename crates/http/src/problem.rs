@@ -5,6 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use lattice_protocol::{Proof, ProofError, RulingKind};
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
 use utoipa::ToSchema;
@@ -126,6 +127,14 @@ impl Problem {
 
     pub fn retry_after(&self) -> Option<Duration> {
         self.retry_after_ms.map(Duration::from_millis)
+    }
+}
+
+/// Passes a finality proof, and turns the proof of any other ruling into a problem.
+pub fn only_final(proof: Proof) -> Result<Proof, Problem> {
+    match proof.ruling.kind {
+        RulingKind::Final => Ok(proof),
+        other => Err(Code::NotFinal.because(ProofError::NotFinal(other))),
     }
 }
 

@@ -13,8 +13,9 @@ mod routes;
 
 pub use disk::DiskError;
 
-use crate::{Client, blocking, http};
 use disk::Disk;
+use lattice_client::{Client, blocking};
+use lattice_http::server;
 use lattice_protocol::{ChainName, Seed, SigningKey, ValidatorSet};
 use ledger::Ledger;
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
@@ -55,8 +56,8 @@ struct Gateway {
     turn: Arc<Mutex<()>>,
     /// Held while a parent is taken or freed, from the decision until it is on disk.
     writing: Mutex<()>,
-    stages: broadcast::Sender<crate::wire::BlockStatus>,
-    limits: Arc<http::Limits>,
+    stages: broadcast::Sender<lattice_http::wire::BlockStatus>,
+    limits: Arc<server::Limits>,
     /// Bundles that may be fetched from the network at once.
     fetches: tokio::sync::Semaphore,
 }
@@ -85,7 +86,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<(), Error> {
     });
     gateway.start_deliveries(None);
     tokio::select! {
-        never = http::serve(listener, routes::router(&gateway, token)) => match never {},
+        never = server::serve(listener, routes::router(&gateway, token)) => match never {},
         never = gateway.follow() => match never {},
     }
 }

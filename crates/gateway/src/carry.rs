@@ -1,10 +1,8 @@
 //! Seeing accepted blocks to their ends.
 
 use super::{DiskError, Gateway};
-use crate::{
-    Draft, Progress, Undelivered,
-    wire::{BlockStatus, Stage},
-};
+use lattice_client::{Draft, Progress, Undelivered};
+use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, WINDOW};
 use std::{sync::Arc, time::Duration};
 

@@ -7,7 +7,8 @@
 //! | `dead/NUMBER-ID` | the status of a block that will not be final |
 //! | `final` | the newest block that was seen final |
 
-use crate::{Draft, draft::describes, wire::BlockStatus};
+use lattice_client::{Draft, describes};
+use lattice_http::wire::BlockStatus;
 use lattice_protocol::{
     ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
     format::{GATEWAY_DISK, UnknownVersion},

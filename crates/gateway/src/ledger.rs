@@ -1,7 +1,7 @@
 //! What the gateway knows. No I/O.
 
 use super::disk::Found;
-use crate::{
+use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };

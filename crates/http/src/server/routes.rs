@@ -2,8 +2,7 @@
 
 use super::{Caller, Limits, Path, Query, events, send};
 use crate::{
-    Code, Problem,
-    reads::only_final,
+    Code, Problem, only_final,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use async_trait::async_trait;

@@ -1,12 +1,12 @@
 //! Taking a bundle: choosing its parent, signing it, and writing it down before the answer.
 
 use super::{Gateway, ledger::QUEUE};
-use crate::{
-    Code, Draft, Problem, RunError, blocking,
-    draft::describes,
+use bytes::Bytes;
+use lattice_client::{Draft, RunError, blocking, describes};
+use lattice_http::{
+    Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use bytes::Bytes;
 use lattice_protocol::{BlockId, Head, Header, Tip};
 use std::{sync::Arc, time::Duration};
 
@@ -173,7 +173,7 @@ impl Gateway {
             None => {
                 let rules = self.client.rules(&self.chain, number, hash).await?;
                 let (client, bundle) = (self.client.clone(), bundle.clone());
-                match blocking(move || client.0.runner.run(&rules, parent.head, bundle)).await {
+                match blocking(move || client.runner().run(&rules, parent.head, bundle)).await {
                     Ok(ran) => ran.head,
                     Err(why @ RunError::Invalid(_)) => return Err(Code::InvalidBlock.because(why)),
                     Err(why @ RunError::Fault(_)) => return Err(Code::Unavailable.because(why)),

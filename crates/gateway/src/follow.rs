@@ -1,7 +1,8 @@
 //! Keeping up with the chain's tip and terms, and with whether the network is running.
 
 use super::Gateway;
-use crate::{Code, Error, wire::NodeStatus};
+use lattice_client::Error;
+use lattice_http::{Code, wire::NodeStatus};
 use std::{
     convert::Infallible,
     time::{Duration, Instant},

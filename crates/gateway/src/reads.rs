@@ -1,14 +1,14 @@
 //! The gateway's answers: from its ledger, or from the network once verified.
 
 use super::{Gateway, ledger::Ledger};
-use crate::{
-    Code, Problem,
-    http::{Caller, Reads},
-    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
-};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
+use lattice_http::{
+    Code, Problem,
+    server::{Caller, Reads},
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
 use lattice_protocol::{BlockId, ChainName, Proof, Rules};
 use std::{fmt::Write, time::Duration};
 use tokio::{

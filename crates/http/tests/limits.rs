@@ -1,9 +1,9 @@
 //! Slow clients against a real listener.
 
 use axum::{Extension, Router, body::Body, routing::post};
-use lattice_client::{
+use lattice_http::{
     Code, Problem,
-    http::{Caller, Limits, Permits, receive, send, serve},
+    server::{Caller, Limits, Permits, receive, send, serve},
 };
 use std::{
     net::{IpAddr, SocketAddr},

@@ -1,11 +1,6 @@
 //! The gateway's one route of its own, and its guard.
 
 use super::{Gateway, accept::Post};
-use crate::{
-    Code, Problem,
-    http::{Binary, Connection, Path, Query, Site, receive},
-    wire::{BlockStatus, Stage},
-};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -16,6 +11,11 @@ use axum::{
     routing::post,
 };
 use futures::future::OptionFuture;
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Connection, Path, Query, Site, receive},
+    wire::{BlockStatus, Stage},
+};
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
@@ -167,7 +167,7 @@ impl Gateway {
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
         if self.ledger.borrow().status(id).is_none() {
             // A repeat of a block that an earlier run got onto the relay chain.
-            return crate::http::Reads::block(self, id, stage, limit).await.ok();
+            return lattice_http::server::Reads::block(self, id, stage, limit).await.ok();
         }
         self.until(limit, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= stage)).await;
         self.ledger.borrow().status(id)

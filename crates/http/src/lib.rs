@@ -1,0 +1,8 @@
+//! The HTTP interface, as far as clients, validators and gateways share it. `docs/api.md` lists
+//! the routes.
+
+mod problem;
+pub mod server;
+pub mod wire;
+
+pub use problem::{Code, Problem, only_final};
