@@ -1,5 +1,6 @@
-//! A validator as a process: its configuration, its key files, its founding and its start.
+//! A validator as a process: its configuration, its key files, its founding and its HTTP API.
 
+pub mod api;
 pub mod ceremony;
 mod config;
 mod data;

@@ -150,8 +150,8 @@ async fn serve_api(
     api: TcpListener,
     validator: Handle,
 ) -> std::io::Result<()> {
-    let router = lattice_api::router(validator, Arc::new(move || context.encode()));
-    match lattice_api::serve_over(move |stream| transport(stream), api, router).await {}
+    let router = crate::api::router(validator, Arc::new(move || context.encode()));
+    match lattice_http::server::serve_over(move |stream| transport(stream), api, router).await {}
 }
 
 fn explain(error: lattice_validator::Error, config: &Config) -> anyhow::Error {

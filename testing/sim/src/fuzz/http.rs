@@ -6,6 +6,7 @@
 use super::{clients::real_chain_updates, json};
 use crate::{Failure, Setup, Summary, Violation, World, simulate};
 use lattice_adversary::Mutator;
+use lattice_node::api;
 use lattice_protocol::{Candidate, Entry, SignedChainUpdate, SigningKey, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -137,9 +138,9 @@ fn serve(
         .build()?;
     let listener = server.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))?;
     let (address, handle) = (listener.local_addr()?, world.handle(0).expect("it is up"));
-    server.spawn(async move {
-        lattice_api::serve(listener, lattice_api::router(handle, Arc::new(String::new))).await
-    });
+    server.spawn(
+        async move { api::serve(listener, api::router(handle, Arc::new(String::new))).await },
+    );
     Ok((server, address))
 }
 

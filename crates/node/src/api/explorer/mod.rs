@@ -15,12 +15,12 @@ use view::View;
 
 macro_rules! asset {
     ($name:literal) => {
-        (concat!("/explorer/", $name), include_str!(concat!("../../explorer/", $name)))
+        (concat!("/explorer/", $name), include_str!(concat!("../../../explorer/", $name)))
     };
 }
 
 const FILES: [(&str, &str); 9] = [
-    ("/", include_str!("../../explorer/index.html")),
+    ("/", include_str!("../../../explorer/index.html")),
     asset!("style.css"),
     asset!("main.js"),
     asset!("block.js"),

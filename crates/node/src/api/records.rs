@@ -1,6 +1,6 @@
 //! Reads that only validators answer: for people, the explorer and audits.
 
-use crate::{Api, reads::chain_info};
+use super::{Api, reads::chain_info};
 use axum::{
     Json,
     extract::State,

@@ -11,8 +11,6 @@ mod reads;
 mod records;
 mod waiting;
 
-pub use lattice_http::server::serve_over;
-
 use axum::{
     Router,
     routing::{get, post},

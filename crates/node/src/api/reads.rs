@@ -1,6 +1,6 @@
 //! A validator's answers to the shared reads.
 
-use crate::{Api, problems, waiting};
+use super::{Api, problems, waiting};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};

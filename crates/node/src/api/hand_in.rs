@@ -1,6 +1,6 @@
 //! What producers and owners send to a validator.
 
-use crate::{Api, problems};
+use super::{Api, problems};
 use axum::{
     Extension,
     body::Body,
