@@ -1,10 +1,9 @@
-//! Local networks, and drills: a scenario is played on real processes, recorded, and audited.
+//! Drills: a scenario is played on real processes, recorded, and audited.
 //!
 //! A [`Scenario`] becomes a [`Plan`]. A [`Run`] plays one host's share of it and leaves a
 //! [`HostRecord`]. The [`audit`] and the [`Report`] are pure functions of all hosts' records.
 
 pub mod audit;
-pub mod devnet;
 pub mod link;
 mod machine;
 pub mod plan;
@@ -14,10 +13,12 @@ pub mod record;
 pub mod report;
 pub mod rogue;
 pub mod scenario;
+mod watch;
 
-pub use machine::Tuning;
+pub use lattice_devnet::machine::Tuning;
 pub use plan::Plan;
 pub use play::{Hosts, Run};
 pub use record::HostRecord;
 pub use report::Report;
 pub use scenario::Scenario;
+pub use watch::watch;

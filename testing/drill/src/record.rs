@@ -3,6 +3,7 @@
 //! Unless a field says otherwise, times are milliseconds from the start of the scenario's clock.
 
 use crate::{plan::NEVER, scenario::Scenario};
+use lattice_devnet::machine::Fitted;
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
 };
@@ -57,6 +58,24 @@ pub struct Settings {
     pub rounds_per_ms: u32,
     pub soundness_bits: u32,
     pub start_up_s: f64,
+}
+
+impl Settings {
+    /// The start-up time is filled in once it is known.
+    pub(crate) fn new(fitted: Fitted, hosts: usize, rounds_per_ms: u32) -> Self {
+        Self {
+            hosts,
+            cores: fitted.cores,
+            block_time_ms: fitted.block_time_ms,
+            leader_timeout_ms: fitted.leader_timeout_ms,
+            retention_ms: fitted.retention_ms,
+            checkers: fitted.checkers,
+            threads: fitted.threads,
+            rounds_per_ms,
+            soundness_bits: lattice_protocol::SOUNDNESS_BITS,
+            start_up_s: 0.0,
+        }
+    }
 }
 
 /// How a block was meant to do harm.

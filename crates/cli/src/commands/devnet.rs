@@ -1,6 +1,6 @@
 use super::drill::{Fit, load};
 use anyhow::Context;
-use lattice_drill::devnet::{self, Options};
+use lattice_devnet::Options;
 use lattice_protocol::ChainName;
 use std::path::PathBuf;
 
@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { dir, validators, toy_chains, chains, tuning: fit.into() };
     let runtime = tokio::runtime::Runtime::new()?;
     match scenario {
-        Some(file) => runtime.block_on(devnet::watch(options, load(&file)?)),
-        None => runtime.block_on(devnet::run(options)),
+        Some(file) => runtime.block_on(lattice_drill::watch(options, load(&file)?)),
+        None => runtime.block_on(lattice_devnet::run(options)),
     }
 }

@@ -39,7 +39,7 @@ const NO_LIMIT: Duration = Duration::from_secs(86_400);
 /// All producers of a host share one process, and so one limit on open files. Hundreds of them in
 /// trouble would use it up, and the drill could no longer watch. So a quarter is kept from them.
 static FILES: LazyLock<Files> = LazyLock::new(|| {
-    let total = crate::machine::raise_file_limit() / 4 * 3;
+    let total = lattice_devnet::machine::raise_file_limit() / 4 * 3;
     Files { total, free: Semaphore::new(total), rationed: AtomicU64::new(0) }
 });
 

@@ -1,7 +1,8 @@
 //! What the honest validators cost, by the operating system's count.
 
-use super::{Fleet, os};
+use super::os;
 use crate::record::{Cost, Load};
+use lattice_devnet::machine::Fleet;
 use lattice_protocol::ValidatorIndex;
 use std::{collections::HashMap, time::Instant};
 

@@ -1,58 +1,14 @@
-//! The few system calls that the standard library lacks.
+//! The system calls that measure processes.
 
 #![allow(unsafe_code)]
 
-use std::{
-    io,
-    os::unix::process::CommandExt,
-    process::{Child, Command},
-    time::Duration,
-};
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Each validator has a connection to every other. Children inherit the limit, which is returned.
-pub fn raise_file_limit() -> usize {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls touch only `limit`, which outlives them.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(1 << 20));
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
-    limit.rlim_cur.clamp(256, 1 << 20) as usize
-}
+use std::{io, time::Duration};
 
 pub fn thread_cpu_time() -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call writes only to `time`, which outlives it.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-/// A child keeps its id until it is waited for, so the signal cannot reach a stranger.
-pub(super) fn send(child: &Child, signal: libc::c_int) {
-    // SAFETY: `kill` touches no memory.
-    unsafe { libc::kill(child.id() as libc::pid_t, signal) };
-}
-
-/// On Linux, the child is killed when the thread that spawns it ends, for whatever reason.
-pub(super) fn tie_to_this_thread(command: &mut Command) {
-    let parent = std::process::id();
-    let tie = move || {
-        #[cfg(target_os = "linux")]
-        // SAFETY: `prctl` touches no memory with these arguments.
-        unsafe {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL)
-        };
-        let orphaned = std::os::unix::process::parent_id() != parent;
-        if orphaned { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
-    };
-    // SAFETY: `tie` neither allocates nor locks, so it may run between fork and exec.
-    unsafe { command.pre_exec(tie) };
 }
 
 /// A process's CPU seconds so far, and its resident bytes. It needs Linux's `/proc`.

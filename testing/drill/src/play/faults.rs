@@ -3,11 +3,11 @@
 
 use super::Stage;
 use crate::{
-    machine::Fleet,
     plan::{NEVER, Plan},
     scenario::Action,
 };
 use anyhow::Result;
+use lattice_devnet::machine::Fleet;
 use lattice_protocol::ValidatorIndex;
 use std::{path::PathBuf, sync::Arc};
 

@@ -3,9 +3,9 @@
 //! Hosts send each other no commands. They derive one genesis, read their clock's start from the
 //! relay chain, and each keeps a port open for as long as it still needs the others' validators.
 
-use crate::machine::Ports;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use lattice_devnet::machine::Ports;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::{
     net::{Ipv4Addr, SocketAddr},

@@ -7,19 +7,18 @@ mod follow;
 mod hosts;
 mod inspect;
 mod network;
-mod probe;
 mod rebuild;
 mod strangers;
 
 pub(crate) use clock::{Clock, unix_ms};
 pub use hosts::Hosts;
+pub(crate) use lattice_client::blocking;
 pub(crate) use network::Network;
-pub(crate) use probe::Probe;
 
 use crate::{
-    machine::{self, Meter, Site, Tuning},
+    machine::Meter,
     plan::Plan,
-    producer::{self, Toy},
+    producer,
     record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
     rogue::Orders,
     scenario::Scenario,
@@ -27,6 +26,7 @@ use crate::{
 use anyhow::Result;
 use hosts::Layout;
 use inspect::Inspector;
+use lattice_devnet::machine::{self, Site, Tuning};
 use lattice_protocol::BlockId;
 use parking_lot::Mutex;
 use std::{
@@ -68,15 +68,6 @@ pub(crate) struct Stage {
     pub upgrades: Mutex<Vec<lattice_protocol::Rules>>,
 }
 
-pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is stopping, and will drop this task.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}
-
 impl Run {
     /// Founds the network in the empty folder `dir`, and returns once it is finalizing.
     pub async fn start(
@@ -94,9 +85,8 @@ impl Run {
         let retention_ms = tuning.retention_ms.or(scenario.retention_s.map(crate::plan::ms));
         let tuning = Tuning { retention_ms, ..tuning };
         let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
-        let settings = Settings { rounds_per_ms: Toy::calibrate(), ..fitted };
-        let chosen = settings.clone();
-        let net = Arc::new(blocking(move || Network::found(plan, layout, site, &chosen)).await?);
+        let settings = Settings::new(fitted, layout.count(), producer::calibrate());
+        let net = Arc::new(blocking(move || Network::found(plan, layout, site, &fitted)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
         jobs.spawn(follow::follow(net.clone()));
         let mut run = Self { scenario, settings, net, booked_ms: 0, jobs, busy };

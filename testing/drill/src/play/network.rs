@@ -1,15 +1,17 @@
 //! Founds a scenario's network, and starts this host's share of it.
 
-use super::{hosts::Layout, probe::Probe};
+use super::hosts::Layout;
 use crate::{
     audit::{Ledger, Witness},
-    machine::{Fleet, Launch, Site},
     plan::Plan,
-    producer::Toy,
-    record::Settings,
+    producer,
     rogue::Orders,
 };
 use anyhow::{Context, Result, ensure};
+use lattice_devnet::{
+    Probe, Toy,
+    machine::{Fitted, Fleet, Launch, Site},
+};
 use lattice_node::tape::Tape;
 use lattice_protocol::{
     ChainName, FinalityCertificate, Founded, RelayBlock, Seed, ValidatorIndex, ValidatorSet, deal,
@@ -39,13 +41,14 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn found(plan: Plan, layout: Layout, site: Site, settings: &Settings) -> Result<Self> {
+    pub fn found(plan: Plan, layout: Layout, site: Site, settings: &Fitted) -> Result<Self> {
         let mut rng = ChaCha20Rng::from_seed(layout.seed());
         let chains = (0..).zip(&plan.chains);
         let toys: Vec<_> = chains
             .map(|(variant, chain)| Toy::new(chain.name.clone(), variant, &Seed::random(&mut rng)))
             .collect();
-        let chains = toys.iter().zip(&plan.chains).map(|(toy, c)| toy.registration_for(&c.kind));
+        let chains =
+            toys.iter().zip(&plan.chains).map(|(toy, c)| producer::registration_for(toy, &c.kind));
         let chains: Vec<_> = chains.collect();
         let mut params = settings.params();
         params.caps.fuel =

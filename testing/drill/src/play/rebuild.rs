@@ -85,7 +85,7 @@ pub async fn rebuild_all(stage: &Stage, sent: &[Sent], log: &RelayFacts) -> Resu
     let mut saved: Vec<_> = saved.filter(|sent| sent.flaw != Some(Flaw::BadEncoding)).collect();
     // Oldest first, to catch those that are nearest to the end of their retention.
     saved.sort_by_key(|sent| sent.due_ms);
-    let at_once = crate::machine::cores().clamp(4, 16);
+    let at_once = lattice_devnet::machine::cores().clamp(4, 16);
     Ok(stream::iter(saved).map(rebuild).buffer_unordered(at_once).collect().await)
 }
 

@@ -27,7 +27,8 @@ impl Producer {
     pub(super) async fn upgrade_and_swamp(mut self, turn: Turn) {
         let (net, toy) = (self.stage.net.clone(), self.toy().clone());
         let (limits, name) = (self.registration().rules.limits, toy.name.clone());
-        let rules = blocking(move || toy.slow_to_compile(limits, turn.due_ms + 1)).await;
+        let rules =
+            blocking(move || super::rules::slow_to_compile(&toy, limits, turn.due_ms + 1)).await;
         let state = || net.ledger.lock().state().clone();
         let Some(sequence) = state().chain(&name).map(|chain| chain.sequence) else { return };
         self.rules = rules.hash();

@@ -3,9 +3,9 @@
 mod costly;
 mod honest;
 mod malicious;
-mod toy;
+mod rules;
 
-pub use toy::Toy;
+pub use rules::{calibrate, registration_for};
 
 use crate::{
     link::Link,
@@ -14,9 +14,9 @@ use crate::{
     record::{Flaw, Sent},
 };
 use lattice_client::{Client, Draft, Progress, Undelivered};
+use lattice_devnet::{Toy, Work};
 use lattice_protocol::{BlockId, Digest, Head, Registration, Tip};
 use std::sync::Arc;
-use toy::Work;
 
 #[derive(Clone)]
 struct Producer {

@@ -2,8 +2,8 @@
 
 use super::Options;
 use crate::{
+    Toy,
     machine::{Ports, Site},
-    producer::Toy,
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::{Config, files, keyfile};

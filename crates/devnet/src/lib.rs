@@ -1,18 +1,20 @@
 //! A network on this machine to try things on: validators, toy chains, and gateways.
 
 mod founding;
-mod toys;
+pub mod machine;
+mod probe;
+mod toy;
+mod traffic;
 
-use crate::{
-    Report, Run, Scenario,
-    audit::Evidence,
-    machine::{self, Fleet, Site, Tuning},
-    play::{Probe, blocking},
-};
+pub use probe::Probe;
+pub use toy::{Toy, Work};
+
 use anyhow::{Context, Result, bail, ensure};
 use founding::Founding;
+use lattice_client::blocking;
 use lattice_node::{files, keyfile};
 use lattice_protocol::{ChainName, ValidatorSet};
+use machine::{Fleet, Site, Tuning};
 use serde_json::json;
 use std::{
     collections::BTreeMap,
@@ -39,13 +41,13 @@ pub struct Options {
 }
 
 /// The devnet's folder, which one process has at a time. `devnet.json` is there while it runs.
-struct Folder {
-    site: Site,
+pub struct Folder {
+    pub site: Site,
     _lock: File,
 }
 
 impl Folder {
-    fn open(options: &Options) -> Result<Self> {
+    pub fn open(options: &Options) -> Result<Self> {
         let site = Site::new(&options.dir)?;
         let lock = File::open(&site.root)?;
         ensure!(lock.try_lock().is_ok(), "a devnet is running in {}", site.root.display());
@@ -59,7 +61,7 @@ impl Folder {
     }
 
     /// Writes `devnet.json`, and tells the user the same.
-    fn announce(
+    pub fn announce(
         &self,
         site: &Site,
         validator_set: &ValidatorSet,
@@ -107,7 +109,7 @@ impl Drop for Folder {
 }
 
 /// Unlike `println!`, it does not bring the network down when nobody reads any more.
-fn say(line: String) {
+pub fn say(line: String) {
     use std::io::Write;
     let _ = writeln!(std::io::stdout(), "{line}");
 }
@@ -154,7 +156,7 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
     let toys = founding.toys(site)?;
     let names: Vec<_> = toys.iter().map(|toy| toy.name.clone()).collect();
     for (nth, toy) in toys.into_iter().enumerate() {
-        tasks.spawn(toys::produce(validator_set.clone(), toy, nth as f64 / names.len() as f64));
+        tasks.spawn(traffic::produce(validator_set.clone(), toy, nth as f64 / names.len() as f64));
     }
     tokio::select! {
         Some(ended) = tasks.join_next() => ended?,
@@ -206,24 +208,5 @@ async fn narrate(validator_set: &ValidatorSet, probe: &Probe, fleet: &Fleet, toy
         }
         fleet.reap().into_iter().for_each(|(_, last_words)| say(last_words));
         sleep(POLL).await;
-    }
-}
-
-/// Plays a scenario on a new network, and leaves that up until SIGINT or SIGTERM.
-pub async fn watch(options: Options, scenario: Scenario) -> Result<()> {
-    let stop = lattice_node::stop_signal()?;
-    let folder = Folder::open(&options)?;
-    let dir = tempfile::Builder::new().prefix("scenario-").tempdir_in(&folder.site.root)?;
-    let show = async {
-        let mut run = Run::start(scenario, dir.path(), None, options.tuning).await?;
-        folder.announce(&run.net.site, &run.net.validator_set, &run.net.fleet, &BTreeMap::new())?;
-        let records = [run.play().await?];
-        say(Report::new(&Evidence::new(&records).expect("there is a record")).to_string());
-        say("The network stays up until Ctrl-C.".into());
-        std::future::pending().await
-    };
-    tokio::select! {
-        failure = show => failure,
-        () = stop => Ok(()),
     }
 }

@@ -1,10 +1,9 @@
 //! A network's files on this machine: the genesis, and a folder for each validator.
 
 use super::{Launch, cores};
-use crate::record::Settings;
 use anyhow::{Context, Result};
 use lattice_node::{Config, files, keyfile};
-use lattice_protocol::{Genesis, Params, SOUNDNESS_BITS, ValidatorIndex, ValidatorKeys};
+use lattice_protocol::{Genesis, Params, ValidatorIndex, ValidatorKeys};
 use std::{
     fs,
     net::SocketAddr,
@@ -27,7 +26,7 @@ pub struct Tuning {
 
 impl Tuning {
     /// Settings for a machine that runs `local` validators.
-    pub(crate) fn fit(&self, local: usize, hosts: usize) -> Settings {
+    pub fn fit(&self, local: usize, hosts: usize) -> Fitted {
         let (cores, local) = (cores(), local.max(1));
         // The block time is in the genesis, so hosts that may differ cannot each fit it to
         // themselves.
@@ -36,8 +35,7 @@ impl Tuning {
             _ => Params::default().block_time_ms,
         };
         let block_time_ms = self.block_time_ms.unwrap_or(fitting);
-        Settings {
-            hosts,
+        Fitted {
             cores,
             block_time_ms,
             leader_timeout_ms: self
@@ -46,14 +44,24 @@ impl Tuning {
             retention_ms: self.retention_ms.unwrap_or(Params::default().retention_ms),
             checkers: self.checkers.unwrap_or((cores / local).clamp(2, 8)),
             threads: self.threads.unwrap_or((cores / local).clamp(1, 2)),
-            soundness_bits: SOUNDNESS_BITS,
-            ..Settings::default()
         }
     }
 }
 
-impl Settings {
-    pub(crate) fn params(&self) -> Params {
+/// The values that a network on this machine runs with.
+#[derive(Clone, Copy, Debug)]
+pub struct Fitted {
+    pub cores: usize,
+    pub block_time_ms: u32,
+    pub leader_timeout_ms: u32,
+    pub retention_ms: u64,
+    /// Threads of each validator for checks, and for its event loop.
+    pub checkers: usize,
+    pub threads: usize,
+}
+
+impl Fitted {
+    pub fn params(&self) -> Params {
         let Self { block_time_ms, leader_timeout_ms, retention_ms, .. } = *self;
         Params { leader_timeout_ms, retention_ms, ..Params::with_block_time(block_time_ms) }
     }
@@ -92,7 +100,7 @@ impl Site {
         &self,
         validator: ValidatorIndex,
         [listen, api]: [SocketAddr; 2],
-        settings: &Settings,
+        settings: &Fitted,
     ) -> Config {
         Config {
             genesis: self.genesis(),

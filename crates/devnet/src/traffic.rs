@@ -1,9 +1,9 @@
 //! A devnet's toy chains, which produce blocks by themselves.
 
 use super::say;
-use crate::{play::blocking, producer::Toy};
+use crate::Toy;
 use anyhow::Result;
-use lattice_client::Client;
+use lattice_client::{Client, blocking};
 use lattice_protocol::ValidatorSet;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};

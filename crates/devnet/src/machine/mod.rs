@@ -1,0 +1,11 @@
+//! This machine's part in a network: ports, files and processes. Drills use it too.
+
+mod fleet;
+mod os;
+mod ports;
+mod site;
+
+pub use fleet::{Fleet, Launch};
+pub use os::{cores, raise_file_limit};
+pub use ports::Ports;
+pub use site::{Fitted, Site, Tuning};
