@@ -6,7 +6,8 @@ use crate::{
     machine::{Ports, Site},
 };
 use anyhow::{Context, Result, ensure};
-use lattice_node::{Config, files, keyfile};
+use lattice_files as files;
+use lattice_node::{Config, keyfile};
 use lattice_protocol::{
     ChainName, Founded, Genesis, Limits, MAX_VALIDATORS, Registration, Rules, Seed, SigningKey,
     ValidatorIndex, ValidatorSet, deal,

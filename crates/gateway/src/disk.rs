@@ -135,7 +135,7 @@ impl Disk {
         for entry in fs::read_dir(&folder).map_err(at(&folder))? {
             let path = entry.map_err(at(&folder))?.path();
             match path.extension() {
-                Some(extension) if extension == "part" => remove(&path)?,
+                Some(extension) if extension == lattice_files::UNFINISHED => remove(&path)?,
                 Some(_) => {}
                 None => whole.push(path),
             }
@@ -180,14 +180,11 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    let part = path.with_extension("part");
-    let written = File::create(&part)
-        .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(&part, path))
-        .map_err(at(path))
-        .and_then(|()| sync(path.parent().unwrap_or(path)));
-    // What was answered with an error must not come back after a restart.
-    written.inspect_err(|_| drop((fs::remove_file(&part), fs::remove_file(path))))
+    lattice_files::replace(path, bytes, lattice_files::PRIVATE).map_err(|error| {
+        // What was answered with an error must not come back after a restart.
+        let _ = fs::remove_file(path);
+        at(path)(error)
+    })
 }
 
 fn sync(folder: &Path) -> Result<(), DiskError> {

@@ -1,6 +1,7 @@
 //! A validator's own settings: a TOML file, overridden by `LATTICE_*` environment variables.
 
-use crate::{files, tape::Tape};
+use crate::tape::Tape;
+use lattice_files as files;
 use lattice_protocol::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 use std::{

@@ -3,9 +3,9 @@
 //! A producer's, owner's or registrar's file holds a [`lattice_protocol::Seed`]. A validator's
 //! holds [`lattice_protocol::ValidatorKeys`]. No error quotes a file's contents.
 
-use crate::files;
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
+use lattice_files as files;
 use lattice_protocol::format::{KEY_FILE, UnknownVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{

@@ -5,7 +5,6 @@ pub mod ceremony;
 mod config;
 mod data;
 pub mod doctor;
-pub mod files;
 mod identity;
 pub mod keyfile;
 pub mod logs;

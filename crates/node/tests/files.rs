@@ -1,6 +1,7 @@
 //! Configuration and key files.
 
-use lattice_node::{Config, ConfigError, ceremony::Plan, files, keyfile};
+use lattice_files as files;
+use lattice_node::{Config, ConfigError, ceremony::Plan, keyfile};
 use lattice_protocol::{Digest, Seed, ValidatorKeys, ValidatorSet};
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use tempfile::TempDir;

@@ -1,10 +1,7 @@
 //! Private files that appear whole or not at all.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
-
-use tempfile::NamedTempFile;
 
 use crate::Error;
 
@@ -19,18 +16,9 @@ pub(crate) fn read<T>(path: &Path, parse: fn(&[u8]) -> io::Result<T>) -> Result<
 }
 
 pub(crate) fn write(path: &Path, bytes: &[u8], existing: Existing) -> Result<(), Error> {
-    let write = || {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().ok_or(io::ErrorKind::InvalidFilename)?;
-        // A temporary file is readable by its owner alone.
-        let mut file = NamedTempFile::new_in(folder)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        match existing {
-            Existing::Keep => file.persist_noclobber(&path)?,
-            Existing::Replace => file.persist(&path)?,
-        };
-        File::open(folder)?.sync_all()
+    let written = match existing {
+        Existing::Keep => lattice_files::create(path, bytes, lattice_files::PRIVATE),
+        Existing::Replace => lattice_files::replace(path, bytes, lattice_files::PRIVATE),
     };
-    write().map_err(|cause| Error::File { path: path.into(), cause })
+    written.map_err(|cause| Error::File { path: path.into(), cause })
 }

@@ -58,7 +58,7 @@ impl Outputs {
 
 pub fn write(path: Option<&Path>, text: String) -> anyhow::Result<()> {
     let Some(path) = path else { return Ok(()) };
-    let written = fs::create_dir_all(lattice_node::files::folder_of(path));
+    let written = fs::create_dir_all(lattice_files::folder_of(path));
     written
         .and_then(|()| fs::write(path, text))
         .with_context(|| format!("cannot write {}", path.display()))

@@ -1,8 +1,9 @@
 use crate::secrets;
 use anyhow::{Context, ensure};
+use lattice_files as files;
 use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
-    files, keyfile, logs,
+    keyfile, logs,
 };
 use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
 use std::{

@@ -2,7 +2,8 @@
 
 use super::{Launch, cores};
 use anyhow::{Context, Result};
-use lattice_node::{Config, files, keyfile};
+use lattice_files as files;
+use lattice_node::{Config, keyfile};
 use lattice_protocol::{Genesis, Params, ValidatorIndex, ValidatorKeys};
 use std::{
     fs,

@@ -4,7 +4,7 @@
 //! Choices are numbered, and each is offered under the lowest free number.
 
 use super::{Letter, Plan};
-use crate::files;
+use lattice_files as files;
 use lattice_protocol::{Digest, encode};
 use std::{
     collections::HashSet,

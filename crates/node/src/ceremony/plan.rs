@@ -1,7 +1,6 @@
 //! Who founds the network, and with which settings: the genesis, but for the beacon's key.
 
 use super::{Card, Error, folder};
-use crate::files;
 use commonware_cryptography::{
     bls12381::{
         dkg::feldman_desmedt::{Info, Reveal},
@@ -10,6 +9,7 @@ use commonware_cryptography::{
     ed25519,
 };
 use commonware_utils::{N3f1, ordered::Set};
+use lattice_files as files;
 use lattice_protocol::{
     Digest, GenesisError, MAX_VALIDATORS, Params, PublicKey, Thresholds, ValidatorIndex, format,
 };

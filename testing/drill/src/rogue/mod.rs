@@ -16,11 +16,12 @@ use crate::{
 use anyhow::{Context, Result};
 use commonware_runtime::Supervisor;
 use lattice_adversary::{Liar, Plot};
+use lattice_files as files;
 use lattice_net::{
     Network,
     sockets::{self, Transport},
 };
-use lattice_node::{Config, Parts, Seams, files};
+use lattice_node::{Config, Parts, Seams};
 use lattice_protocol::ValidatorIndex;
 use lattice_validator::{Handle, Validation};
 use serde::{Deserialize, Serialize};

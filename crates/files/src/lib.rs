@@ -13,6 +13,9 @@ pub const PRIVATE: u32 = 0o600;
 /// The mode of a file that anybody may read.
 pub const PUBLIC: u32 = 0o644;
 
+/// The extension of a file that is still being written. A crash can leave one behind.
+pub const UNFINISHED: &str = "part";
+
 /// Writes `path` durably, in place of whatever was there.
 pub fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     stage(path, bytes, mode)?.persist(path)?;
@@ -32,7 +35,8 @@ pub fn folder_of(path: &Path) -> &Path {
 
 fn stage(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     fs::create_dir_all(folder_of(path))?;
-    let mut file = NamedTempFile::new_in(folder_of(path))?;
+    let mut file =
+        tempfile::Builder::new().suffix(&format!(".{UNFINISHED}")).tempfile_in(folder_of(path))?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
