@@ -86,7 +86,7 @@ impl Seams for Bug {
 #[test]
 fn a_panic_in_any_task_ends_the_process() {
     if let Some(config) = env::var_os("BUGGY_VALIDATOR") {
-        return lattice_node::run(Config::load(config.as_ref()).unwrap(), Bug).unwrap();
+        return lattice_node::run(Config::load(config.as_ref()).unwrap(), Box::new(Bug)).unwrap();
     }
     let network = Network::found();
     let config = network.dir.path().join("buggy.toml");

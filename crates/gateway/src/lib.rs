@@ -14,6 +14,7 @@ mod routes;
 pub use disk::DiskError;
 
 use disk::Disk;
+use futures::future::BoxFuture;
 use lattice_client::{Client, blocking};
 use lattice_http::server;
 use lattice_protocol::{ChainName, Seed, SigningKey, ValidatorSet};
@@ -63,7 +64,13 @@ struct Gateway {
 }
 
 /// Resumes from the data directory and serves. It returns only if it cannot start.
-pub async fn serve(config: Config, listener: TcpListener) -> Result<(), Error> {
+///
+/// The future is boxed so that the gateway is compiled here, and not again for each caller.
+pub fn serve(config: Config, listener: TcpListener) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(run(config, listener))
+}
+
+async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
     let Config { validator_set, chain, producer, data, token } = config;
     let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {

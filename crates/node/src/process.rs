@@ -52,7 +52,9 @@ pub fn found(data: &Path) -> anyhow::Result<()> {
 
 /// Runs a validator until SIGTERM or SIGINT, or until it must stop. It takes over the process:
 /// from now on a panic on any thread ends it.
-pub fn run(config: Config, seams: impl Seams) -> anyhow::Result<()> {
+///
+/// It is not generic, so that the validator is compiled once and not again for each caller.
+pub fn run(config: Config, seams: Box<dyn Seams>) -> anyhow::Result<()> {
     logs::init();
     exit_on_panic();
     let identity = Identity::load(&config)?;
@@ -94,7 +96,7 @@ async fn serve(
     context: Context,
     config: &Config,
     Identity { validator_set, keys, me }: Identity,
-    mut seams: impl Seams,
+    mut seams: Box<dyn Seams>,
 ) -> anyhow::Result<()> {
     let door = mesh::listen(config.listen)?;
     let api = lattice_net::sockets::listen(config.api).with_context(|| {

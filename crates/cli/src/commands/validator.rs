@@ -10,5 +10,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    lattice_node::run(Config::load(&args.config)?, ())
+    lattice_node::run(Config::load(&args.config)?, Box::new(()))
 }

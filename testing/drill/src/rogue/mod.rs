@@ -93,7 +93,7 @@ pub fn run(config: Config, orders: &Path) -> Result<()> {
     let orders = serde_json::from_slice(&text).context("the orders are malformed")?;
     let schedule = Arc::new(Schedule { orders, started_ms: OnceLock::new() });
     schedule.read_clock();
-    lattice_node::run(config, Rogue { schedule, liar: None })
+    lattice_node::run(config, Box::new(Rogue { schedule, liar: None }))
 }
 
 impl Seams for Rogue {
