@@ -1,20 +1,14 @@
 //! Founding a test network with a dealer, who knows every secret. Real networks hold a ceremony.
 
 use crate::{
-    BlsKey, Digest, EngineDigest, EngineFinalization, EngineScheme, Finalization, Genesis, Params,
-    Registration, RelayHeader, Seed, SigningKey, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    BlsKey, Digest, Genesis, Params, Registration, Seed, SigningKey, ValidatorIndex, ValidatorKeys,
 };
 use commonware_codec::Encode;
-use commonware_consensus::{
-    simplex::types::{Finalize, Proposal},
-    types::{Epoch, Round, View},
-};
 use commonware_cryptography::bls12381::{
     dkg::feldman_desmedt::deal_anonymous,
     primitives::{sharing::Mode, variant::MinSig},
 };
-use commonware_parallel::Sequential;
-use commonware_utils::{N3f1, non_empty};
+use commonware_utils::N3f1;
 use rand_core::CryptoRng;
 use std::num::NonZeroU32;
 
@@ -65,29 +59,4 @@ pub fn deal(
         chains,
     };
     Founded { genesis, validators, registrar }
-}
-
-/// Finalizes a relay header as the engine would, for a dealer who has kept the keys. `None` if
-/// `signers` are not a quorum of this network.
-pub fn finalize_as(
-    validator_set: &ValidatorSet,
-    signers: &[ValidatorKeys],
-    header: &RelayHeader,
-) -> Option<Finalization> {
-    let round = Round::new(Epoch::zero(), View::new(header.view));
-    let parent = View::new(header.view.saturating_sub(1));
-    let proposal = Proposal::new(round, parent, EngineDigest::from(header.digest().0));
-    let scheme = |keys: &ValidatorKeys| {
-        EngineScheme::signer(
-            &validator_set.namespace(),
-            validator_set.engine_keys()?.clone(),
-            keys.engine_key(),
-        )
-    };
-    let vote = |keys| Finalize::sign(&scheme(keys)?, proposal.clone());
-    let votes = signers.iter().map(vote).collect::<Option<Vec<_>>>()?;
-    let scheme = scheme(signers.first()?)?;
-    let finalization =
-        EngineFinalization::from_finalizes(&scheme, non_empty![@&votes], &Sequential);
-    Some(Finalization::new(&finalization.ok()?))
 }

@@ -1,14 +1,20 @@
 //! The words of Lattice Relay: ids, headers, signed statements, thresholds and proofs.
 //!
 //! Nothing here does I/O. `docs/protocol.md` states the rules (R1 to R12) that the comments cite.
+//!
+//! To verify proofs, read a genesis with [`ValidatorSet::from_json`] and call [`Proof::verify`].
+//! That works with `default-features = false`, which leaves out the consensus engine.
 
 mod beacon;
 mod bls;
 mod chain;
 mod chain_update;
 mod digest;
+#[cfg(feature = "engine")]
+mod engine;
 mod engine_vote;
 mod entry;
+mod finalization;
 pub mod format;
 mod founding;
 mod genesis;
@@ -35,17 +41,20 @@ pub use chain::{
 };
 pub use chain_update::{Allowance, ChainUpdate, PART_BYTES, Part, SignedChainUpdate};
 pub use digest::{BlockId, Digest, Head, decode, encode};
+#[cfg(feature = "engine")]
+pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
-pub use founding::{Founded, deal, finalize_as};
+pub use finalization::Finalization;
+pub use founding::{Founded, deal};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
 pub use partials::{Partials, Sifted};
-pub use proof::{FinalityCertificate, Finalization, Proof, ProofError, Ruling, RulingKind};
+pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{Approval, BOOK_PAGES, BOOK_TICKETS, Book, Claim, Preimage, Serial, Tickets};
 pub use timeline::Timeline;
-pub use validator_set::{EngineDigest, EngineFinalization, EngineScheme, ValidatorSet};
+pub use validator_set::ValidatorSet;

@@ -2,15 +2,9 @@
 //! genesis.
 
 use crate::{
-    BlockId, Digest, EngineFinalization, EngineScheme, Header, RelayHeader, Serial, ValidatorSet,
-    chain::hex_blob, format, merkle::climb,
+    BlockId, Digest, Finalization, Header, RelayHeader, Serial, ValidatorSet, format, merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use commonware_codec::{Decode, Encode};
-use commonware_parallel::Sequential;
-use rand_chacha::ChaCha20Rng;
-use rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -80,40 +74,6 @@ impl Ruling {
     /// Its leaf under [`RelayHeader::rulings`].
     pub fn leaf(&self) -> Digest {
         Digest::of("ruling", self)
-    }
-}
-
-/// The engine's certificate that a relay block is final, in the engine's own encoding.
-#[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
-#[schema(value_type = String)]
-pub struct Finalization(#[serde(with = "hex_blob")] pub Bytes);
-
-impl Finalization {
-    pub fn new(finalization: &EngineFinalization) -> Self {
-        Self(finalization.encode())
-    }
-
-    /// Decodes it without checking the signature.
-    pub fn parsed(&self, validator_set: &ValidatorSet) -> Option<EngineFinalization> {
-        EngineFinalization::decode_cfg(self.0.clone(), &validator_set.thresholds().size()).ok()
-    }
-
-    /// Whether a quorum finalized the relay header with this digest.
-    pub fn finalizes(&self, validator_set: &ValidatorSet, digest: &Digest) -> bool {
-        validator_set.remembering(&validator_set.message("finalization", &(digest, self)), || {
-            let Some((finalization, keys)) =
-                self.parsed(validator_set).zip(validator_set.engine_keys())
-            else {
-                return false;
-            };
-            let scheme = EngineScheme::verifier(&validator_set.namespace(), keys.clone());
-            // Checking one multi-signature draws no random numbers.
-            let mut unused = ChaCha20Rng::from_seed(digest.0);
-            finalization.proposal.payload.0 == digest.0
-                && finalization.verify(&mut unused, &scheme, &Sequential)
-        })
     }
 }
 

@@ -7,20 +7,9 @@ use crate::{
 use blst::MultiPoint;
 use borsh::BorshSerialize;
 use commonware_codec::{Copying, DecodeExt};
-use commonware_consensus::simplex::{scheme::bls12381_multisig, types::Finalization};
-use commonware_cryptography::{
-    bls12381::primitives::{group::G2, variant::MinSig},
-    ed25519,
-};
+use commonware_cryptography::{bls12381::primitives::group::G2, ed25519};
 use commonware_utils::ordered::BiMap;
 use std::sync::{Arc, OnceLock};
-
-/// How the engine names a relay block.
-pub type EngineDigest = commonware_cryptography::blake3::Digest;
-/// How the engine signs.
-pub type EngineScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
-/// The engine's certificate that a relay block is final.
-pub type EngineFinalization = Finalization<EngineScheme, EngineDigest>;
 
 /// Signatures remembered as good.
 const REMEMBERED: usize = 4096;
