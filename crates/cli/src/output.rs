@@ -16,9 +16,10 @@ pub struct Output {
 impl Output {
     pub fn print(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         let mut stdout = std::io::stdout().lock();
-        match self.json {
-            true => writeln!(stdout, "{}", serde_json::to_string(value)?)?,
-            false => writeln!(stdout, "{text}")?,
+        if self.json {
+            writeln!(stdout, "{}", serde_json::to_string(value)?)?
+        } else {
+            writeln!(stdout, "{text}")?
         }
         Ok(())
     }

@@ -157,9 +157,12 @@ impl Gateway {
         let room = {
             let ledger = self.ledger.borrow();
             let full = || Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
-            ledger.readiness().and_then(|_| match ledger.alive.len() < QUEUE {
-                true => Ok(()),
-                false => Err(full().retry_in(terms.interval_ms.into())),
+            ledger.readiness().and_then(|_| {
+                if ledger.alive.len() < QUEUE {
+                    Ok(())
+                } else {
+                    Err(full().retry_in(terms.interval_ms.into()))
+                }
             })
         };
         room.inspect_err(|_| self.change(|ledger| ledger.counts.turned_away += 1))

@@ -78,9 +78,10 @@ impl Disk {
         for path in disk.list("queue")? {
             let header = disk.read(&path)?.header.body;
             // A crash may come between recording a death and removing the block.
-            match found.dead.iter().any(|dead| dead.header == header) {
-                true => remove(&path)?,
-                false => found.queue.push(header),
+            if found.dead.iter().any(|dead| dead.header == header) {
+                remove(&path)?
+            } else {
+                found.queue.push(header)
             }
         }
         Ok((disk, found))

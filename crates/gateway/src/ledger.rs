@@ -135,9 +135,10 @@ impl Ledger {
         let Ok(terms) = &self.terms else { return true };
         let known = |tip: Tip| tip.number <= self.final_number() || self.alive(tip.id).is_some();
         let base = self.foundation(terms);
-        let moved = match base.number > self.final_number() {
-            true => info.included != base,
-            false => !known(info.included),
+        let moved = if base.number > self.final_number() {
+            info.included != base
+        } else {
+            !known(info.included)
         };
         moved || !known(info.finalized) || info.chain_updates() != terms.chain_updates()
     }

@@ -145,9 +145,12 @@ impl Draft<'_> {
                 accuses = true;
                 self.events.push(about!(block, Disputed, accuser));
             }
-            let dispute = block.dispute.get_or_insert_with(|| {
-                let (valid, invalid) = Default::default();
-                Dispute { accuser: voter, opened_ms, valid, invalid, outcome: None }
+            let dispute = block.dispute.get_or_insert_with(|| Dispute {
+                accuser: voter,
+                opened_ms,
+                valid: Default::default(),
+                invalid: Default::default(),
+                outcome: None,
             });
             match verdict {
                 Verdict::Valid => dispute.valid.insert(voter),

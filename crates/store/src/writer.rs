@@ -295,7 +295,8 @@ impl<E: Storage + Clock> Writer<E> {
             self.seal().await?;
         }
         let live = self.shared.index.lock().live_in_oldest();
-        let (mut batch, mut moved_bytes) = (Batch::default(), 0);
+        let mut batch = Batch::default();
+        let mut moved_bytes = 0;
         for found in live {
             let Some(value) = found.read().await? else {
                 self.shared.drop_damaged(&found);

@@ -66,8 +66,14 @@ impl Links for Outbound {
 
 impl Outbound {
     pub fn new(liar_state: Arc<LiarState>, links: Arc<dyn Links>) -> Self {
-        let (mutator, double, delayed, approvals_due) = Default::default();
-        Self { liar_state, links, mutator, double, delayed, approvals_due }
+        Self {
+            liar_state,
+            links,
+            mutator: Default::default(),
+            double: Default::default(),
+            delayed: Default::default(),
+            approvals_due: Default::default(),
+        }
     }
 
     /// Present while it votes twice.

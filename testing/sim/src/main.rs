@@ -136,7 +136,9 @@ fn print_counts(counts: &Counts) {
 fn batch(args: &Args) -> bool {
     let started = Instant::now();
     let results = run_all(args);
-    let (mut tally, mut counts, mut simulated_ms) = (Tally::default(), Counts::default(), 0);
+    let mut tally = Tally::default();
+    let mut counts = Counts::default();
+    let mut simulated_ms = 0;
     let mut inputs = BTreeMap::<_, u64>::new();
     for summary in results.iter().flatten() {
         tally += summary.tally;

@@ -25,11 +25,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let readable = !args.network.output().json && !std::io::stdout().is_terminal();
     ensure!(args.proof || args.out.is_some() || readable, "a bundle is binary: give --out FILE");
     args.network.run(async |client, output| {
-        let bytes = match args.proof {
-            true => [serde_json::to_vec(&client.proof(args.id).await?)?, vec![b'\n']].concat(),
-            false => {
-                waiting(|| "rebuilding the bundle".into(), client.bundle(args.id)).await?.into()
-            }
+        let bytes = if args.proof {
+            [serde_json::to_vec(&client.proof(args.id).await?)?, vec![b'\n']].concat()
+        } else {
+            waiting(|| "rebuilding the bundle".into(), client.bundle(args.id)).await?.into()
         };
         let Some(path) = &args.out else { return Ok(std::io::stdout().write_all(&bytes)?) };
         std::fs::write(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;

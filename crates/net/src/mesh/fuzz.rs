@@ -305,9 +305,10 @@ fn no_changed_or_replayed_handshake_is_accepted() {
             let change = |step: usize, message: &mut Vec<u8>| {
                 let real = message.clone();
                 while step == spoiled && *message == real {
-                    match replay {
-                        true => message.clone_from(&earlier[step]),
-                        false => scramble(&mut rng, message),
+                    if replay {
+                        message.clone_from(&earlier[step])
+                    } else {
+                        scramble(&mut rng, message)
                     }
                 }
             };

@@ -66,8 +66,14 @@ struct Listener {
 pub async fn serve(shared: Arc<Shared>, socket: TcpListener) {
     let places = |ip: Option<IpAddr>| Places { source: ip.map(source), ..Places::default() };
     let members = shared.peers.iter().map(|peer| places(peer.ip())).collect();
-    let (silent, greetings, handshakes) = Default::default();
-    let mut listener = Listener { shared, members, silent, calls: 0, greetings, handshakes };
+    let mut listener = Listener {
+        shared,
+        members,
+        silent: Default::default(),
+        calls: 0,
+        greetings: Default::default(),
+        handshakes: Default::default(),
+    };
     loop {
         // A task that was aborted keeps its socket until it has been joined.
         let members = listener.members.len();

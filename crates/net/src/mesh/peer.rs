@@ -56,8 +56,15 @@ pub struct Peer {
 impl Peer {
     pub fn new(key: PublicKey, address: String) -> Self {
         let (outbox, arrival) = (Mutex::new(None), Mutex::new(None));
-        let (greeting_key, waker, called) = Default::default();
-        Self { key, address, greeting_key, outbox, waker, called, arrival }
+        Self {
+            key,
+            address,
+            greeting_key: Default::default(),
+            outbox,
+            waker: Default::default(),
+            called: Default::default(),
+            arrival,
+        }
     }
 
     /// Its address, unless that is a name.

@@ -58,8 +58,15 @@ struct Document;
 
 /// Every route. Call it on a tokio runtime, and give the result to [`serve`].
 pub fn router(validator: Handle, metrics: Metrics) -> Router {
-    let (limits, hand_ins, checking, saved, genesis) = Default::default();
-    let api = Arc::new(Api { validator, metrics, limits, hand_ins, checking, saved, genesis });
+    let api = Arc::new(Api {
+        validator,
+        metrics,
+        limits: Default::default(),
+        hand_ins: Default::default(),
+        checking: Default::default(),
+        saved: Default::default(),
+        genesis: Default::default(),
+    });
     tokio::spawn(follow_saved(Arc::downgrade(&api), api.heights()));
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))

@@ -33,7 +33,8 @@ fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
 impl Saved {
     pub fn note(&mut self, state: &State, candidate: Candidate) {
         let header = &candidate.header.body;
-        let (blocks, now_ms) = (self.0.entry(header.chain.clone()).or_default(), state.time_ms());
+        let blocks = self.0.entry(header.chain.clone()).or_default();
+        let now_ms = state.time_ms();
         let key = (header.number, header.id());
         let due_ms = blocks.get(&key).and_then(|earlier| earlier.due_ms);
         blocks.insert(key, Block { candidate, handed_in_ms: now_ms, due_ms, offered_again: false });

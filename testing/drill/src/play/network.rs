@@ -76,7 +76,8 @@ impl Network {
         let validator_set = ValidatorSet::new(genesis)?;
         let (probe, ledger) =
             (Probe::new(validator_set.clone()), Ledger::new(validator_set.clone())?.into());
-        let (witness, mishaps) = (Witness::new(validator_set.clone()).into(), Mutex::default());
+        let witness = Witness::new(validator_set.clone()).into();
+        let mishaps = Mutex::default();
         Ok(Self { plan, layout, site, validator_set, toys, fleet, probe, ledger, witness, mishaps })
     }
 

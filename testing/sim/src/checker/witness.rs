@@ -32,16 +32,15 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(validator_set: Arc<ValidatorSet>, disks: Vec<SimDisk>) -> Self {
-        let (before_rot, votes, finalizers, shares, verdicts) = Default::default();
         Self {
             validator_set,
             disks,
-            before_rot,
-            votes,
-            finalizers,
+            before_rot: Default::default(),
+            votes: Default::default(),
+            finalizers: Default::default(),
             final_view: 0,
-            shares,
-            verdicts,
+            shares: Default::default(),
+            verdicts: Default::default(),
         }
     }
 

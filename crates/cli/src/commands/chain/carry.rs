@@ -34,9 +34,10 @@ pub async fn upgrade(
         }
     }
     let (sequence, from_number) = (now.sequence, from.unwrap_or(now.included.number + 1));
-    let chain_update = match inline {
-        true => ChainUpdate::Upgrade { chain, sequence, rules, from_number },
-        false => ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number },
+    let chain_update = if inline {
+        ChainUpdate::Upgrade { chain, sequence, rules, from_number }
+    } else {
+        ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number }
     };
     carry_out(client, key, chain_update).await
 }
