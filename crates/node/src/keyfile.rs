@@ -14,6 +14,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
+use zeroize::Zeroizing;
 
 /// RFC 9106's second recommended setting for Argon2id.
 const MEMORY_KIB: u32 = 64 << 10;
@@ -44,8 +45,8 @@ struct Contents<T> {
     secret: T,
 }
 
-fn to_json(secret: impl Serialize) -> serde_json::Result<Vec<u8>> {
-    serde_json::to_vec(&Contents { version: KEY_FILE.version, secret })
+fn to_json(secret: impl Serialize) -> serde_json::Result<Zeroizing<Vec<u8>>> {
+    serde_json::to_vec(&Contents { version: KEY_FILE.version, secret }).map(Zeroizing::new)
 }
 
 fn from_json<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
@@ -67,11 +68,11 @@ enum Encrypted {
 
 fn cipher(passphrase: &str, salt: &[u8; 16]) -> XChaCha20Poly1305 {
     let params = Params::new(MEMORY_KIB, PASSES, LANES, None).expect("the constants are in range");
-    let mut key = [0; 32];
+    let mut key = Zeroizing::new([0; 32]);
     Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into(passphrase.as_bytes(), salt, &mut key)
+        .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
         .expect("the salt and the key have valid lengths");
-    XChaCha20Poly1305::new(&key.into())
+    XChaCha20Poly1305::new((&*key).into())
 }
 
 /// Writes a new key file with mode 0600. It never replaces one.
@@ -79,7 +80,7 @@ pub fn write(path: &Path, secret: &impl Serialize, passphrase: Option<&str>) -> 
     let mut bytes = to_json(secret).map_err(|_| Error::Malformed(path.into()))?;
     if let Some(passphrase) = passphrase {
         let (salt, nonce): (_, [u8; 24]) = rand::random();
-        let ciphertext = cipher(passphrase, &salt).encrypt(&nonce.into(), &*bytes);
+        let ciphertext = cipher(passphrase, &salt).encrypt(&nonce.into(), &bytes[..]);
         let ciphertext = ciphertext.expect("a key is far below the cipher's limit");
         bytes = to_json(Encrypted::V1 { salt, nonce, ciphertext }).expect("only hex");
     }
@@ -98,13 +99,13 @@ pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Resul
     if mode & 0o077 != 0 {
         return Err(Error::Loose(path.into(), mode));
     }
-    let mut bytes = Vec::new();
+    let mut bytes = Zeroizing::new(Vec::new());
     file.read_to_end(&mut bytes).map_err(failed)?;
     KEY_FILE.check_json(&bytes).map_err(|unknown| Error::Version(path.into(), unknown))?;
     if let Some(Encrypted::V1 { salt, nonce, ciphertext }) = from_json(&bytes) {
         let passphrase = passphrase.ok_or_else(|| Error::Locked(path.into()))?;
         let opened = cipher(passphrase, &salt).decrypt(&nonce.into(), &*ciphertext);
-        bytes = opened.map_err(|_| Error::WrongPassphrase(path.into()))?;
+        bytes = Zeroizing::new(opened.map_err(|_| Error::WrongPassphrase(path.into()))?);
     }
     from_json(&bytes).ok_or_else(|| Error::Malformed(path.into()))
 }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use zeroize::Zeroize;
 
 const NAMESPACE: &[u8] = b"lattice-relay";
 
@@ -93,6 +94,14 @@ impl Seed {
         let voting = BlsKey(secret.sk_to_pk().compress());
         let possession: BlsSignature = bls::sign(&secret, &Member::possession(&identity, &voting));
         Member { identity, voting, possession, beacon, address, api }
+    }
+}
+
+/// So that freed memory, which may reach a core dump or swap, keeps no key. Copies that a move
+/// leaves on the stack are beyond this.
+impl Drop for Seed {
+    fn drop(&mut self) {
+        self.0.zeroize();
     }
 }
 
