@@ -29,6 +29,11 @@ pub struct Counters {
     pub skipped: Counter,
     pub retries: Counter,
     pub pulls: Counter,
+    pub relayed: Counter,
+    pub rebuilt: Counter,
+    pub halvings: Counter,
+    pub fetched_entries: Counter,
+    pub unread_entries: Counter,
     pub jumps: Counter,
     pub root_mismatches: Counter,
     pub stretch: Gauge,
@@ -64,7 +69,16 @@ impl Shared {
             refused: context.counter("refused", "Messages over their sender's budget, or junk"),
             skipped: context.counter("skipped", "Leaders passed over without waiting"),
             retries: context.counter("retries", "Votes sent again, to more collectors"),
-            pulls: context.counter("pulls", "Requests for a block that nobody pushed in time"),
+            pulls: context.counter("pulls", "Rounds of requests for a block that was not pushed"),
+            relayed: context.counter("relayed", "Blocks and pieces passed on for their leader"),
+            rebuilt: context.counter("rebuilt", "Blocks put together from pieces"),
+            halvings: context
+                .counter("halvings", "Times that a failed block halved our size limit"),
+            fetched_entries: context.counter("fetched_entries", "Entries sent when asked by name"),
+            unread_entries: context.counter(
+                "unread_entries",
+                "Messages of entries that came far from our turn, or over their sender's budget",
+            ),
             jumps: context.counter("jumps", "Snapshots taken over from a peer"),
             root_mismatches: context.counter(
                 "root_mismatches",
@@ -118,9 +132,16 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Sends `entry` to the next leaders, and again, until it is spent at a final height.
+    /// Sends `entry` to the next leaders, and names it to later ones until it is spent at a final
+    /// height.
     pub fn submit(&self, entry: Entry) {
         self.command(Command::Submit(entry));
+    }
+
+    /// Like [`Self::submit`], for a large entry of which another validator should be sending its own
+    /// copy. Leaders get only the name, and ask for the entry if they have no good one.
+    pub fn submit_spare(&self, entry: Entry) {
+        self.command(Command::SubmitSpare(entry));
     }
 
     /// Puts `entry` into this validator's own pool only.

@@ -199,19 +199,6 @@ impl Schedule {
         all
     }
 
-    /// Connected peers in good standing, those heard from in the last views first. A leader has
-    /// just collected votes, so it knows who is up.
-    pub fn liveliest(&self, seed: u64) -> Vec<ValidatorIndex> {
-        let others = (seed..seed + self.size()).map(|view| self.leader(view));
-        let mut peers: Vec<_> = others.filter(|&p| p != self.me && self.is_connected(p)).collect();
-        peers.sort_by_key(|&peer| {
-            let peer = self.peers[usize::from(peer)];
-            let lately = peer.heard.is_some_and(|view| view + 3 >= self.view);
-            (peer.disabled, peer.absent, !lately)
-        });
-        peers
-    }
-
     /// Some peer to ask, chosen by `lot`. Those that seem live come first.
     pub fn somebody(&self, lot: u64) -> Option<ValidatorIndex> {
         let start = lot % self.size();

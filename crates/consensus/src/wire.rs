@@ -8,10 +8,12 @@ use commonware_consensus::{
     simplex::types::{Certificate, Proposal, Vote},
     types::Round,
 };
+use lattice_erasure::Chunk;
 use lattice_protocol::{
     Digest, EngineDigest, EngineScheme, Entry, FinalityCertificate, Finalization, ValidatorIndex,
     ValidatorSet,
 };
+use lattice_relay::Name;
 
 pub type EngineVote = Vote<EngineScheme, EngineDigest>;
 pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
@@ -51,36 +53,52 @@ pub struct Shown {
 pub enum ConsensusMessage {
     /// For a coming leader's pool.
     Entries(Vec<Entry>),
-    /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). If its leader sent it, the
-    /// receiver passes it on to `forward`.
-    Block {
-        block: Bytes,
-        forward: Vec<ValidatorIndex>,
-    },
-    /// Answered by `Block` or `NoBlock`.
-    WantBlock(Digest),
-    NoBlock(Digest),
+    /// For a coming leader: entries that the sender holds, and that its state at `height` lacks.
+    Offers { height: u64, offers: Vec<Offer> },
+    /// A coming leader's answer to `Offers`. It is answered by `Entries`.
+    WantEntries(Vec<Name>),
+    /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). With `relay`, its leader asks the
+    /// receiver to pass it on.
+    Block { block: Bytes, relay: bool },
+    /// From a view's leader: the block with this digest is on its way, in pieces.
+    Coming { view: u64, block: Digest },
+    /// From a leader to a relayer, or from a relayer to its group.
+    Piece(Piece),
+    /// Answered by `Block`, or not at all. With `only_small`, a large block is not wanted from this
+    /// peer, because another has been asked for it.
+    WantBlock { block: Digest, only_small: bool },
     /// Answered by `Finals`.
-    WantFinals {
-        from: u64,
-    },
+    WantFinals { from: u64 },
     /// Final blocks from this height on: as many as the sender has, and as fit.
-    Finals {
-        from: u64,
-        blocks: Vec<CertifiedBlock>,
-    },
+    Finals { from: u64, blocks: Vec<CertifiedBlock> },
     /// Answered by `Snapshot`. For piece 0 the height is ignored, and the peer chooses.
-    WantSnapshot {
-        height: u64,
-        piece: u32,
-    },
+    WantSnapshot { height: u64, piece: u32 },
     /// A piece of an encoded `(FinalityCertificate, State)`. With no `pieces` the sender has none to give.
-    Snapshot {
-        height: u64,
-        piece: u32,
-        pieces: u32,
-        bytes: Bytes,
-    },
+    Snapshot { height: u64, piece: u32, pieces: u32, bytes: Bytes },
+}
+
+impl ConsensusMessage {
+    /// Whether this encodes `Entries` or `Offers`, which only a coming leader needs to read.
+    pub fn is_for_leaders(encoded: &[u8]) -> bool {
+        matches!(encoded.first(), Some(0 | 1))
+    }
+}
+
+/// An entry that a leader may ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub name: Name,
+    pub bytes: u32,
+}
+
+/// One erasure-coded piece of a relay block. The code follows from the block's length.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Piece {
+    pub view: u64,
+    /// The Merkle root of all the pieces.
+    pub root: [u8; 32],
+    pub block_bytes: u32,
+    pub chunk: Chunk,
 }
 
 /// An encoded relay block, and the proof that it is final.

@@ -1,15 +1,9 @@
 //! One step of the state machine: a relay block's entries in turn, then the decisions that follow.
 
-use crate::{Event, Rejection, Ruled, State};
+use crate::{Event, Kind, Load, Rejection, Ruled, State, entry_bytes};
 use lattice_protocol::{
     Digest, Entry, Nonce, SavedCertificate, Signed, Signers, ValidatorSet, merkle::Tree,
 };
-
-/// The most bytes that a relay block's entries may have.
-pub const MAX_BLOCK_BYTES: usize = 2 << 20;
-
-/// The most inclusions in one relay block. Each costs every validator a pairing.
-pub const MAX_CANDIDATES: usize = 256;
 
 /// The result of a relay block.
 #[derive(Clone, Debug)]
@@ -42,15 +36,22 @@ impl State {
             _ => None,
         });
         let saved: Vec<_> = saved.collect();
-        if saved.len() > MAX_CANDIDATES {
+        // Before any signature is checked, since the limits are there to bound that work.
+        let load = entries.iter().fold(Load::default(), |sum, entry| sum + load_of(entry));
+        if !load.is_within(Load::MAX) {
             return Err(Rejection::BlockFull);
         }
         SavedCertificate::check_sum(validator_set, &saved)?;
         Entry::check_ahead(validator_set, entries);
-        let mut draft = Draft { saved_is_proven: true, ..Draft::new(validator_set, self, time_ms) };
-        entries.iter().try_for_each(|entry| draft.push(entry))?;
+        let draft = Draft::new(validator_set, self, time_ms, Load::MAX);
+        let mut draft = Draft { saved_is_proven: true, ..draft };
+        entries.iter().try_for_each(|entry| draft.push(entry).map(drop))?;
         Ok(draft.finish())
     }
+}
+
+fn load_of(entry: &Entry) -> Load {
+    Kind::of(entry).load(entry_bytes(entry))
 }
 
 /// A relay block under way. Leaders and voters take the same path, so they cannot disagree.
@@ -63,13 +64,13 @@ pub(crate) struct Draft<'a> {
     /// out, checks each, and then every sum of them holds.
     pub saved_is_proven: bool,
     pub chain_updates: crate::chain_updates::Used,
-    bytes: usize,
-    first_serial: u64,
+    pub load: Load,
+    limit: Load,
     nonced: Signers,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(validator_set: &'a ValidatorSet, parent: &State, time_ms: u64) -> Self {
+    pub fn new(validator_set: &'a ValidatorSet, parent: &State, time_ms: u64, limit: Load) -> Self {
         let mut state = parent.clone();
         state.time_ms = time_ms.max(parent.time_ms);
         state.now =
@@ -82,18 +83,16 @@ impl<'a> Draft<'a> {
             ruled: Vec::new(),
             saved_is_proven: false,
             chain_updates: Default::default(),
-            bytes: size_of::<u32>(),
-            first_serial: parent.next_serial,
+            load: Load { bytes: size_of::<u32>(), ..Load::default() },
+            limit,
             nonced: Signers::default(),
         }
     }
 
-    /// An entry that is rejected changes nothing.
-    pub fn push(&mut self, entry: &Entry) -> Result<(), Rejection> {
-        let bytes = self.bytes + borsh::object_length(entry).unwrap_or(MAX_BLOCK_BYTES);
-        let included = self.state.next_serial - self.first_serial;
-        let too_many = matches!(entry, Entry::Candidate(_)) && included >= MAX_CANDIDATES as u64;
-        if bytes > MAX_BLOCK_BYTES || too_many {
+    /// Gives what the entry took. One that is rejected changes nothing.
+    pub fn push(&mut self, entry: &Entry) -> Result<Load, Rejection> {
+        let load = load_of(entry);
+        if !(self.load + load).is_within(self.limit) {
             return Err(Rejection::BlockFull);
         }
         match entry {
@@ -106,8 +105,8 @@ impl<'a> Draft<'a> {
             Entry::Candidate(candidate) => self.include(candidate),
             Entry::Nonce(nonce) => self.nonce(nonce),
         }?;
-        self.bytes = bytes;
-        Ok(())
+        self.load = self.load + load;
+        Ok(load)
     }
 
     /// Decisions wait for the end of the block, so an accusation anywhere in it stops finality.

@@ -68,16 +68,19 @@ fn hear(outbound: &Outbound, from: ValidatorIndex, lane: Lane, message: Bytes) -
     Some(message)
 }
 
-/// Drops what an honest peer sent to it as leader, collector or fellow backer. The validator still
+/// Drops what an honest peer sent to it as leader, relayer, collector or fellow backer. The validator still
 /// hears enough to follow the relay chain, and so keeps its turns.
 fn censor(lane: Lane, message: Bytes) -> Option<Bytes> {
     let dropped = match lane {
         Lane::Engine => matches!(EngineMessage::decode(&message)?, EngineMessage::Vote { .. }),
         Lane::Log => match ConsensusMessage::decode(&message)? {
             ConsensusMessage::Block { block, .. } => {
-                return Some(ConsensusMessage::Block { block, forward: Vec::new() }.encode());
+                return Some(ConsensusMessage::Block { block, relay: false }.encode());
             }
-            other => matches!(other, ConsensusMessage::Entries(_)),
+            ConsensusMessage::Entries(_)
+            | ConsensusMessage::Offers { .. }
+            | ConsensusMessage::WantBlock { .. } => true,
+            _ => false,
         },
         Lane::Duty => matches!(
             decode(&message).ok()?,

@@ -40,6 +40,8 @@ pub(crate) struct LiarState {
     pub scraps: Mutex<Scraps>,
     /// The newest nonces on the relay chain, oldest first.
     pub nonces: Mutex<Vec<Entry>>,
+    /// The coming leaders, as of the newest final state.
+    pub leaders: Mutex<Vec<ValidatorIndex>>,
 }
 
 impl LiarState {
@@ -111,6 +113,7 @@ impl Liar {
             lies: Mutex::default(),
             scraps: Mutex::default(),
             nonces: Mutex::default(),
+            leaders: Mutex::default(),
         };
         Self { liar_state: Arc::new(liar_state), started: Arc::default() }
     }
@@ -139,6 +142,9 @@ impl Liar {
                 outbound.send_what_is_due();
                 if liar_state.does(Behaviour::ReplayNonces) {
                     crate::replay::send_nonces(&outbound);
+                }
+                if liar_state.does(Behaviour::JunkEntries) {
+                    crate::junk::send(&outbound, &mut rng);
                 }
                 if liar_state.does(Behaviour::Garbage) {
                     crate::garbage::spew(&outbound, &mut rng);

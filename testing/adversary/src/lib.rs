@@ -9,6 +9,7 @@ pub mod costly;
 mod double;
 mod garbage;
 mod inbound;
+mod junk;
 mod liar;
 mod mutate;
 mod outbound;

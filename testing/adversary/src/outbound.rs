@@ -34,6 +34,8 @@ pub struct Outbound {
     delayed: Mutex<Vec<(u64, To, Lane, Bytes)>>,
     /// When each late approval may leave.
     approvals_due: Mutex<BTreeMap<Serial, u64>>,
+    /// The newest view in which it sent its own block in pieces.
+    led: Mutex<u64>,
 }
 
 /// Whether a message on the engine's lane is a vote to finalize.
@@ -73,6 +75,7 @@ impl Outbound {
             double: Default::default(),
             delayed: Default::default(),
             approvals_due: Default::default(),
+            led: Default::default(),
         }
     }
 
@@ -153,14 +156,20 @@ impl Outbound {
                     self.links.send(to, Lane::Log, ConsensusMessage::Entries(entries).encode());
                 }
             }
-            Some(ConsensusMessage::Block { block, forward }) => {
+            Some(ConsensusMessage::Coming { view, .. }) => {
+                *self.led.lock() = view;
+                self.links.send(to, Lane::Log, message);
+            }
+            Some(ConsensusMessage::Piece(piece))
+                if self.liar_state.does(Behaviour::Censor) && piece.view != *self.led.lock() => {}
+            Some(ConsensusMessage::Block { block, relay }) => {
                 let twin =
                     self.double().and_then(|double| double.twin_of(&self.liar_state, &block));
                 let Some((view, block)) = twin else {
                     return self.links.send(to, Lane::Log, message);
                 };
                 let (deceived, others) = self.halves(to, view);
-                let twin = ConsensusMessage::Block { block, forward }.encode();
+                let twin = ConsensusMessage::Block { block, relay }.encode();
                 self.links.send(To::Some(deceived), Lane::Log, twin);
                 self.links.send(To::Some(others), Lane::Log, message);
             }

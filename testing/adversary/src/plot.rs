@@ -26,7 +26,7 @@ pub enum Behaviour {
     FalseDispute,
     /// Signs conflicting relay proposals, votes and verdicts.
     DoubleVote,
-    /// As backer, leader or collector, accepts what honest parties send and drops it.
+    /// As backer, leader, relayer or collector, accepts what honest parties send and drops it.
     Censor,
     /// Sends nothing.
     Silent,
@@ -38,10 +38,12 @@ pub enum Behaviour {
     NeverFinalize,
     /// Sends the nonces that it has seen on the relay chain to everybody, again and again.
     ReplayNonces,
+    /// Sends leaders as much as its budget allows of whatever costs them most to refuse.
+    JunkEntries,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -58,6 +60,7 @@ impl Behaviour {
         Self::TrickleForgeries,
         Self::NeverFinalize,
         Self::ReplayNonces,
+        Self::JunkEntries,
     ];
 }
 

@@ -26,6 +26,7 @@ pub async fn pursue(liar_state: Arc<LiarState>, handle: oneshot::Receiver<Handle
     while !matches!(finalized.recv().await, Err(RecvError::Closed)) {
         let state = handle.state();
         let before = liar_state.state.lock().replace(state.clone());
+        *liar_state.leaders.lock() = handle.consensus().leaders(4);
         if liar_state.will(Behaviour::ReplayNonces) {
             let first = before.map_or(state.height(), |before| before.height() + 1);
             crate::replay::collect_nonces(&liar_state, handle.consensus(), first..=state.height())

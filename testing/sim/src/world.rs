@@ -2,7 +2,7 @@
 
 use crate::{
     Checker, Counts, Machine, Net, Producer, Setup, Tally, Truth, Violation, cpu, machine::Site,
-    producer, validation::SimValidation,
+    measure::Proposals, producer, validation::SimValidation,
 };
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use futures::future::{Either, select};
@@ -163,6 +163,18 @@ impl World {
 
     pub fn net(&self) -> &Arc<Net> {
         &self.site.net
+    }
+
+    /// From now on, notes how relay blocks fare with all validators but the `hostile`.
+    pub fn watch_proposals(&self, hostile: Vec<ValidatorIndex>) -> Arc<Mutex<Proposals>> {
+        let proposals = Arc::new(Mutex::new(Proposals::default()));
+        let (noted, clock) = (proposals.clone(), self.site.context.child("proposals"));
+        self.net().tap(move |from, lane, message| {
+            if !hostile.contains(&from) {
+                noted.lock().watch(now_ms(&clock), lane, message);
+            }
+        });
+        proposals
     }
 
     pub fn checker(&self) -> &Arc<Checker> {

@@ -39,11 +39,10 @@ impl<E: Runtime> Importer<E> {
             Question::Propose { view, parent, reply } => match self.reach(parent) {
                 ImportStep::Have(state) if self.is_time_to_propose(&state, asked_ms) => {
                     let (pool, time_ms) = (self.pool.clone(), self.block_time_ms(&state, asked_ms));
+                    let limit = self.size_limit.load();
                     self.work(move || {
-                        Done::Built(
-                            Box::new(Block::build(&pool, (parent, &state), view, time_ms)),
-                            reply,
-                        )
+                        let built = Block::build((&pool, limit), (parent, &state), view, time_ms);
+                        Done::Built(Box::new(built), reply)
                     });
                     None
                 }
@@ -128,6 +127,7 @@ impl<E: Runtime> Importer<E> {
     ) {
         if reply.send(block.digest.0.into()).is_ok() {
             self.shared.schedule.lock().note_proposal(block.header.view);
+            self.size_limit.note_block(&self.shared, block.header.view, block.bytes.len());
             self.push(&block);
             let digest = block.digest;
             self.tree.insert(block).check = Check::Valid(outcome);

@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::telemetry::metrics::Counter;
 use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, ValidatorSet, decode, encode};
-use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
+use lattice_relay::{Event, Load, MAX_BLOCK_BYTES, Pool, Ruled, State};
 use std::{io, sync::Arc};
 
-/// Room for the header and the count of entries.
-const OVERHEAD_BYTES: usize = 1024;
+/// With room for the header.
+pub const MAX_ENCODED_BYTES: usize = MAX_BLOCK_BYTES + 1024;
 
 /// An encoded block whose entries match its header. It may still be invalid.
 #[derive(Clone)]
@@ -51,20 +51,20 @@ impl Block {
         let mut rest = &bytes[..];
         let header = RelayHeader::deserialize(&mut rest).ok()?;
         // The same as `RelayBlock::entries_hash`, without decoding.
-        let intact = rest.len() <= MAX_BLOCK_BYTES + OVERHEAD_BYTES
+        let intact = bytes.len() <= MAX_ENCODED_BYTES
             && Digest::of("entries", &Encoded(rest)) == header.entries;
         let entries = bytes.slice_ref(rest);
         intact.then(|| Self { digest: header.digest(), header, bytes, entries })
     }
 
     pub fn build(
-        pool: &Pool,
+        (pool, limit): (&Pool, Load),
         (parent, state): (Digest, &State),
         view: u64,
         now_ms: u64,
     ) -> (Self, Outcome) {
         let time_ms = now_ms.max(state.time_ms() + 1);
-        let (entries, applied) = pool.build(state, time_ms);
+        let (entries, applied) = pool.build_within(state, time_ms, limit);
         let header = RelayHeader {
             height: state.height() + 1,
             view,
@@ -123,7 +123,7 @@ mod tests {
         deterministic::Runner::default().start(async |context| {
             let (net, mismatches) = (Net::new(4, 1), context.counter("mismatches", "Roots"));
             let pool = Pool::new(net.validator_set.clone());
-            let (block, _) = Block::build(&pool, (Digest::ZERO, &net.state), 1, 0);
+            let (block, _) = Block::build((&pool, Load::MAX), (Digest::ZERO, &net.state), 1, 0);
             let after = |change: fn(&mut RelayHeader)| {
                 let mut block = block.clone();
                 change(&mut block.header);

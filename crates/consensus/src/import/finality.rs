@@ -100,7 +100,10 @@ impl<E: Runtime> Importer<E> {
         let number = self.tree.tip.state.nonce_number(validator).saturating_add(1);
         let body = Nonce { validator, number, nonce };
         self.nonce = Some(body.clone());
-        self.submit(Entry::Nonce(Signed::new(&self.shared.validator_set, &self.identity, body)));
+        self.submit(
+            Entry::Nonce(Signed::new(&self.shared.validator_set, &self.identity, body)),
+            true,
+        );
     }
 
     fn is_behind(&mut self) -> bool {

@@ -6,11 +6,16 @@
 mod answer;
 mod block;
 mod catch_up;
+mod entries;
 mod finality;
+mod offers;
 mod outbox;
 mod propagation;
+mod pull;
 mod requests;
+mod route;
 mod serve;
+mod size_limit;
 mod tree;
 mod wall_clock;
 
@@ -27,17 +32,20 @@ use block::{Block, Outcome};
 use bytes::Bytes;
 use catch_up::CatchUp;
 use commonware_utils::channel::oneshot;
+use entries::Intake;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lattice_net::{Inbox, Runtime, To, Urgency};
+use lattice_net::{Inbox, Runtime, Urgency};
 use lattice_protocol::{
     Digest, EngineDigest, Entry, FinalityCertificate, Finalization, Nonce, SigningKey,
     ValidatorIndex, ValidatorKeys,
 };
-use lattice_relay::Pool;
+use lattice_relay::{Pool, Trial};
 use outbox::Outbox;
 use propagation::Propagation;
+use pull::Pulls;
 use requests::Request;
 use serve::BlockServer;
+use size_limit::SizeLimit;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -59,6 +67,7 @@ const UNFINALIZED_VIEWS: u64 = 32;
 /// What the validator asks for.
 pub enum Command {
     Submit(Entry),
+    SubmitSpare(Entry),
     Offer(Entry),
     /// The final block at this height is damaged or missing.
     Mend(u64),
@@ -74,11 +83,13 @@ pub struct Inputs {
 enum Done {
     Built(Box<(Block, Outcome)>, oneshot::Sender<EngineDigest>),
     Applied(Digest, Option<Outcome>),
+    Rebuilt(Box<Block>),
+    Tried(Box<Trial>),
     Stored(Digest),
     Read(Option<Bytes>),
     Run(Vec<(Block, FinalityCertificate)>),
     Jump(Option<Tip>, Bytes),
-    Answer(ValidatorIndex, ConsensusMessage),
+    Answer(ValidatorIndex, Option<ConsensusMessage>),
     Offer(u64, Bytes),
     Failed(Error),
     Nothing,
@@ -96,7 +107,10 @@ struct Importer<E> {
     tree: Tree,
     pool: Pool,
     outbox: Outbox,
+    intake: Intake,
     propagation: Propagation,
+    pulls: Pulls,
+    size_limit: SizeLimit,
     catch_up: CatchUp,
     server: BlockServer,
     wall_clock: WallClock,
@@ -151,8 +165,11 @@ pub fn start(
             head: tip.digest,
             tree: Tree::new(tip),
             pool: Pool::new(shared.validator_set.clone()),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(&shared.policy),
+            intake: Intake::new(size),
             propagation: Propagation::default(),
+            pulls: Pulls::default(),
+            size_limit: SizeLimit::default(),
             catch_up: CatchUp::new(),
             server: BlockServer::new(size),
             wall_clock: WallClock::default(),
@@ -200,7 +217,8 @@ impl<E: Runtime> Importer<E> {
                 let Ok(command) = inputs.commands.try_recv() else { break };
                 self.on_command(command);
             }
-            for _ in 0..BATCH {
+            // Peers can make messages without end, so the engine's news never waits behind them.
+            for _ in 0..if inputs.news.is_empty() { BATCH } else { 0 } {
                 let Ok((from, message)) = inputs.peers.try_recv() else { break };
                 self.on_message(from, &message);
             }
@@ -238,10 +256,7 @@ impl<E: Runtime> Importer<E> {
         self.update_mode();
         self.server.expire(now_ms);
         self.serve();
-        match self.outbox.due_ms() {
-            Some(due_ms) if due_ms <= now_ms => self.send_entries(),
-            due_ms => self.wake_at(due_ms.unwrap_or(u64::MAX)),
-        }
+        self.move_entries();
     }
 
     /// Takes the next step towards the state after `block`.
@@ -273,15 +288,19 @@ impl<E: Runtime> Importer<E> {
                     Question::Verify { view, .. } => {
                         self.shared.schedule.lock().note_proposal(view)
                     }
-                    Question::Certify { block, .. } => self.head = block,
+                    Question::Certify { block, .. } => {
+                        self.head = block;
+                        self.size_limit.note_success();
+                    }
                 }
                 self.questions.push((question, self.now_ms()));
             }
             News::Finalization { view, block, finalization } => {
                 self.on_finalization(view, block, finalization);
             }
-            News::Entered => self.outbox.look_again(self.now_ms()),
+            News::Entered => self.on_new_view(),
             News::Nullified(view) => {
+                self.size_limit.note_failure(&self.shared, view);
                 // The head's entries are to be sent again, unless it turns out to be notarized.
                 let head = self.tree.get(&self.head).map(|node| &node.block.header);
                 if let Some(header) = head.filter(|header| header.view == view) {
@@ -306,10 +325,15 @@ impl<E: Runtime> Importer<E> {
                     node.storage = Storage::Synced;
                 }
             }
-            Done::Read(bytes) => drop(bytes.map(|bytes| self.admit(bytes))),
+            Done::Rebuilt(block) => {
+                self.shared.counters.rebuilt.inc();
+                self.on_pushed(*block, false);
+            }
+            Done::Tried(trial) => self.on_tried(&trial),
+            Done::Read(bytes) => bytes.into_iter().for_each(|bytes| self.admit(bytes)),
             Done::Run(run) => self.on_run(run),
             Done::Jump(tip, snapshot) => self.on_jump(tip, snapshot),
-            Done::Answer(peer, message) => self.on_answer_read(peer, &message),
+            Done::Answer(peer, message) => self.on_answer_read(peer, message),
             Done::Offer(height, snapshot) => self.on_offer(height, snapshot),
             Done::Failed(error) => self.fail(error.to_string()),
             Done::Nothing => {}
@@ -318,14 +342,15 @@ impl<E: Runtime> Importer<E> {
 
     fn on_command(&mut self, command: Command) {
         match command {
-            Command::Submit(entry) => self.submit(entry),
+            Command::Submit(entry) => self.submit(entry, true),
+            Command::SubmitSpare(entry) => self.submit(entry, false),
             Command::Offer(entry) => {
                 if let Entry::Beacon(beacon) = &entry
                     && self.beacon.is_none_or(|(newest, _)| beacon.height > newest)
                 {
                     self.beacon = Some((beacon.height, self.now_ms()));
                 }
-                self.add_to_pool(self.shared.me, vec![entry]);
+                self.add_to_pool(self.shared.me, entry);
             }
             Command::Mend(height) if (1..=self.tree.tip.height()).contains(&height) => {
                 self.catch_up.mend(height);
@@ -336,16 +361,25 @@ impl<E: Runtime> Importer<E> {
 
     fn on_message(&mut self, from: ValidatorIndex, message: &[u8]) {
         let (cost, now_ms) = (MESSAGE_BYTES + message.len() as u64, self.now_ms());
-        let allowed = self.budgets.allow(from, cost, now_ms);
+        let allowed = if ConsensusMessage::is_for_leaders(message) {
+            self.takes_entries(from, message.len())
+        } else {
+            self.budgets.allow(from, cost, now_ms)
+        };
         let Some(message) = allowed.then(|| ConsensusMessage::decode(message)).flatten() else {
             self.shared.counters.refused.inc();
             return;
         };
         match message {
-            ConsensusMessage::Entries(entries) => self.add_to_pool(from, entries),
-            ConsensusMessage::Block { block, forward } => self.on_block(from, block, forward),
-            ConsensusMessage::WantBlock(digest) => self.on_request(from, Request::Block(digest)),
-            ConsensusMessage::NoBlock(digest) => self.on_no_block(from, digest),
+            ConsensusMessage::Entries(entries) => self.on_entries(from, entries),
+            ConsensusMessage::Offers { height, offers } => self.on_offers(from, height, offers),
+            ConsensusMessage::WantEntries(names) => self.on_want_entries(from, &names),
+            ConsensusMessage::Block { block, relay } => self.on_block(from, block, relay),
+            ConsensusMessage::Coming { view, block } => self.on_coming(from, view, block),
+            ConsensusMessage::Piece(piece) => self.on_block_piece(from, piece),
+            ConsensusMessage::WantBlock { block, only_small } => {
+                self.on_request(from, Request::Block { block, only_small })
+            }
             ConsensusMessage::WantFinals { from: height } => {
                 self.on_request(from, Request::Finals { from: height })
             }
@@ -361,36 +395,9 @@ impl<E: Runtime> Importer<E> {
         }
     }
 
-    fn submit(&mut self, entry: Entry) {
-        let lost = self.outbox.add(entry, self.now_ms());
+    fn submit(&mut self, entry: Entry, push: bool) {
+        let lost = self.outbox.add(entry, push, self.now_ms());
         self.shared.counters.dropped.inc_by(lost);
-    }
-
-    fn add_to_pool(&mut self, from: ValidatorIndex, entries: Vec<Entry>) {
-        let before = self.pool.dropped();
-        entries.into_iter().for_each(|entry| self.pool.add(&self.tree.tip.state, from, entry));
-        self.shared.counters.dropped.inc_by(self.pool.dropped() - before);
-    }
-
-    fn set_head(&mut self, block: Digest) {
-        self.head = block;
-        self.outbox.look_again(self.now_ms());
-    }
-
-    fn send_entries(&mut self) {
-        let head = match self.tree.get(&self.head).map(|node| &node.check) {
-            Some(Check::Valid(outcome)) => &outcome.state,
-            _ => &self.tree.tip.state,
-        };
-        let turns = self.shared.schedule.lock().open_turns(self.shared.policy.entry_leaders);
-        for (leader, entries) in self.outbox.flush(&self.shared.validator_set, head, &turns) {
-            if leader == self.shared.me {
-                self.add_to_pool(leader, entries);
-                self.wake_at(0);
-            } else {
-                self.shared.send_consensus(To::One(leader), &ConsensusMessage::Entries(entries));
-            }
-        }
     }
 
     fn work(&mut self, work: impl FnOnce() -> Done + Send + 'static) {

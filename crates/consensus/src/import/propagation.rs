@@ -1,206 +1,212 @@
-//! How a proposed block reaches everybody: pushed, directly or through relayers, or else pulled.
+//! How a proposed block is pushed to everybody: directly, whole through relayers, or in pieces.
 //!
-//! Blocks are not signed. A block is let in if its leader sent it, or if the engine asks for its
-//! digest. Any other waits in a short queue, in case the leader's vote is only a little behind it.
+//! Blocks are not signed. A block is let in if its leader sent it or named its digest, or if the
+//! engine asks for that digest. Any other waits for a few views, in case the leader's vote is only
+//! a little behind it. Each peer may send one thing in each view, so junk cannot fill memory.
 
-use super::{Done, Importer, block::Block};
-use crate::{
-    timing::{Timing, Usual},
-    wire::ConsensusMessage,
+use super::{
+    Done, Importer,
+    block::{Block, MAX_ENCODED_BYTES},
+    route::{Route, Shape},
 };
+use crate::wire::{ConsensusMessage, Piece};
 use bytes::Bytes;
+use lattice_erasure::ProvenChunk;
 use lattice_net::{Runtime, To};
-use lattice_protocol::{Digest, ValidatorIndex};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use lattice_protocol::{Digest, Signers, Thresholds, ValidatorIndex};
+use std::collections::BTreeMap;
 
-/// A leader sends a block to everybody itself if that takes no more than this.
-const DIRECT_BYTES: usize = 2 << 20;
-/// The most peers that a relayer serves.
-const MAX_FORWARD: usize = 32;
-/// Pushed blocks that nothing has vouched for yet: one for each sender.
-const MAX_UNVOUCHED: usize = 6;
-/// A pushed block's view must be this near to ours.
-const NEAR_VIEWS: u64 = 4;
-const PULL_LEAST_MS: u64 = 40;
-/// The pause after a peer says that it lacks a block. It doubles every few tries.
-const NEXT_PEER_MS: u64 = 10;
+/// A leader with no more peers than this sends each of them the whole block.
+const FEW_PEERS: usize = 8;
+/// What is pushed for a view is taken if that view is this near to ours.
+pub const NEAR_VIEWS: u64 = 4;
+/// It is passed on only if the view is this near, so that few leaders can use our link at once.
+const RELAY_VIEWS: u64 = 2;
 
-/// Splits `peers` among relayers, who are taken from its front.
-fn relay_plan(peers: &[ValidatorIndex], bytes: usize) -> Vec<(To, Vec<ValidatorIndex>)> {
-    if peers.len() * bytes <= DIRECT_BYTES || peers.len() <= 8 {
-        return vec![(To::Others, Vec::new())];
-    }
-    let count = peers.len().isqrt().max(peers.len().div_ceil(MAX_FORWARD + 1));
-    let (relayers, leaves) = peers.split_at(count);
-    let share = |index| leaves.iter().copied().skip(index).step_by(count).collect();
-    relayers.iter().enumerate().map(|(index, &peer)| (To::One(peer), share(index))).collect()
+/// What has been pushed to us for one view.
+#[derive(Default)]
+struct Arrival {
+    route: Option<Route>,
+    senders: Signers,
+    /// The digest of the block that the leader says is coming in pieces.
+    announced: Option<Digest>,
+    /// By root and length. `None` once there were enough.
+    pieces: BTreeMap<([u8; 32], u32), Option<Vec<ProvenChunk>>>,
+    unvouched: Vec<Block>,
 }
 
-struct Pull {
-    since_ms: u64,
-    due_ms: u64,
-    tries: u32,
-    asked: Option<ValidatorIndex>,
+impl Arrival {
+    fn route(&mut self, thresholds: Thresholds, view: u64) -> &Route {
+        self.route.get_or_insert_with(|| Route::new(thresholds, view))
+    }
 }
 
 #[derive(Default)]
-pub struct Propagation {
-    unvouched: VecDeque<(ValidatorIndex, Digest, Bytes)>,
-    /// Views whose leaders have sent us a block.
-    led: BTreeSet<u64>,
-    pulls: BTreeMap<Digest, Pull>,
-    /// The last block that came after a pull, and since when it had been wanted.
-    pulled: Option<(Digest, u64)>,
-    /// How long after its digest a pushed block comes.
-    usual: Usual,
-}
+pub struct Propagation(BTreeMap<u64, Arrival>);
 
 impl Propagation {
-    fn first_pull_ms(&self, timing: Timing) -> u64 {
-        self.usual.overdue_ms(PULL_LEAST_MS, timing.leader_timeout_ms / 4)
+    pub fn is_announced(&self, digest: Digest) -> bool {
+        self.0.values().any(|arrival| arrival.announced == Some(digest))
+    }
+
+    pub fn take_unvouched(&mut self, digest: Digest) -> Option<Block> {
+        self.0.values_mut().find_map(|arrival| {
+            let place = arrival.unvouched.iter().position(|block| block.digest == digest)?;
+            Some(arrival.unvouched.swap_remove(place))
+        })
     }
 }
 
 impl<E: Runtime> Importer<E> {
     pub(super) fn push(&mut self, block: &Block) {
-        // Starting far from our own turn, so that the coming collectors are not also relayers.
-        let seed = block.header.view + self.shared.validator_set.thresholds().size() as u64 / 2;
-        let mut peers = self.shared.schedule.lock().liveliest(seed);
-        let next = self.shared.schedule.lock().open_turns(1);
-        let direct = next.first().and_then(|(_, leader)| peers.iter().position(|p| p == leader));
-        if let Some(position) = direct {
+        let (thresholds, view) = (self.shared.validator_set.thresholds(), block.header.view);
+        let (peers, bytes) = (thresholds.size() - 1, block.bytes.len());
+        let whole = |relay| ConsensusMessage::Block { block: block.bytes.clone(), relay };
+        if peers <= FEW_PEERS || peers * bytes <= self.shared.policy.direct_block_bytes {
+            self.shared.send_consensus(To::Others, &whole(false));
+        } else if bytes <= self.shared.policy.whole_block_bytes {
+            let relayers = self.pick_relayers(Shape::whole(thresholds), view).concat();
             // The next leader must not depend on a relayer.
-            peers[..=position].rotate_right(1);
+            let next = self.shared.schedule.lock().open_turns(1).pop().map(|(_, leader)| leader);
+            let next = next.filter(|next| *next != self.shared.me && !relayers.contains(next));
+            self.shared.send_consensus(To::Some(relayers), &whole(true));
+            self.shared.send_consensus(To::Some(next.into_iter().collect()), &whole(false));
+        } else {
+            let shape = Shape::coded(thresholds, bytes);
+            let (relayers, shared) = (self.pick_relayers(shape, view), &self.shared);
+            shared.send_consensus(
+                To::Others,
+                &ConsensusMessage::Coming { view, block: block.digest },
+            );
+            let encoding = shape.code().encode_shared(block.bytes.clone());
+            for index in 0..shape.relayers {
+                let to = relayers.iter().filter_map(|group| group.get(index).copied());
+                let (root, chunk) = (encoding.root(), encoding.chunk(index));
+                let piece = Piece { view, root, block_bytes: bytes as u32, chunk };
+                shared.send_consensus(To::Some(to.collect()), &ConsensusMessage::Piece(piece));
+            }
         }
-        for (to, forward) in relay_plan(&peers, block.bytes.len()) {
-            self.shared.send_consensus(
-                to,
-                &ConsensusMessage::Block { block: block.bytes.clone(), forward },
+    }
+
+    /// For each group, its first candidates that seem to be up.
+    fn pick_relayers(&self, shape: Shape, view: u64) -> Vec<Vec<ValidatorIndex>> {
+        let route = Route::new(self.shared.validator_set.thresholds(), view);
+        let (schedule, state) = (self.shared.schedule.lock(), &self.tree.tip.state);
+        let pick = |group| {
+            let others = route.candidates(shape, group).filter(|&peer| peer != self.shared.me);
+            let mut others: Vec<_> = others.collect();
+            others
+                .sort_by_cached_key(|&peer| (!schedule.seems_live(peer), state.is_disabled(peer)));
+            others.truncate(shape.relayers);
+            others
+        };
+        (0..shape.groups).map(pick).collect()
+    }
+
+    /// What has come for `view` if that is near, and its leader.
+    fn arrival(&mut self, view: u64) -> Option<(&mut Arrival, ValidatorIndex)> {
+        let schedule = self.shared.schedule.lock();
+        let is_near = |view: u64| view.abs_diff(schedule.view()) <= NEAR_VIEWS;
+        self.propagation.0.retain(|&view, _| is_near(view));
+        is_near(view).then(|| (self.propagation.0.entry(view).or_default(), schedule.leader(view)))
+    }
+
+    /// If `from` may still send us something of this shape for `view`: whether it is the leader.
+    fn hears(&mut self, from: ValidatorIndex, view: u64, shape: Shape) -> Option<bool> {
+        let (thresholds, me) = (self.shared.validator_set.thresholds(), self.shared.me);
+        let (arrival, leader) = self.arrival(view)?;
+        let has_part = from == leader || arrival.route(thresholds, view).may_relay(shape, from, me);
+        let heard = has_part && !arrival.senders.contains(from);
+        heard.then(|| {
+            arrival.senders.insert(from);
+            from == leader
+        })
+    }
+
+    /// Passes the leader's message on to our group, if we are among its possible relayers.
+    fn relay(&mut self, view: u64, shape: Shape, message: &ConsensusMessage) {
+        let (thresholds, me) = (self.shared.validator_set.thresholds(), self.shared.me);
+        let timely = view.abs_diff(self.shared.schedule.lock().view()) <= RELAY_VIEWS;
+        let Some((arrival, leader)) = self.arrival(view).filter(|_| timely) else { return };
+        let route = arrival.route(thresholds, view);
+        if route.may_relay(shape, me, me) {
+            let members = route.members(shape, route.group_of(shape, me));
+            let mut members: Vec<_> =
+                members.filter(|&peer| peer != leader && peer != me).collect();
+            // Relayers begin with different members, so that they do not all meet on one link.
+            let first = usize::from(me) % members.len().max(1);
+            members.rotate_left(first);
+            self.shared.counters.relayed.inc();
+            self.shared.send_consensus(To::Some(members), message);
+        }
+    }
+
+    pub(super) fn on_block(&mut self, from: ValidatorIndex, bytes: Bytes, relay: bool) {
+        let Some(header) = Block::peek(&bytes) else { return };
+        if !relay && self.pulls.awaits(header.digest()) {
+            self.admit(bytes);
+            return;
+        }
+        let (view, shape) = (header.view, Shape::whole(self.shared.validator_set.thresholds()));
+        let is_small = bytes.len() <= self.shared.policy.whole_block_bytes;
+        let Some(from_leader) = self.hears(from, view, shape) else { return };
+        let block = (from_leader || is_small).then(|| Block::read(bytes)).flatten();
+        let Some(block) = block else { return };
+        if from_leader && relay && is_small {
+            self.relay(
+                view,
+                shape,
+                &ConsensusMessage::Block { block: block.bytes.clone(), relay: false },
             );
         }
+        self.on_pushed(block, from_leader);
     }
 
-    pub(super) fn on_block(&mut self, from: u16, bytes: Bytes, forward: Vec<ValidatorIndex>) {
-        let Some(header) = Block::peek(&bytes) else { return };
-        let (digest, view) = (header.digest(), header.view);
-        let schedule = self.shared.schedule.lock();
-        let (near, leader) = (view.abs_diff(schedule.view()) <= NEAR_VIEWS, schedule.leader(view));
-        drop(schedule);
-        let from_leader = near && from == leader && self.propagation.led.insert(view);
-        if self.propagation.led.len() > 4 * NEAR_VIEWS as usize {
-            self.propagation.led.pop_first();
-        }
-        if from_leader && (1..=MAX_FORWARD).contains(&forward.len()) {
-            let message = ConsensusMessage::Block { block: bytes.clone(), forward: Vec::new() };
-            let peers = forward.into_iter().collect::<BTreeSet<_>>().into_iter();
-            let peers = peers.filter(|&peer| self.shared.validator_set.thresholds().contains(peer));
-            self.shared.send_consensus(To::Some(peers.collect()), &message);
-        }
-        if let Some((_, since_ms)) = self.propagation.pulled.take_if(|pulled| pulled.0 == digest) {
-            // A second copy: the pull was too early.
-            self.propagation.usual.observe(self.now_ms().saturating_sub(since_ms));
-        } else if self.tree.get(&digest).is_some() {
-            // We have it already.
-        } else if from_leader || self.propagation.pulls.contains_key(&digest) {
-            self.admit(bytes);
-        } else if near {
-            self.propagation.unvouched.retain(|(sender, ..)| *sender != from);
-            self.propagation.unvouched.push_back((from, digest, bytes));
-            if self.propagation.unvouched.len() > MAX_UNVOUCHED {
-                self.propagation.unvouched.pop_front();
-            }
-        }
-    }
-
-    pub(super) fn admit(&mut self, bytes: Bytes) -> bool {
-        // A block that claims a far-off view would never be cleared away.
-        let last_view = self.shared.schedule.lock().view().max(self.final_view) + NEAR_VIEWS;
-        let block = Block::read(bytes).filter(|block| block.header.view <= last_view);
-        let Some(block) = block else { return false };
-        match self.propagation.pulls.remove(&block.digest) {
-            Some(pull) if pull.tries > 0 => {
-                self.propagation.pulled = Some((block.digest, pull.since_ms))
-            }
-            Some(pull) => {
-                self.propagation.usual.observe(self.now_ms().saturating_sub(pull.since_ms))
-            }
-            None => self.propagation.usual.observe(0),
-        }
-        self.tree.insert(block);
-        self.again = true;
-        true
-    }
-
-    pub(super) fn on_no_block(&mut self, from: ValidatorIndex, digest: Digest) {
-        let now_ms = self.now_ms();
-        if let Some(pull) =
-            self.propagation.pulls.get_mut(&digest).filter(|p| p.asked == Some(from))
+    pub(super) fn on_coming(&mut self, from: ValidatorIndex, view: u64, digest: Digest) {
+        if let Some((arrival, leader)) = self.arrival(view)
+            && from == leader
         {
-            let pause_ms = NEXT_PEER_MS << (pull.tries / 3).min(6);
-            (pull.due_ms, pull.asked) = (pull.due_ms.min(now_ms + pause_ms), None);
+            arrival.announced.get_or_insert(digest);
         }
     }
 
-    /// Fetches the `wanted` blocks, and stops fetching all others.
-    pub(super) fn pull(&mut self, wanted: &BTreeSet<Digest>) {
-        self.propagation.pulls.retain(|digest, _| wanted.contains(digest));
-        let (now_ms, timing) = (self.now_ms(), self.shared.timing);
-        for &digest in wanted {
-            if !self.propagation.pulls.contains_key(&digest) && self.find_nearby(digest) {
-                continue;
-            }
-            let first_ms = self.propagation.first_pull_ms(timing);
-            let new = Pull { since_ms: now_ms, due_ms: now_ms + first_ms, tries: 0, asked: None };
-            let pull = self.propagation.pulls.entry(digest).or_insert(new);
-            if pull.due_ms <= now_ms {
-                let lot = self.context.next_u64();
-                pull.tries += 1;
-                pull.asked = self.shared.schedule.lock().somebody(lot);
-                // An answer that is merely slow still counts when it comes.
-                pull.due_ms =
-                    now_ms + (first_ms << (pull.tries / 3).min(8)).min(timing.leader_timeout_ms);
-                if let Some(peer) = pull.asked {
-                    self.shared.counters.pulls.inc();
-                    self.shared.send_consensus(To::One(peer), &ConsensusMessage::WantBlock(digest));
-                }
-            }
-            self.wake_ms = self.wake_ms.min(pull.due_ms);
+    pub(super) fn on_block_piece(&mut self, from: ValidatorIndex, piece: Piece) {
+        let (view, root, bytes) = (piece.view, piece.root, piece.block_bytes as usize);
+        let shape =
+            Shape::coded(self.shared.validator_set.thresholds(), bytes.min(MAX_ENCODED_BYTES));
+        let heard = self.hears(from, view, shape).filter(|_| bytes <= MAX_ENCODED_BYTES);
+        let Some(from_leader) = heard else { return };
+        let key = (root, piece.block_bytes);
+        let is_rebuilt = matches!(self.propagation.0[&view].pieces.get(&key), Some(None));
+        if is_rebuilt && !from_leader {
+            return;
+        }
+        let Ok(chunk) = shape.code().prove(&root, bytes, piece.chunk.clone()) else { return };
+        if from_leader {
+            self.relay(view, shape, &ConsensusMessage::Piece(piece));
+        }
+        let Some((arrival, _)) = self.arrival(view) else { return };
+        let held = arrival.pieces.entry(key).or_insert(Some(Vec::new()));
+        if let Some(chunks) = held.as_mut().filter(|all| all.iter().all(|c| c.index != chunk.index))
+        {
+            chunks.push(chunk);
+        }
+        if let Some(chunks) = held.take_if(|chunks| chunks.len() == shape.needed) {
+            self.work(move || {
+                let block = shape.code().rebuild(&root, bytes, &chunks).ok().and_then(Block::read);
+                let block = block.filter(|block| block.header.view == view);
+                block.map_or(Done::Nothing, |block| Done::Rebuilt(Box::new(block)))
+            });
         }
     }
 
-    /// True if the block was waiting to be vouched for. Otherwise this looks on our own disk.
-    fn find_nearby(&mut self, digest: Digest) -> bool {
-        while let Some(at) = self.propagation.unvouched.iter().position(|held| held.1 == digest) {
-            if self.propagation.unvouched.remove(at).is_some_and(|(_, _, bytes)| self.admit(bytes))
-            {
-                return true;
-            }
-        }
-        if self.shared.archive.has_block(digest) {
-            let archive = self.shared.archive.clone();
-            self.jobs.push(Box::pin(async move { Done::Read(archive.block(digest).await) }));
-        }
-        false
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_large_block_reaches_each_peer_once_and_nobody_sends_many() {
-        for size in [9, 10, 99, 599, 1023] {
-            let peers: Vec<_> = (0..size).collect();
-            let plan = relay_plan(&peers, 1 << 20);
-            let mut reached = Vec::<ValidatorIndex>::new();
-            for (to, forward) in &plan {
-                let To::One(relayer) = to else { panic!("{size} peers were sent it directly") };
-                assert!(forward.len() <= MAX_FORWARD && plan.len() <= MAX_FORWARD);
-                reached.extend(forward.iter().chain([relayer]));
-            }
-            reached.sort_unstable();
-            assert_eq!(peers, reached);
+    pub(super) fn on_pushed(&mut self, block: Block, from_leader: bool) {
+        let (view, digest) = (block.header.view, block.digest);
+        if from_leader || self.propagation.is_announced(digest) || self.pulls.awaits(digest) {
+            self.size_limit.note_block(&self.shared, view, block.bytes.len());
+            self.take_in(block);
+        } else if let Some((arrival, _)) = self.arrival(view) {
+            arrival.unvouched.push(block);
         }
     }
 }

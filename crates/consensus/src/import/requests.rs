@@ -19,7 +19,7 @@ const MAX_WAITING: usize = 4;
 const EVERYBODY: ValidatorIndex = 0;
 
 pub enum Request {
-    Block(Digest),
+    Block { block: Digest, only_small: bool },
     Finals { from: u64 },
     Snapshot { height: u64, piece: u32 },
 }

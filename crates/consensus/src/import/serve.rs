@@ -48,7 +48,7 @@ impl<E: Runtime> Importer<E> {
         let now_ms = self.now_ms();
         while let Some((peer, request)) = self.server.requests.next(now_ms) {
             match request {
-                Request::Block(digest) => self.serve_block(peer, digest),
+                Request::Block { block, only_small } => self.serve_block(peer, block, only_small),
                 Request::Finals { from } => self.serve_finals(peer, from),
                 Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
             }
@@ -63,24 +63,27 @@ impl<E: Runtime> Importer<E> {
         self.shared.send_consensus(To::One(peer), message);
     }
 
-    pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
+    pub(super) fn on_answer_read(
+        &mut self,
+        peer: ValidatorIndex,
+        message: Option<ConsensusMessage>,
+    ) {
         self.server.requests.reading.remove(&peer);
-        self.answer(peer, message);
+        message.iter().for_each(|message| self.answer(peer, message));
     }
 
-    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest) {
-        let message = move |block: Option<Bytes>| match block {
-            Some(block) => ConsensusMessage::Block { block, forward: Vec::new() },
-            None => ConsensusMessage::NoBlock(digest),
+    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest, only_small: bool) {
+        let most = if only_small { self.shared.policy.whole_block_bytes } else { usize::MAX };
+        let message = move |block: Bytes| {
+            (block.len() <= most).then_some(ConsensusMessage::Block { block, relay: false })
         };
-        let block = self.tree.get(&digest).map(|node| node.block.bytes.clone());
         let archive = self.shared.archive.clone();
-        if block.is_none() && archive.has_block(digest) {
+        if let Some(node) = self.tree.get(&digest) {
+            message(node.block.bytes.clone()).iter().for_each(|block| self.answer(peer, block));
+        } else if archive.has_block(digest) {
             self.server.requests.reading.insert(peer);
-            let read = async move { Done::Answer(peer, message(archive.block(digest).await)) };
-            self.jobs.push(Box::pin(read));
-        } else {
-            self.answer(peer, &message(block));
+            let read = async move { archive.block(digest).await.and_then(message) };
+            self.jobs.push(Box::pin(async move { Done::Answer(peer, read.await) }));
         }
     }
 
@@ -89,7 +92,7 @@ impl<E: Runtime> Importer<E> {
         let archive = self.shared.archive.clone();
         self.jobs.push(Box::pin(async move {
             let blocks = archive.run_of_certified(from, RUN_HEIGHTS, RUN_BYTES).await;
-            Done::Answer(peer, ConsensusMessage::Finals { from, blocks })
+            Done::Answer(peer, Some(ConsensusMessage::Finals { from, blocks }))
         }));
     }
 

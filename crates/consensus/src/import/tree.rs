@@ -197,12 +197,12 @@ impl Tree {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_relay::{Pool, testing::Net};
+    use lattice_relay::{Load, Pool, testing::Net};
 
     /// Adds a valid, empty block.
     fn grow(tree: &mut Tree, pool: &Pool, parent: Digest, view: u64) -> Digest {
         let ImportStep::Have(state) = tree.step(parent) else { panic!("the parent has no state") };
-        let (block, outcome) = Block::build(pool, (parent, &state), view, 0);
+        let (block, outcome) = Block::build((pool, Load::MAX), (parent, &state), view, 0);
         let digest = block.digest;
         tree.insert(block).check = Check::Valid(outcome);
         digest

@@ -142,7 +142,7 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
                 heard.lock().extend((to == 3).then_some(piece));
                 None
             }
-            Some(ConsensusMessage::WantFinals { .. } | ConsensusMessage::WantBlock(_))
+            Some(ConsensusMessage::WantFinals { .. } | ConsensusMessage::WantBlock { .. })
                 if lane == Lane::Log =>
             {
                 None

@@ -1,8 +1,10 @@
 //! Whole networks of logs, in simulated time. Throughout, a witness checks that nobody contradicts
 //! itself (R10), and that all deliver the same certified blocks in order.
 
+mod blocks;
 mod catching_up;
 mod clocks;
+mod entries;
 mod formats;
 mod net;
 mod progress;

@@ -7,6 +7,7 @@ use lattice_consensus::{
     wire::{self, About, EngineMessage, Kind},
 };
 use lattice_net::{Envelope, Lane, Links, To, Urgency, WorkerJob, Workers, now_ms};
+use lattice_policy::Config as Policy;
 use lattice_protocol::{
     ChainName, ChainUpdate, Digest, Entry, Limits, Nonce, PART_BYTES, Params, Part, Registration,
     Rules, Seed, Signed, SignedChainUpdate, SigningKey, ValidatorIndex, ValidatorKeys,
@@ -166,6 +167,7 @@ pub struct Net {
     pub validator_set: Arc<ValidatorSet>,
     pub rotation: Rotation,
     pub keys: Vec<ValidatorKeys>,
+    policy: Arc<Policy>,
     registrar: Seed,
     pub disks: Vec<SimDisk>,
     pub skews_ms: Vec<i64>,
@@ -178,6 +180,10 @@ pub struct Net {
 
 /// Founds and starts `size` validators, and runs `test` on them.
 pub fn run(size: ValidatorIndex, seed: u64, test: impl AsyncFnOnce(&mut Net)) {
+    run_with(Policy::default(), size, seed, test);
+}
+
+pub fn run_with(policy: Policy, size: ValidatorIndex, seed: u64, test: impl AsyncFnOnce(&mut Net)) {
     println!("seed {seed}");
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
@@ -187,6 +193,7 @@ pub fn run(size: ValidatorIndex, seed: u64, test: impl AsyncFnOnce(&mut Net)) {
         // Far enough from 1970 for a clock to be behind.
         context.sleep(Duration::from_secs(1000)).await;
         let mut net = Net::found(context, size, seed).await;
+        net.policy = Arc::new(policy);
         (0..size).for_each(|index| net.start(index));
         test(&mut net).await;
     });
@@ -230,6 +237,7 @@ impl Net {
             validator_set,
             rotation,
             keys,
+            policy: Arc::default(),
             registrar,
             disks,
             skews_ms,
@@ -252,7 +260,7 @@ impl Net {
         self.world().runs[index] = Run { inboxes: Some([engine, consensus]), ..Run::default() };
         let (validator_set, world) = (self.validator_set.clone(), self.world.clone());
         let config = Config {
-            policy: Default::default(),
+            policy: self.policy.clone(),
             links: Arc::new(Wire {
                 context: self.context.child("links"),
                 me,

@@ -115,11 +115,11 @@ fn a_leader_that_spoils_or_hides_its_block_loses_only_its_own_view() {
     run(4, 5, async |net| {
         net.advance(1, 3000).await;
         net.meddle(|from, to, lane, message| match ConsensusMessage::decode(&message) {
-            Some(ConsensusMessage::Block { block, forward }) if lane == Lane::Log && from == 3 => {
+            Some(ConsensusMessage::Block { block, relay }) if lane == Lane::Log && from == 3 => {
                 let mut block: RelayBlock = decode(&block).unwrap();
                 block.entries.clear();
                 block.header.time_ms += u64::from(to);
-                Some(ConsensusMessage::Block { block: encode(&block).into(), forward }.encode())
+                Some(ConsensusMessage::Block { block: encode(&block).into(), relay }.encode())
             }
             _ => Some(message),
         });
@@ -146,7 +146,7 @@ fn a_block_that_reaches_only_one_peer_is_pulled_in_time() {
 
 #[test]
 fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
-    for droppers in [0, 5] {
+    for droppers in [0, 12] {
         // Chain updates make a block of 64 KiB at most, which a leader of fewer sends to all by
         // itself.
         run(37, 23, async |net| {
@@ -159,9 +159,7 @@ fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
                 {
                     let view = decode::<RelayBlock>(&block).unwrap().header.view;
                     sent.lock()[usize::from(from)] += 1;
-                    // The next leader is always a relayer, and others follow from half way round.
-                    let hostile = [1, 18, 20, 21, 22].map(|turn| rotation.leader(view + turn));
-                    (!hostile[..droppers].contains(&from)).then_some(message)
+                    (from >= droppers || from == rotation.leader(view)).then_some(message)
                 }
                 _ => Some(message),
             });
@@ -169,9 +167,10 @@ fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
             net.advance(0, LEADER_MS / 2).await;
             let (copies, pulls) = (*copies.lock(), net.counted("pulls"));
             if droppers == 0 {
+                // The next leader gets a copy of its own, since it must not depend on a relayer.
                 assert_eq!(
                     (copies.iter().sum::<u32>(), copies.iter().max(), pulls),
-                    (36, Some(&6), 0)
+                    (36 + 1, Some(&(6 + 1)), 0)
                 );
             } else {
                 assert!(pulls > 0);

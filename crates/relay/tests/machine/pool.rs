@@ -3,7 +3,7 @@
 use crate::{convict, entry, rulings};
 use lattice_protocol::*;
 use lattice_relay::{
-    MAX_CHAIN_UPDATE_BYTES, Pool, Rejection,
+    Kind, Load, MAX_CHAIN_UPDATE_BYTES, Pool, Rejection,
     testing::{Net, chain, rules},
 };
 
@@ -203,4 +203,51 @@ fn a_block_never_exceeds_its_size() {
     let net = Net::new(4, 0);
     let verdicts = vec![(0, Verdict::Valid); lattice_relay::MAX_BLOCK_BYTES / 9];
     assert_eq!(net.try_step(&[net.votes(0, &verdicts)]).unwrap_err(), Rejection::BlockFull);
+}
+
+#[test]
+fn a_block_never_exceeds_its_signatures() {
+    let net = Net::new(4, 0);
+    let votes = vec![net.votes(0, &[]); lattice_relay::MAX_SIGNATURES + 1];
+    assert_eq!(net.try_step(&votes).unwrap_err(), Rejection::BlockFull);
+    assert_ne!(net.try_step(&votes[1..]).unwrap_err(), Rejection::BlockFull);
+}
+
+fn kinds(entries: &[Entry], kind: Kind) -> usize {
+    entries.iter().filter(|entry| Kind::of(entry) == kind).count()
+}
+
+#[test]
+fn a_flood_of_one_kind_leaves_the_others_their_shares_and_takes_what_they_do_not_use() {
+    let mut net = Net::new(40, 2);
+    let serial = net.include(&chain(0));
+    let mut pool = Pool::new(net.validator_set.clone());
+    for validator in net.everyone() {
+        let nonce = Nonce { validator, number: 1, nonce: Digest::ZERO };
+        let nonce = Signed::new(&net.validator_set, &net.identity(validator), nonce);
+        pool.add(&net.state, validator, Entry::Nonce(nonce));
+    }
+    pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(1), 0))));
+    pool.add(&net.state, 39, net.votes(39, &[(serial, Verdict::Invalid)]));
+    let (entries, _) = pool.build_within(&net.state, 0, Load { signatures: 20, ..Load::MAX });
+    let counts = [Kind::Nonce, Kind::Votes, Kind::Candidate].map(|kind| kinds(&entries, kind));
+    assert_eq!(counts, [15, 1, 1]);
+    net.step(&entries);
+}
+
+#[test]
+fn an_accusation_goes_before_other_votes_and_a_distant_book_after_everything() {
+    let mut net = Net::new(12, 3);
+    let serials = [0, 1].map(|index| net.include(&chain(index)));
+    net.step(&[net.votes(0, &[(serials[0], Verdict::Invalid)])]);
+    let mut pool = Pool::new(net.validator_set.clone());
+    let accusation = net.votes(11, &[(serials[1], Verdict::Invalid)]);
+    let candidate = entry(net.candidate(net.header(&chain(2), 0)));
+    pool.add(&net.state, 1, net.book(1, 2));
+    pool.add(&net.state, 1, net.votes(1, &[(serials[0], Verdict::Valid)]));
+    pool.add(&net.state, 11, accusation.clone());
+    pool.add(&net.state, 11, candidate.clone());
+    let build = |signatures| pool.build_within(&net.state, 0, Load { signatures, ..Load::MAX }).0;
+    assert_eq!(build(1), [accusation]);
+    assert_eq!((kinds(&build(6), Kind::Book), kinds(&build(7), Kind::Book)), (0, 1));
 }

@@ -2,8 +2,10 @@
 //! alone, so a busy machine cannot disturb them. The checker watches as in any other run.
 
 mod script;
+mod spread;
 
 pub use script::{Script, ScriptError};
+pub use spread::{Proposal, Proposals};
 
 use crate::{Counts, Failure, Journey, Plan, Traffic, simulate, storm};
 use lattice_net::Lane;
@@ -19,6 +21,7 @@ pub struct Figures {
     /// From the founding to the end of the run.
     pub traffic: Traffic,
     pub counts: Counts,
+    pub proposals: Proposals,
     pub simulated_ms: u64,
     pub heights: u64,
     validators: u64,
@@ -31,6 +34,7 @@ pub fn measure(plan: &Plan) -> Result<Figures, Failure> {
     let summary = simulate(&plan.setup, async |world| {
         world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
         world.run_heights(3).await;
+        let proposals = world.watch_proposals(plan.setup.liars.iter().map(|liar| liar.0).collect());
         storm::begin_and_play(world, plan).await;
         world.producers.iter().for_each(|producer| producer.retire());
         let end_ms = world.now_ms() + DRAIN_MS;
@@ -43,6 +47,7 @@ pub fn measure(plan: &Plan) -> Result<Figures, Failure> {
         // The checker learns of a relay block with the first validator. The rest need a moment.
         world.run_for(1000).await;
         (figures.journeys, figures.traffic) = (world.checker().journeys(), world.net().traffic());
+        figures.proposals = proposals.lock().clone();
     })?;
     Ok(Figures {
         counts: summary.counts,
@@ -130,6 +135,7 @@ impl fmt::Display for Figures {
             f,
             "checks for each block: {begun:.1} begun, {done:.1} finished, {backed:.1} by backers\n"
         )?;
+        write!(f, "{}", self.proposals)?;
         self.write_traffic(f)
     }
 }

@@ -1,0 +1,81 @@
+//! How entries reach leaders, and what junk costs them.
+
+use crate::net::{Net, run};
+use lattice_consensus::wire::ConsensusMessage;
+use lattice_net::Lane;
+use lattice_protocol::ValidatorIndex;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// Lists the sender of each message with entries, and loses the first `lost` of them.
+fn watch_bodies(net: &Net, lost: usize) -> Arc<Mutex<Vec<ValidatorIndex>>> {
+    let senders = Arc::new(Mutex::new(Vec::new()));
+    let seen = senders.clone();
+    net.meddle(move |from, _, lane, message| match ConsensusMessage::decode(&message) {
+        Some(ConsensusMessage::Entries(_)) if lane == Lane::Log => {
+            seen.lock().push(from);
+            (seen.lock().len() > lost).then_some(message)
+        }
+        _ => Some(message),
+    });
+    senders
+}
+
+/// Somebody whose turn has just passed.
+fn bystander(net: &Net, turns_ago: u64) -> ValidatorIndex {
+    net.rotation.leader(net.last_signed(0) - turns_ago)
+}
+
+#[test]
+fn an_entry_that_its_first_leaders_lose_is_fetched_by_a_later_one() {
+    run(20, 1, async |net| {
+        net.advance(4, 5000).await;
+        watch_bodies(net, 5);
+        net.time_an_entry(bystander(net, 1), 10_000).await;
+        assert!(net.counted("fetched_entries") >= 4);
+    });
+}
+
+#[test]
+fn spare_copies_are_sent_only_if_the_first_is_not() {
+    for first_is_sent in [true, false] {
+        run(20, 2, async |net| {
+            net.advance(5, 5000).await;
+            let (bodies, holders) = (watch_bodies(net, 0), [1, 2, 3].map(|n| bystander(net, n)));
+            let (nonce, entry) = net.nonce(0, 0);
+            if first_is_sent {
+                net.consensus(holders[0]).submit(entry.clone());
+            }
+            holders[1..].iter().for_each(|&spare| net.consensus(spare).submit_spare(entry.clone()));
+            net.until("it is final", 2000, |net| net.state(0).unwrap().nonce(0) == Some(nonce))
+                .await;
+            let bodies = bodies.lock().clone();
+            assert!(
+                bodies.len() <= 2 && (!first_is_sent || bodies == [holders[0]; 2]),
+                "{bodies:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn entries_are_read_only_near_our_turn_and_junk_only_until_its_sender_has_paid() {
+    run(20, 3, async |net| {
+        net.advance(4, 5000).await;
+        let (liar, far) = (bystander(net, 1), bystander(net, 2));
+        let next = net.consensus(0).leaders(2)[1];
+        let (_, entry) = net.nonce(0, 0);
+        net.inject(liar, far, Lane::Log, ConsensusMessage::Entries(vec![entry]).encode());
+        net.sleep(20).await;
+        assert_eq!(net.counted("unread_entries"), 1);
+
+        // A fiftieth of the bytes that the sender may send, but each entry is of no use.
+        let (_, mut spent) = net.nonce(0, 0);
+        let lattice_protocol::Entry::Nonce(nonce) = &mut spent else { unreachable!() };
+        nonce.body.number = 0;
+        net.inject(liar, next, Lane::Log, ConsensusMessage::Entries(vec![spent; 500]).encode());
+        net.sleep(20).await;
+        assert_eq!(net.counted("unread_entries"), 2);
+        net.time_an_entry(far, 2000).await;
+    });
+}

@@ -1,0 +1,112 @@
+//! The kinds of entry, and all that pools and blocks need to know about each.
+//!
+//! A new kind needs a variant of [`Kind`], and a line in each `match` of this file.
+
+use crate::{Load, MAX_CHAINS};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{Digest, Entry, Serial, ValidatorIndex};
+
+/// In the order in which they get a block's spare room. Each may rest on those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Nonce,
+    Beacon,
+    Votes,
+    Book,
+    Claim,
+    Approval,
+    Candidate,
+    ChainUpdate,
+}
+
+/// How many kinds there are.
+pub const KINDS: usize = Kind::ChainUpdate as usize + 1;
+
+struct Terms {
+    /// How many signatures one entry has.
+    signatures: usize,
+    /// The percentages of a block's bytes and signatures that no other kind can take from it.
+    share: (usize, usize),
+    /// How many entries one sender may have waiting in a pool.
+    room: usize,
+}
+
+impl Kind {
+    pub fn of(entry: &Entry) -> Self {
+        match entry {
+            Entry::Nonce(_) => Self::Nonce,
+            Entry::Beacon(_) => Self::Beacon,
+            Entry::Votes(_) => Self::Votes,
+            Entry::Book(_) => Self::Book,
+            Entry::Claim(_) => Self::Claim,
+            Entry::Approval(_) => Self::Approval,
+            Entry::Candidate(_) => Self::Candidate,
+            Entry::ChainUpdate(_) => Self::ChainUpdate,
+        }
+    }
+
+    fn terms(self) -> Terms {
+        let terms = |signatures, share, room| Terms { signatures, share, room };
+        match self {
+            Self::Nonce => terms(1, (1, 2), 1),
+            Self::Beacon => terms(1, (1, 2), 64),
+            Self::Votes => terms(1, (20, 30), 64),
+            Self::Book => terms(1, (10, 10), 4),
+            Self::Claim => terms(0, (20, 0), 256),
+            Self::Approval => terms(0, (10, 0), 256),
+            // Enough for the most inclusions, so that a burst of blocks takes one round.
+            Self::Candidate => terms(4, (25, 50), 64),
+            // Room for one of each owner and one of the registrar, so that owners cannot fill it.
+            Self::ChainUpdate => terms(1, (1, 2), 2 * MAX_CHAINS),
+        }
+    }
+
+    pub(crate) fn room(self) -> usize {
+        self.terms().room
+    }
+
+    /// What an entry of this kind and size takes of a block.
+    pub fn load(self, bytes: usize) -> Load {
+        let inclusions = usize::from(self == Self::Candidate);
+        Load { bytes, signatures: self.terms().signatures, inclusions }
+    }
+
+    /// Whether entries of this kind that take `used` have had their guaranteed share of `limit`.
+    pub fn has_had_share(self, used: Load, limit: Load) -> bool {
+        let Terms { signatures, share, .. } = self.terms();
+        used.bytes * 100 >= limit.bytes * share.0
+            || (signatures > 0 && used.signatures * 100 >= limit.signatures * share.1)
+    }
+}
+
+/// Entries with one name do the same job, so a leader needs only one of them that is valid. They
+/// may differ: each of a block's backers has a saved certificate of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Name {
+    pub kind: Kind,
+    /// Within a kind, lower keys go into a block first.
+    pub key: u64,
+}
+
+impl Name {
+    pub fn of(entry: &Entry) -> Self {
+        let owned = |number: Serial, owner: ValidatorIndex| number << 16 | u64::from(owner);
+        let key = match entry {
+            Entry::Nonce(nonce) => nonce.body.validator.into(),
+            Entry::Beacon(beacon) => beacon.height,
+            Entry::Votes(votes) => Digest::of("name", &votes.signature).number(),
+            Entry::Book(book) => owned(book.body.number, book.body.validator),
+            Entry::Claim(claim) => owned(claim.serial, claim.validator),
+            Entry::Approval(one) => owned(one.serial, one.validator),
+            // A key's holder can sign these two in endless ways, which must not make new names.
+            Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),
+            Entry::ChainUpdate(chain_update) => chain_update.body.place().number(),
+        };
+        Self { kind: Kind::of(entry), key }
+    }
+}
+
+/// The length of an entry's encoding.
+pub fn entry_bytes(entry: &Entry) -> usize {
+    borsh::object_length(entry).expect("an entry can be encoded")
+}

@@ -1,0 +1,221 @@
+//! The relay block that a leader makes of its pool.
+//!
+//! Each kind of entry first gets its guaranteed share, so that a flood of one kind cannot keep out
+//! another. What is left goes to the kinds in their chain update.
+
+use super::{Pool, Pooled, candidate};
+use crate::{
+    Applied, KINDS, Kind, Load, MAX_CANDIDATES, MAX_SIGNATURES, Name, State, draft::Draft,
+    entry_bytes,
+};
+use lattice_protocol::{
+    Book, Candidate, Claim, Entry, SavedCertificate, Signers, ValidatorIndex, Verdict,
+};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+/// What a block of the pool's entries would hold. It tells a coming leader what is worth fetching.
+#[derive(Default)]
+pub struct Trial {
+    /// Only an entry that has been verified makes others of its name needless.
+    pub names: BTreeSet<Name>,
+    /// By kind, without the entries that took only spare room.
+    pub used: [Load; KINDS],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    Shares,
+    Rest,
+    Spare,
+}
+
+struct Builder<'a> {
+    pool: &'a Pool,
+    parent: &'a State,
+    draft: Draft<'a>,
+    limit: Load,
+    entries: Vec<&'a Entry>,
+    trial: Trial,
+    reserves: Vec<&'a Claim>,
+    /// Finding a forgery can take a pairing, so each sender gets to cost a block only one.
+    forgers: Signers,
+}
+
+/// Whether nothing needs this entry for a long time.
+fn can_wait(state: &State, entry: &Entry) -> bool {
+    matches!(entry, Entry::Book(book) if book.body.number > Book::covering(state.next_serial) + 1)
+}
+
+/// Whether this entry accuses a block that could otherwise become final.
+fn opens_dispute(state: &State, entry: &Entry) -> bool {
+    let Entry::Votes(votes) = entry else { return false };
+    votes.body.verdicts.iter().any(|&(serial, verdict)| {
+        verdict == Verdict::Invalid
+            && state.pending_at(serial).is_some_and(|block| block.dispute.is_none())
+    })
+}
+
+impl<'a> Builder<'a> {
+    fn fill(pool: &'a Pool, parent: &'a State, time_ms: u64, limit: Load) -> Self {
+        let mut builder = Self {
+            pool,
+            parent,
+            draft: Draft::new(&pool.validator_set, parent, time_ms, limit),
+            limit,
+            entries: Vec::new(),
+            trial: Trial::default(),
+            reserves: Vec::new(),
+            forgers: Signers::default(),
+        };
+        let all = (0..KINDS).flat_map(|kind| pool.waiting(kind));
+        let loads = all.map(|(_, name, entry)| name.kind.load(entry_bytes(entry)));
+        let all_fit = loads.fold(builder.draft.load, |sum, load| sum + load).is_within(limit);
+        let passes = [Pass::Shares, Pass::Rest, Pass::Spare];
+        let mut queues: [Option<Vec<Pooled>>; KINDS] = Default::default();
+        for &pass in &passes[usize::from(all_fit)..] {
+            for (kind, queue) in queues.iter_mut().enumerate() {
+                let queue = queue.get_or_insert_with(|| pool.queue(&builder.draft.state, kind));
+                queue.retain(|&pooled| !builder.settles(pass, pooled));
+            }
+        }
+        builder
+    }
+
+    /// Tries one entry, and says whether later passes can leave it alone.
+    fn settles(&mut self, pass: Pass, (from, name, entry): Pooled<'a>) -> bool {
+        let (kind, validator_set) = (name.kind as usize, &self.pool.validator_set);
+        if (pass == Pass::Spare) != can_wait(self.parent, entry)
+            || pass == Pass::Shares && name.kind.has_had_share(self.trial.used[kind], self.limit)
+        {
+            return false;
+        }
+        let surplus = matches!(entry, Entry::Votes(votes) if self.draft.is_surplus(&votes.body));
+        if surplus || self.pool.is_banned(self.parent, from, kind) || self.forgers.contains(from) {
+            return true;
+        }
+        if let Entry::Claim(claim) = entry
+            && self.draft.state.is_reserve(validator_set, claim)
+        {
+            if self.draft.state.is_forged(validator_set, claim) {
+                self.catch(from, name.kind);
+            } else {
+                self.reserves.push(claim);
+            }
+            return true;
+        }
+        match self.draft.push(entry) {
+            Ok(load) => {
+                self.entries.push(entry);
+                self.trial.names.insert(name);
+                if pass != Pass::Spare {
+                    self.trial.used[kind] = self.trial.used[kind] + load;
+                }
+            }
+            Err(rejection) if rejection.is_forgery() => self.catch(from, name.kind),
+            // It may rest on an entry that did not fit into its kind's share.
+            Err(_) => return false,
+        }
+        true
+    }
+
+    fn catch(&mut self, from: ValidatorIndex, kind: Kind) {
+        self.pool.ban(self.parent, from, kind as usize);
+        self.forgers.insert(from);
+    }
+}
+
+impl Pool {
+    /// The best valid block on top of `state`, and its result. A `time_ms` before the state's own
+    /// is taken as that.
+    pub fn build(&self, state: &State, time_ms: u64) -> (Vec<Entry>, Applied) {
+        self.build_within(state, time_ms, Load::MAX)
+    }
+
+    /// Like [`Self::build`], for a `limit` that may be below [`Load::MAX`].
+    pub fn build_within(&self, state: &State, time_ms: u64, limit: Load) -> (Vec<Entry>, Applied) {
+        let Builder { mut draft, entries, reserves, .. } =
+            Builder::fill(self, state, time_ms, limit);
+        let mut entries: Vec<_> = entries.into_iter().cloned().collect();
+        for claim in draft.state.call_reserves(&self.validator_set, reserves) {
+            let entry = Entry::Claim(Box::new(claim.clone()));
+            entries.extend(draft.push(&entry).is_ok().then_some(entry));
+        }
+        (entries, draft.finish())
+    }
+
+    /// Fills a block that is never proposed. Forgers are found, and good signatures remembered.
+    pub fn try_out(&self, state: &State, time_ms: u64, limit: Load) -> Trial {
+        Builder::fill(self, state, time_ms, limit).trial
+    }
+
+    /// One kind's entries, in the order in which they are tried.
+    fn queue(&self, state: &State, kind: usize) -> Vec<Pooled<'_>> {
+        let mut waiting: Vec<_> = self.waiting(kind).collect();
+        waiting.sort_by_key(|&(_, name, _)| name);
+        if kind == Kind::Candidate as usize {
+            self.prepare_candidates(state, &mut waiting);
+        } else if kind == Kind::Votes as usize {
+            self.prepare_votes(state, &mut waiting);
+        } else if kind == Kind::ChainUpdate as usize {
+            waiting.sort_by_cached_key(|(_, _, entry)| match entry {
+                Entry::ChainUpdate(chain_update) => state.chain_update_rank(&chain_update.body),
+                _ => None,
+            });
+        }
+        waiting
+    }
+
+    /// Puts accusations first, and then lets the senders take turns. Each one's longest votes mostly
+    /// leave its others with nothing to add, so they go first and are checked as one batch.
+    fn prepare_votes(&self, state: &State, waiting: &mut [Pooled]) {
+        waiting.sort_by_key(|&(from, _, entry)| match entry {
+            Entry::Votes(votes) => (from, Reverse(votes.body.verdicts.len())),
+            _ => (from, Reverse(0)),
+        });
+        let counts = |&&(from, _, entry): &&Pooled| {
+            !self.is_banned(state, from, Kind::Votes as usize)
+                && state.vet(&self.validator_set, entry).is_ok()
+        };
+        let senders = waiting.chunk_by(|a, b| a.0 == b.0);
+        let longest = senders.filter_map(|own| own.iter().find(counts));
+        let longest = longest.map(|&(_, _, entry)| entry).take(MAX_SIGNATURES);
+        Entry::check_ahead(&self.validator_set, longest);
+        let mut places = BTreeMap::<ValidatorIndex, usize>::new();
+        let ranked = |&(from, _, entry): &Pooled| {
+            let place = places.entry(from).or_default();
+            *place += 1;
+            (!opens_dispute(state, entry), *place)
+        };
+        let ranks: Vec<_> = waiting.iter().map(ranked).collect();
+        let mut sorted: Vec<_> = ranks.into_iter().zip(waiting.iter().copied()).collect();
+        sorted.sort_by_key(|(rank, _)| *rank);
+        waiting.iter_mut().zip(sorted).for_each(|(place, (_, pooled))| *place = pooled);
+    }
+
+    /// Puts parents first and suspects last, and checks the saved certificates as one batch. The
+    /// fullest certificates go first: they tend to have the same signers, and so to share a pairing.
+    fn prepare_candidates(&self, state: &State, waiting: &mut [Pooled]) {
+        waiting.sort_by_cached_key(|(_, _, entry)| {
+            let Candidate { header, saved, .. } = candidate(entry)?;
+            let chain = state.chain(&header.body.chain)?;
+            let ahead = header.body.number.saturating_sub(chain.included.number);
+            Some((chain.is_suspect(&header.key), ahead, Reverse(saved.signers.len())))
+        });
+        let mut batch = BTreeMap::new();
+        for &(from, _, entry) in &*waiting {
+            if let Some(candidate) = candidate(entry)
+                && batch.len() < MAX_CANDIDATES
+                && !self.is_banned(state, from, Kind::Candidate as usize)
+                && let Ok(id) = state.vet_candidate(&self.validator_set, candidate)
+            {
+                batch.entry(&candidate.header.body.chain).or_insert((id, &candidate.saved));
+            }
+        }
+        // If the batch fails, each is checked alone as it goes in.
+        let _ =
+            SavedCertificate::check_each(&self.validator_set, &Vec::from_iter(batch.into_values()));
+    }
+}
