@@ -40,6 +40,8 @@ impl Gateway {
             tracing::error!(%error, "a block cannot be written");
             Code::Unavailable.because("the gateway cannot write to its disk")
         })?;
+        let number = draft.header.body.number;
+        tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");
         let status = BlockStatus::new(&draft.header.body, Stage::Received);
         self.change(|ledger| {
             ledger.add(draft.header.body.clone());

@@ -25,13 +25,15 @@ impl Gateway {
             None => self.insist(header.clone(), |disk, header| disk.load(header)).await,
         };
         let ending = self.client.deliver(&draft, |progress| match progress {
-            Progress::Accepted(_) => {}
+            Progress::Accepted(_) => {
+                tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
+            }
             Progress::Saved(_) => self.reach(&header, Stage::Saved),
             Progress::Included => self.reach(&header, Stage::Included),
         });
         match ending.await {
             Ok(proof) => {
-                tracing::debug!(number = header.number, id = %header.id(), "final");
+                tracing::debug!(target: "lattice::block", block = %header.id(), "final");
                 self.change(|ledger| {
                     ledger.proven(&self.chain, &proof);
                     ledger.alive.remove(&header.number);
@@ -45,6 +47,7 @@ impl Gateway {
     }
 
     fn reach(&self, header: &Header, stage: Stage) {
+        tracing::debug!(target: "lattice::block", block = %header.id(), "{stage}");
         self.change(|ledger| {
             if let Some(block) = ledger.alive.get_mut(&header.number) {
                 block.stage = block.stage.max(stage);
@@ -56,7 +59,8 @@ impl Gateway {
     /// Ends a block and its descendants. Their parent is free only once that is on disk, or a
     /// restart would deliver them beside their replacements.
     async fn bury(self: &Arc<Self>, header: &Header, why: Undelivered) {
-        tracing::warn!(number = header.number, id = %header.id(), %why, "a block failed");
+        let (block, number) = (header.id(), header.number);
+        tracing::warn!(target: "lattice::block", %block, number, %why, "failed");
         let _writing = self.writing.lock().await;
         let mut family = vec![match why {
             Undelivered::Refused(reason) => {
@@ -67,6 +71,7 @@ impl Gateway {
         }];
         for descendant in self.ledger.borrow().family(header.id()).into_iter().skip(1) {
             descendant.task.iter().for_each(|task| task.abort());
+            tracing::debug!(target: "lattice::block", block = %descendant.header.id(), "orphaned");
             family.push(BlockStatus::new(&descendant.header, Stage::Orphaned));
         }
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;

@@ -1,6 +1,6 @@
 //! Follows the relay chain: tells the stages, files the rulings, and frees what has expired.
 
-use crate::{Error, Handle};
+use crate::{Error, Handle, event_log};
 use lattice_consensus::{Finalized, Mode, Update};
 use lattice_protocol::RulingKind;
 use lattice_relay::State;
@@ -61,6 +61,7 @@ impl RelayFollower {
         let (shared, state) = (&self.handle.0, &finalized.state);
         // The stages need not wait for the disk. Clients must, or a block would briefly vanish.
         self.stages.send_modify(|newest| newest.state = state.clone());
+        event_log::write(&finalized);
         shared.archive.file(&shared.validator_set, &finalized).await?;
         shared.newest.lock().state = state.clone();
         let _ = shared.finalized.send(finalized.clone());

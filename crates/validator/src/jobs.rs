@@ -71,6 +71,7 @@ impl JobRunner {
             Job::Record(block, verdict) => {
                 let until_ms = shared.latest_ms() + life_ms(validator_set.params());
                 let recorded = shared.verdicts.record(block, verdict, until_ms).await?;
+                tracing::debug!(target: "lattice::block", %block, ?verdict, "checked");
                 let ruling = shared.archive.get(&Query::Block(block)).await.and_then(|r| r.proof);
                 if ruling.is_some_and(|proof| proof.ruling.kind == RulingKind::Final) {
                     shared.sound_alarm_if_invalid(block);
@@ -83,6 +84,8 @@ impl JobRunner {
                     Some(new) => Some(chunks.hold(new.0, new.1, shared.latest_ms()).await?),
                     None => chunks.confirm(block, shared.latest_ms()).await,
                 };
+                let synced = held.is_some();
+                tracing::debug!(target: "lattice::block", %block, period, synced, "chunk");
                 Done::Held { block, period, held }
             }
             Job::Certify(block, availability_votes, earlier) => {

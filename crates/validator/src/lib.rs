@@ -17,6 +17,7 @@ mod context;
 mod disputes;
 mod driver;
 mod duties;
+mod event_log;
 mod follower;
 #[cfg(test)]
 mod golden;

@@ -89,23 +89,29 @@ pub struct Devnet {
 }
 
 impl Devnet {
-    /// Each of `chains` runs `examples/checksum.wat`, and has a gateway.
+    /// Each of `chains` runs `examples/checksum.wat`, and has a gateway. Every block is logged.
     pub fn start<'a>(chains: impl IntoIterator<Item = &'a str>) -> Self {
         let chain = |name| format!("--chain={name}={}", example("checksum.wat"));
         let size = ["--validators=4", "--toy-chains=0"].map(String::from);
-        Self::with(tempfile::tempdir().unwrap(), chains.into_iter().map(chain).chain(size))
+        let filter = Some("info,commonware=error,lattice::block=debug");
+        Self::with(tempfile::tempdir().unwrap(), filter, chains.into_iter().map(chain).chain(size))
     }
 
     pub fn playing(scenario: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("scenario.toml");
         std::fs::write(&file, scenario).unwrap();
-        Self::with(folder, [format!("--scenario={}", file.display())])
+        Self::with(folder, None, [format!("--scenario={}", file.display())])
     }
 
-    fn with(folder: tempfile::TempDir, arguments: impl IntoIterator<Item = String>) -> Self {
+    fn with(
+        folder: tempfile::TempDir,
+        filter: Option<&str>,
+        arguments: impl IntoIterator<Item = String>,
+    ) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
         command.args(["devnet", "--dir"]).arg(folder.path().join("net")).args(arguments);
+        command.env_remove("LATTICE_LOG").envs(filter.map(|filter| ("LATTICE_LOG", filter)));
         let log = folder.path().join("devnet.log");
         let mut process = Running::start(&mut command, &log);
         let notice = until("the devnet is up", || {

@@ -8,6 +8,7 @@ mod commands;
 mod crashes;
 mod devnet;
 mod liars;
+mod logs;
 mod offences;
 mod registrar;
 mod schema;
@@ -34,6 +35,7 @@ fn a_healthy_network() {
         ("bad-input", blocks::bad_input_gets_a_clear_error_and_harms_nothing),
         ("parents", blocks::posts_repeat_safely_and_never_fork),
         ("events", blocks::events_resume_at_any_server),
+        ("logs", logs::a_block_can_be_followed_by_its_id),
         ("schema", schema::the_document_describes_the_servers),
         ("python", commands::the_python_producer_gets_proofs),
         ("commands", commands::a_chain_lives_by_commands_alone),

@@ -2,6 +2,7 @@
 
 use crate::{
     devnet::{Devnet, text, until},
+    logs,
     web::get,
 };
 use serde_json::Value;
@@ -46,6 +47,9 @@ fn an_invalid_block_leaves_evidence_and_no_finality_proof() {
     net.refuses(&["verify", &file(&ruling)], "not final");
     let disputes = get(server, "/v1/disputes").json();
     assert!(disputes[0]["id"] == *id && disputes[0]["outcome"] == "invalid", "{disputes}");
+    // The default log has a block's dispute, and nothing that happens to every block.
+    logs::one_log_tells(&net, &id, &["disputed", "invalid"]);
+    assert!(!logs::stories(&net, &id).concat().iter().any(|line| line == "included"));
 
     let innocent = (0..7).find(|index| !disabled.contains(&Value::from(*index))).unwrap();
     offences[0]["offence"]["validator"] = innocent.into();

@@ -293,7 +293,8 @@ impl<'a> Delivery<'a> {
     }
 
     fn failed(&mut self, backer: ValidatorIndex, error: &Error) -> Result<(), Undelivered> {
-        tracing::debug!(block = ?self.draft.id(), backer, %error, "a hand-in failed");
+        let block = self.draft.id();
+        tracing::debug!(target: "lattice::block", %block, backer, %error, "hand-in failed");
         let (client, draft, now) = (self.client, self.draft, self.start.elapsed());
         let retry_after = match error {
             Error::Problem(problem) => problem.retry_after(),

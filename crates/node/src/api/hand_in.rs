@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::stream;
+use futures::{TryFutureExt, stream};
 use lattice_client::is_saved;
 use lattice_http::{
     Code, Problem,
@@ -17,7 +17,7 @@ use lattice_http::{
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
 use lattice_protocol::{
-    Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
+    BlockId, Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
     ValidatorIndex, decode,
 };
 use lattice_relay::{Refusal, Standing};
@@ -69,6 +69,26 @@ pub async fn hand_in(
     body: Body,
 ) -> Result<Response, Problem> {
     let (header, backers) = (signed_header(&headers)?, team(&api, &backers)?);
+    let (block, chain, number) = (header.body.id(), &header.body.chain, header.body.number);
+    tracing::debug!(target: "lattice::block", %block, %chain, number, "handed in");
+    let work = begin(api, header, backers, connection, body);
+    let work = work.inspect_err(|problem| log_refusal(block, problem))?;
+    let lines = stream::unfold(Some(work), next_line);
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+fn log_refusal(block: BlockId, problem: &Problem) {
+    tracing::debug!(target: "lattice::block", %block, why = problem.detail, "refused");
+}
+
+/// Refuses what it can before the bundle is read.
+fn begin(
+    api: Arc<Api>,
+    header: SignedHeader,
+    backers: Vec<ValidatorIndex>,
+    connection: Connection,
+    body: Body,
+) -> Result<Work, Problem> {
     api.validator.may_hand_in(&header).map_err(problems::declined)?;
     let length = header.body.bundle_bytes;
     if declared_length(&body).is_some_and(|declared| declared != u64::from(length)) {
@@ -76,8 +96,8 @@ pub async fn hand_in(
     }
     let (waiting, upload) = api.hand_ins.take(&header.body.chain)?;
     let reserved = connection.reserve();
-    // A task of its own, so that the backer's work goes on if the producer hangs up.
-    let work = tokio::spawn(async move {
+    let block = header.body.id();
+    let work = async move {
         let _reserved = reserved;
         let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
         drop(upload);
@@ -85,9 +105,9 @@ pub async fn hand_in(
         let candidate = waiting.hold(backed).await?.map_err(problems::declined)?;
         api.saved.lock().note(&api.validator.state(), candidate.clone());
         Ok(candidate)
-    });
-    let lines = stream::unfold(Some(work), next_line);
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+    };
+    // A task of its own, so that the backer's work goes on if the producer hangs up.
+    Ok(tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))))
 }
 
 type Work = JoinHandle<Result<Candidate, Problem>>;

@@ -157,6 +157,7 @@ impl Checker {
             }
             self.begun.push_back(owed.pending.serial);
         }
+        tracing::debug!(target: "lattice::block", block = %owed.pending.id, "check begun");
         let sources = whole_sources(ctx, &owed.pending);
         let mut task = CheckTask {
             owed,

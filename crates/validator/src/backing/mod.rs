@@ -299,6 +299,7 @@ impl Backer {
     pub fn on_recorded(&mut self, ctx: &mut Context, recorded: &Recorded) {
         if let Some(work) = self.works.get_mut(&recorded.block()).filter(|_| ctx.may_sign()) {
             ctx.meters.done("backed");
+            tracing::debug!(target: "lattice::block", block = %recorded.block(), "backed");
             work.own = ctx.signer.backing(recorded, work.cost_ms);
             Self::announce(ctx, work);
             self.complete(ctx, recorded.block());
@@ -388,6 +389,7 @@ impl Backer {
                 Some(Candidate { header: work.header.clone(), backings, saved })
             });
         if let Some((candidate, work)) = candidate.zip(self.works.get_mut(&block)) {
+            tracing::debug!(target: "lattice::block", %block, "saved");
             ctx.submit(Entry::Candidate(Box::new(candidate.clone())));
             work.answer(&Ok(candidate.clone()));
             work.candidate = Some(candidate);

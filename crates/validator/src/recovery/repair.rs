@@ -182,7 +182,7 @@ impl Repair {
     pub fn on_outcome(&mut self, ctx: &mut Context, block: BlockId, outcome: Outcome) {
         use Outcome::{Failed, Invented, Restored, TooOld};
         let Some(mut gap) = self.gaps.remove(&block) else { return };
-        tracing::debug!(?block, ?outcome, ?gap.listers, gap.tries, "a repair has ended");
+        tracing::debug!(target: "lattice::block", %block, ?outcome, gap.tries, "repair ended");
         self.learn(ctx, &gap, outcome);
         match outcome {
             Restored(_) => _ = ctx.meters.chunks_restored.inc(),
