@@ -38,6 +38,33 @@ pub struct Config {
     /// The share that joins in each later round, and the time between rounds.
     pub later_participants_percent: u64,
     pub participation_round_ms: u64,
+
+    // Waiting for peers, in every stage.
+    /// A healthy peer answers a small request within this. After it, others are asked as well.
+    pub answer_ms: u64,
+    /// After this a request or its answer is taken to be lost, and is sent again.
+    pub resend_ms: u64,
+    /// Congestion no longer explains a silence of this length.
+    pub silence_ms: u64,
+    /// A peer is absent if its last sign of life is this much older than the newest saved block.
+    pub absent_ms: u64,
+    /// How long a peer that sent wrong data is asked last.
+    pub distrust_ms: u64,
+
+    // The beacon.
+    /// How many validators are sent each share. One honest collector is enough.
+    pub beacon_collectors: usize,
+    /// After this long without the beacon, each new relay block draws new collectors.
+    pub beacon_timeout_ms: u64,
+
+    // Recovery.
+    /// How many peers are asked for a ruling, or for their inventories, before all are. The chance
+    /// that all 24 are faulty is under 2^-38. An eighth of them are asked first.
+    pub sample_peers: usize,
+    /// How long repair's "done" waits for inventories that bring nothing.
+    pub inventory_wait_ms: u64,
+    /// One peer's newest blocks are compared with ours this often, for ever.
+    pub spot_check_ms: u64,
 }
 
 impl Default for Config {
@@ -65,6 +92,29 @@ impl Default for Config {
             first_participants_least: 32,
             later_participants_percent: 8,
             participation_round_ms: 2000,
+
+            // Waiting for peers, in every stage.
+            answer_ms: 1000,
+            resend_ms: 2000,
+            silence_ms: 5000,
+            absent_ms: 3000,
+            distrust_ms: 30_000,
+
+            // The beacon.
+            beacon_collectors: 4,
+            beacon_timeout_ms: 700,
+
+            // Recovery.
+            sample_peers: 24,
+            inventory_wait_ms: 30_000,
+            spot_check_ms: 60_000,
         }
+    }
+}
+
+impl Config {
+    /// How many peers are asked when any honest one is likely to know.
+    pub fn few_peers(&self) -> usize {
+        self.sample_peers.div_ceil(8)
     }
 }

@@ -4,7 +4,10 @@
 //! them: a bad value in [`Config`] costs time, and validators need not even agree on it. Nothing
 //! here does I/O or reads a clock.
 
+mod backoff;
 mod config;
 pub mod participation;
+pub mod peer_score;
 
+pub use backoff::Backoff;
 pub use config::Config;

@@ -123,7 +123,7 @@ impl Context {
         let thresholds = facts.validator_set.thresholds();
         let memory = Budget::new(&facts.validator_set.params().caps, checkers);
         Self {
-            peers: Peers::new(thresholds, facts.me, is_connected),
+            peers: Peers::new(facts.policy.clone(), thresholds, facts.me, is_connected),
             scheduler: Scheduler::new(checkers, memory),
             bundles: Recent::new(Self::BUNDLES_BYTES),
             throttle,

@@ -13,7 +13,7 @@ use lattice_net::{Inbox, Links};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 
-const TICK_MS: u64 = 100;
+pub const TICK_MS: u64 = 100;
 const TICKS_PER_MEASURE: u64 = 5;
 /// The tick wakes us sooner than this, unless the clock jumped or we were paused or starved of CPU.
 /// Timers do not count such time: a starved machine that asks again only starves itself further.

@@ -1,55 +1,40 @@
 //! Which peers are worth asking, and how much each may ask. Only speed depends on this.
 
 use crate::bucket::Bucket;
+use lattice_policy::{Config, peer_score::PeerHistory};
 use lattice_protocol::{Signers, Thresholds, ValidatorIndex};
+use std::sync::Arc;
 
-/// A peer that has owed an answer for this long is not counted on until it gives one.
-const OVERDUE_MS: u64 = 1000;
-/// One that has owed it this long is not merely caught in a jam.
-const MUTE_MS: u64 = 6000;
-/// A peer is absent if its last sign of life is this much older than the newest saved certificate.
-const ABSENT_MS: u64 = 3000;
-const DISTRUST_MS: u64 = 30_000;
-const PROBE_EVERY_MS: u64 = 10_000;
+pub use lattice_policy::peer_score::PeerScore;
+
 /// A peer may ask for this much service at once, from each budget.
 const BURST_US: u64 = 4_000_000;
 
 /// What a peer's requests are charged to.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, strum::EnumCount)]
 pub enum Budget {
     Approval,
     Dispute,
     Client,
     Repair,
+    /// Apart from the budgets for chunks, so that a flood of lookups stops no rebuild.
+    Lookups,
     AvailabilityVotes,
     Signatures,
 }
 
 #[derive(Clone, Default)]
 struct Peer {
-    owes_since: Option<u64>,
-    asked_at: u64,
-    seen_at: u64,
-    distrusted_until: u64,
+    history: PeerHistory,
     has_forged: bool,
-    budgets: [Bucket; 6],
-}
-
-/// The better to ask, the lower.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum PeerScore {
-    Reliable,
-    Absent,
-    Overdue,
-    Mute,
-    Distrusted,
-    Disconnected,
+    budgets: [Bucket; <Budget as strum::EnumCount>::COUNT],
 }
 
 /// Whether there is a connection to a peer.
 pub type IsConnected = Box<dyn Fn(ValidatorIndex) -> bool + Send + Sync>;
 
 pub struct Peers {
+    policy: Arc<Config>,
     peers: Vec<Peer>,
     me: ValidatorIndex,
     is_connected: IsConnected,
@@ -57,8 +42,14 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(thresholds: Thresholds, me: ValidatorIndex, is_connected: IsConnected) -> Self {
-        Self { peers: vec![Peer::default(); thresholds.size()], me, is_connected, certified_at: 0 }
+    pub fn new(
+        policy: Arc<Config>,
+        thresholds: Thresholds,
+        me: ValidatorIndex,
+        is_connected: IsConnected,
+    ) -> Self {
+        let peers = vec![Peer::default(); thresholds.size()];
+        Self { policy, peers, me, is_connected, certified_at: 0 }
     }
 
     fn peer(&mut self, peer: ValidatorIndex) -> &mut Peer {
@@ -70,20 +61,10 @@ impl Peers {
     }
 
     pub fn peer_score(&self, index: ValidatorIndex, now: u64) -> PeerScore {
-        let peer = &self.peers[usize::from(index)];
         if !self.connected(index) {
-            PeerScore::Disconnected
-        } else if now < peer.distrusted_until {
-            PeerScore::Distrusted
-        } else if peer.owes_since.is_some_and(|since| now > since + MUTE_MS) {
-            PeerScore::Mute
-        } else if peer.owes_since.is_some_and(|since| now > since + OVERDUE_MS) {
-            PeerScore::Overdue
-        } else if peer.seen_at + ABSENT_MS < self.certified_at {
-            PeerScore::Absent
-        } else {
-            PeerScore::Reliable
+            return PeerScore::Disconnected;
         }
+        self.peers[usize::from(index)].history.score(&self.policy, now, self.certified_at)
     }
 
     /// A frozen peer keeps its connection, but it stops signing availability votes.
@@ -91,32 +72,30 @@ impl Peers {
         self.certified_at = now;
         for (index, peer) in (0..).zip(&mut self.peers) {
             if holders.contains(index) {
-                peer.seen_at = now;
+                peer.history.seen(now);
             }
         }
     }
 
     pub fn heard(&mut self, peer: ValidatorIndex, now: u64) {
-        self.peer(peer).seen_at = now;
+        self.peer(peer).history.seen(now);
     }
 
     pub fn asked(&mut self, peer: ValidatorIndex, now: u64) {
-        let peer = self.peer(peer);
-        peer.asked_at = now;
-        peer.owes_since.get_or_insert(now);
+        self.peer(peer).history.asked(now);
     }
 
     pub fn answered(&mut self, peer: ValidatorIndex) {
-        self.peer(peer).owes_since = None;
+        self.peer(peer).history.answered();
     }
 
     /// Whether an overdue peer should get a chance to show that it is back.
     pub fn due_a_probe(&self, peer: ValidatorIndex, now: u64) -> bool {
-        now > self.peers[usize::from(peer)].asked_at + PROBE_EVERY_MS
+        self.peers[usize::from(peer)].history.is_due_a_probe(&self.policy, now)
     }
 
     pub fn distrust(&mut self, peer: ValidatorIndex, now: u64) {
-        self.peer(peer).distrusted_until = now + DISTRUST_MS;
+        self.peer(peer).history.lied(now);
     }
 
     /// Finding a forgery among hundreds of signatures is dear, so it is remembered for good. That

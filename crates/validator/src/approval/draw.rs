@@ -12,10 +12,6 @@ use lattice_net::To;
 use lattice_protocol::{Beacon, BeaconShare, BeaconShares, Digest, Entry, Sifted, ValidatorIndex};
 use std::collections::BTreeMap;
 
-const COLLECTORS: usize = 4;
-/// After this long without the beacon, each new height draws new collectors.
-const TIMEOUT_MS: u64 = 700;
-const REPEAT_MS: u64 = 2000;
 /// Peers may have seen this many more heights finalized than we have.
 const HEIGHTS_AHEAD: u64 = 8;
 const BAD_BEACON_PRICE_US: u64 = 8_000_000;
@@ -57,7 +53,7 @@ impl Draw {
             self.heights.entry(height).or_default();
         }
         for (&height, entry) in &mut self.heights {
-            let overdue = ctx.now >= entry.first_share_at + TIMEOUT_MS;
+            let overdue = ctx.now >= entry.first_share_at + ctx.policy.beacon_timeout_ms;
             if overdue && entry.shares.as_mut().is_some_and(|all| all.signatures.admit_deferred()) {
                 entry.recover(ctx, height);
             }
@@ -72,7 +68,8 @@ impl Draw {
 
     fn send_books(&mut self, ctx: &mut Context) {
         let due = ctx.state.books_due(ctx.me);
-        self.books_sent.retain(|number, at| due.contains(number) && ctx.now < *at + 5 * REPEAT_MS);
+        self.books_sent
+            .retain(|number, at| due.contains(number) && ctx.now < *at + ctx.policy.silence_ms);
         for number in due {
             self.books_sent.entry(number).or_insert_with(|| {
                 ctx.submit(Entry::Book(Box::new(ctx.signer.book(number))));
@@ -170,7 +167,7 @@ impl Height {
         let (now, finalized) = (ctx.now, ctx.state.height());
         let own = match &mut self.own {
             Some(own) => {
-                let repeat = now >= own.sent_at + REPEAT_MS;
+                let repeat = now >= own.sent_at + ctx.policy.resend_ms;
                 if let Some(beacon) = self.beacon {
                     if repeat {
                         own.sent_at = now;
@@ -178,7 +175,10 @@ impl Height {
                     }
                     return;
                 }
-                if !repeat && (now < own.first_sent_at + TIMEOUT_MS || own.attempt == finalized) {
+                if !repeat
+                    && (now < own.first_sent_at + ctx.policy.beacon_timeout_ms
+                        || own.attempt == finalized)
+                {
                     return;
                 }
                 (own.sent_at, own.attempt) = (now, finalized);
@@ -191,6 +191,7 @@ impl Height {
         };
         let seed =
             Digest::of("beacon collectors", &(ctx.validator_set.hash(), height, own.attempt));
-        ctx.send(To::Some(ctx.thresholds().draw(&seed, COLLECTORS)), &Message::Share(own.share));
+        let collectors = ctx.thresholds().draw(&seed, ctx.policy.beacon_collectors);
+        ctx.send(To::Some(collectors), &Message::Share(own.share));
     }
 }

@@ -5,7 +5,6 @@
 
 use crate::{
     absence::Nonce,
-    bucket::Bucket,
     context::{Context, Effect, Job},
     peers::Budget,
     recent::Recent,
@@ -27,7 +26,6 @@ const LEAST_PRICE_US: u64 = 1000;
 /// A whole bundle comes from us alone, so its bytes cost more.
 const WHOLE_BYTES_PER_US: usize = 10;
 const INVENTORY_PRICE_US: u64 = 20_000;
-const LOOKUP_BURST_US: u64 = 4_000_000;
 
 /// Disk reads under way, by the peer that caused them.
 #[derive(Default)]
@@ -60,8 +58,6 @@ pub struct PeerServer {
     reading: BTreeMap<BlockId, (ValidatorIndex, Signers)>,
     chunk_reads: Reads,
     other_reads: Reads,
-    /// Apart from the budgets for chunks, so that a flood of lookups stops no rebuild.
-    lookups: BTreeMap<ValidatorIndex, Bucket>,
 }
 
 impl Default for PeerServer {
@@ -71,7 +67,6 @@ impl Default for PeerServer {
             reading: BTreeMap::new(),
             chunk_reads: Reads::default(),
             other_reads: Reads::default(),
-            lookups: BTreeMap::new(),
         }
     }
 }
@@ -170,8 +165,7 @@ impl PeerServer {
         {
             return;
         }
-        let budget = self.lookups.entry(from).or_default();
-        let is_paid = budget.take(ctx.now * 1000, LEAST_PRICE_US, LOOKUP_BURST_US);
+        let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);
         self.read(ctx, from, is_paid, Job::ReadRecord(from, nonce, query));
     }
 

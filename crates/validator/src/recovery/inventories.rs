@@ -6,28 +6,33 @@
 //! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
 //! are read until an honest holder of every saved block must be among those that left no doubt.
 
-use crate::{absence::includes_a_holder, context::Context, wire::Message};
+use crate::{
+    absence::includes_a_holder,
+    chunks::{life_ms, slack_ms},
+    context::Context,
+    driver::TICK_MS,
+    wire::Message,
+};
 use lattice_net::To;
+use lattice_policy::Backoff;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub const INVENTORY_PAGE: usize = 512;
-/// A third of the validators are honest holders of any saved block, so this many inventories
-/// rarely miss one. One more is read every minute, for ever.
-const SWEPT_PEERS: usize = 24;
-const SPOT_CHECK_MS: u64 = 60_000;
 /// Enough for a day at several times the full load. It stops a liar's endless inventory.
 const MOST_PAGES: u32 = 8192;
 const MOST_SPOT_PAGES: u32 = 4;
-const PAGE_TIMEOUT_MS: u64 = 2000;
-const PAGE_TRIES: u32 = 3;
-/// How long "done" waits for lists that bring nothing, and how much longer for each page of our own.
-const STRAGGLER_MS: u64 = 30_000;
-const STRAGGLER_MS_PER_PAGE: u64 = 200;
-/// The pause before a list is read again doubles, up to an hour. Together they outlast a chunk.
-const FIRST_PAUSE_MS: u64 = 5000;
-const LONGEST_PAUSE_MS: u64 = 3_600_000;
-const MOST_REREADS: u32 = 35;
+
+/// The pauses before a list that left a doubt is read again. The longest is a small part of a
+/// chunk's life: an hour, if chunks are kept for a day.
+fn reread_pauses(ctx: &Context) -> Backoff {
+    Backoff::new(ctx.policy.silence_ms, slack_ms(ctx.validator_set.params()))
+}
+
+/// Whether a list has been read again for so long that the blocks in doubt have expired.
+fn is_worn_out(ctx: &Context, rereads: u32) -> bool {
+    reread_pauses(ctx).outlasts(rereads, life_ms(ctx.validator_set.params()))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Depth {
@@ -110,7 +115,7 @@ impl Inventories {
 
     /// Once the sample is read, keeps as many more inventories open as are still needed.
     pub fn read_more(&mut self, ctx: &Context) {
-        let wanted = self.unsettled(ctx).min(SWEPT_PEERS);
+        let wanted = self.unsettled(ctx).min(ctx.policy.sample_peers);
         if self.awaited() > 0 || !self.read_enough(ctx) {
             return;
         }
@@ -127,15 +132,18 @@ impl Inventories {
             self.sweeps.values().filter(|sweep| ctx.now < sweep.began_at + self.timeout_ms(ctx));
         let chosen: Vec<_> = fresh.take(wanted.saturating_sub(young.count())).collect();
         for peer in chosen {
-            let is_worn_out = self.rereads.get(&peer).is_some_and(|&count| count >= MOST_REREADS);
-            let pause_ms = if is_worn_out { LONGEST_PAUSE_MS } else { 0 };
+            let rereads = self.rereads.get(&peer).copied().unwrap_or(0);
+            let pause_ms =
+                if is_worn_out(ctx, rereads) { reread_pauses(ctx).longest_ms() } else { 0 };
             self.planned.insert((peer, Depth::Again), ctx.now + pause_ms);
         }
     }
 
     /// How long an honest list takes to read, if nothing in it is missing.
     fn timeout_ms(&self, ctx: &Context) -> u64 {
-        STRAGGLER_MS + (ctx.chunks.count() / INVENTORY_PAGE) as u64 * STRAGGLER_MS_PER_PAGE
+        // A page is asked for on one tick, and has come by the second after it.
+        let pages = (ctx.chunks.count() / INVENTORY_PAGE) as u64;
+        ctx.policy.inventory_wait_ms + pages * 2 * TICK_MS
     }
 
     fn awaited(&self) -> usize {
@@ -145,24 +153,26 @@ impl Inventories {
 
     /// A third of the peers may never answer.
     fn read_enough(&self, ctx: &Context) -> bool {
-        self.read.len() >= (ctx.thresholds().two_thirds() - 1).min(SWEPT_PEERS / 2)
+        self.read.len() >= (ctx.thresholds().two_thirds() - 1).min(ctx.policy.sample_peers / 2)
     }
 
     /// The validator has caught up, after a start or after falling behind.
     pub fn on_synced(&mut self, ctx: &Context) {
-        match std::mem::replace(&mut self.swept, true) {
-            true => self.plan(ctx, SWEPT_PEERS / 8, Depth::Recent),
-            false => self.plan(ctx, SWEPT_PEERS, Depth::Thorough),
+        if self.swept {
+            self.plan(ctx, ctx.policy.few_peers(), Depth::Recent);
+        } else {
+            self.plan(ctx, ctx.policy.sample_peers, Depth::Thorough);
         }
+        self.swept = true;
     }
 
     fn plan(&mut self, ctx: &Context, peers: usize, depth: Depth) {
-        self.spot_check_at = ctx.now + SPOT_CHECK_MS;
+        self.spot_check_at = ctx.now + ctx.policy.spot_check_ms;
         if depth.is_awaited() {
             self.keep_waiting(ctx);
         }
         let drawn = ctx.thresholds().draw(&Digest::of("sweep", &(ctx.me, ctx.now)), peers + 1);
-        let room = (2 * SWEPT_PEERS).saturating_sub(self.awaited()).min(peers);
+        let room = (2 * ctx.policy.sample_peers).saturating_sub(self.awaited()).min(peers);
         let begun = |peer: &_| {
             self.read.contains(peer) || self.sweeps.get(peer).is_some_and(|s| s.depth == depth)
         };
@@ -192,7 +202,9 @@ impl Inventories {
         let Some(sweep) = self.sweeps.get_mut(&from) else { return };
         // A late answer to an earlier request may skip pages.
         sweep.left_a_doubt |= before != sweep.before;
-        (sweep.before, sweep.pages, sweep.tries) = (next, sweep.pages + 1, 0);
+        sweep.before = next;
+        sweep.pages += 1;
+        sweep.tries = 0;
         let most = if sweep.depth == Depth::Spot { MOST_SPOT_PAGES } else { MOST_PAGES };
         let more = next.is_some() && (sweep.depth.is_whole() || any_missing) && sweep.pages < most;
         sweep.page = if more { Page::Due } else { Page::Last };
@@ -232,7 +244,7 @@ impl Inventories {
             let planned = std::mem::take(&mut self.planned).into_iter();
             self.planned = planned.map(|((peer, d), at)| ((peer, d.unawaited()), at)).collect();
         } else if !enough && (idle || !awaited) {
-            self.plan(ctx, SWEPT_PEERS, Depth::Thorough);
+            self.plan(ctx, ctx.policy.sample_peers, Depth::Thorough);
         } else if ctx.now >= self.spot_check_at {
             self.plan(ctx, 1, Depth::Spot);
         }
@@ -244,9 +256,10 @@ impl Inventories {
             waits
         });
         for (peer, mut sweep) in std::mem::take(&mut self.sweeps) {
-            match sweep.advance(ctx, peer, gaps.get(&peer).copied().unwrap_or(0)) {
-                true => _ = self.sweeps.insert(peer, sweep),
-                false => self.close(ctx, peer, &sweep),
+            if sweep.advance(ctx, peer, gaps.get(&peer).copied().unwrap_or(0)) {
+                self.sweeps.insert(peer, sweep);
+            } else {
+                self.close(ctx, peer, &sweep);
             }
         }
         straggling
@@ -261,9 +274,9 @@ impl Inventories {
         if sweep.depth.is_whole() && !unsettled {
             self.settled.insert(peer);
         }
-        if sweep.depth.is_whole() && unsettled && *rereads < MOST_REREADS {
+        if sweep.depth.is_whole() && unsettled && !is_worn_out(ctx, *rereads) {
             *rereads = if sweep.depth == Depth::Again { *rereads + 1 } else { 0 };
-            let pause_ms = (FIRST_PAUSE_MS << *rereads).min(LONGEST_PAUSE_MS);
+            let pause_ms = reread_pauses(ctx).pause_ms(*rereads);
             self.planned.insert((peer, Depth::Again), ctx.now + pause_ms);
         }
     }
@@ -288,11 +301,12 @@ impl Sweep {
     fn advance(&mut self, ctx: &mut Context, peer: ValidatorIndex, gaps: usize) -> bool {
         if matches!(self.page, Page::AskedUntil(until) if ctx.now >= until) {
             self.tries += 1;
-            self.page = if self.tries < PAGE_TRIES { Page::Due } else { Page::Abandoned };
+            let is_silent = u64::from(self.tries) * ctx.policy.resend_ms >= ctx.policy.silence_ms;
+            self.page = if is_silent { Page::Abandoned } else { Page::Due };
         }
         if self.page == Page::Due && gaps <= INVENTORY_PAGE {
             ctx.send(To::One(peer), &Message::AskInventory { before: self.before });
-            let timeout_ms = if ctx.peers.connected(peer) { PAGE_TIMEOUT_MS } else { 0 };
+            let timeout_ms = if ctx.peers.connected(peer) { ctx.policy.resend_ms } else { 0 };
             self.page = Page::AskedUntil(ctx.now + timeout_ms);
         }
         gaps > 0 || !matches!(self.page, Page::Last | Page::Abandoned)

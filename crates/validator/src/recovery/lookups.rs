@@ -16,10 +16,6 @@ use lattice_protocol::{BlockId, Digest, Signers, ValidatorIndex};
 use std::collections::BTreeMap;
 use tokio::sync::oneshot;
 
-const FIRST_WAVE: usize = 3;
-/// So many rarely miss a ruling: the chance that all are faulty is under 2^-30.
-const SAMPLE: usize = 20;
-const WAVE_MS: u64 = 1000;
 /// Clients may start 500 lookups a second. That is half of what a peer will answer, and so leaves
 /// room for repair's. It also bounds how many are open, as each ends after three waves.
 const LOOKUP_PRICE_US: u64 = 2000;
@@ -100,7 +96,7 @@ impl Lookups {
             best: None,
             kept_until_ms: None,
         };
-        lookup.ask(ctx, FIRST_WAVE);
+        lookup.ask(ctx, ctx.policy.few_peers());
         self.open.insert(nonce, lookup);
     }
 
@@ -117,7 +113,8 @@ impl Lookups {
     }
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
-        let due = self.open.values().filter(|lookup| ctx.now >= lookup.asked_at + WAVE_MS);
+        let due =
+            self.open.values().filter(|lookup| ctx.now >= lookup.asked_at + ctx.policy.answer_ms);
         let due: Vec<_> = due.map(|lookup| lookup.nonce).collect();
         due.into_iter().for_each(|nonce| self.advance(ctx, nonce));
     }
@@ -127,15 +124,16 @@ impl Lookups {
         let Some(mut lookup) = self.open.remove(&nonce) else { return };
         let (asked, left) = (lookup.asked.len(), lookup.unasked.len());
         let is_client = matches!(lookup.waiter, Waiter::Client(_));
+        let sample = ctx.policy.sample_peers;
         // Repair also needs the header's deadline, which a sample cannot vouch for.
-        let is_satisfied = is_client && asked >= SAMPLE && lookup.best.is_some();
+        let is_satisfied = is_client && asked >= sample && lookup.best.is_some();
         if left == 0 || lookup.is_ruled() || is_satisfied {
             let result = lookup.result(ctx);
             return self.answer(lookup.waiter, result);
         }
         let price_us = left as u64 * MESSAGE_PRICE_US;
-        if asked < SAMPLE {
-            lookup.ask(ctx, SAMPLE - asked);
+        if asked < sample {
+            lookup.ask(ctx, sample - asked);
         } else if !is_client || self.last_waves.take(ctx.now * 1000, price_us, BURST_US) {
             lookup.ask(ctx, left);
         } else {
@@ -179,7 +177,7 @@ impl Lookup {
         // Any key can sign a header, so one without a ruling must be from a producer, or be known
         // to many: a saved block outlives its producer's key.
         let chain = ctx.state.chain(&record.header.body.chain);
-        let asked = self.asked.len().max(SAMPLE);
+        let asked = self.asked.len().max(ctx.policy.sample_peers);
         let is_believed = self.witnesses >= ctx.thresholds().data_chunks().min(asked / 3 + 1)
             || chain.is_some_and(|chain| chain.producers.contains(&record.header.key));
         if record.proof.is_some() {

@@ -21,10 +21,6 @@ const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
 /// For each block and asker. The HTTP server bounds them all together.
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
-/// Repair tries again by itself, so it does not wait long for holders who keep silent.
-const REPAIR_STALL_MS: u64 = 5000;
-/// Still less once those could all be liars, for then the block was probably never saved.
-const DOUBTFUL_STALL_MS: u64 = 1000;
 
 pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
 
@@ -177,8 +173,10 @@ impl Rebuilds {
             let Some(fetch) = &mut rebuild.fetch else { continue };
             let failure = fetch.failure(ctx);
             let stall_ms = match (failure, rebuild.owner.asker()) {
-                (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => DOUBTFUL_STALL_MS,
-                (_, Asker::Repair) => REPAIR_STALL_MS,
+                // The silent ones could all be liars, so the block was probably never saved.
+                (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => ctx.policy.answer_ms,
+                // Repair tries again by itself, so it does not wait as long as a client does.
+                (_, Asker::Repair) => ctx.policy.silence_ms,
                 (_, Asker::Client(_)) => LIFE_MS,
             };
             let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);

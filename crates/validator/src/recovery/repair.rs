@@ -13,6 +13,7 @@ use crate::{
     recent::Recent,
     recovery::inventories::{Depth, INVENTORY_PAGE, Inventories},
 };
+use lattice_policy::Backoff;
 use lattice_protocol::{BlockId, ValidatorIndex};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -25,8 +26,7 @@ const RESTORING: RangeInclusive<usize> = 6..=32;
 const BYTES_PER_MS: u64 = 20_000;
 const LEAST_PRICE_MS: u64 = 10;
 const BURST_MS: u64 = 500;
-/// The chunk may simply be on its way.
-const GRACE_MS: u64 = 5000;
+/// What a liar's block that too few hold can cost, before it is put aside.
 const TRIES: u32 = 6;
 const GIVEN_UP_KEPT: usize = 4096;
 
@@ -109,8 +109,10 @@ impl Repair {
 
     fn note(&mut self, ctx: &Context, block: BlockId, age: i64, awaited: bool) -> &mut Gap {
         self.gaps_seen += 1;
-        let (listers, due_at) = (Vec::new(), ctx.now + GRACE_MS);
-        let gap = Gap { age, listers, own: false, due_at, tries: TRIES, restoring: false };
+        // The chunk may simply be on its way.
+        let due_at = ctx.now + ctx.policy.silence_ms;
+        let gap =
+            Gap { age, listers: Vec::new(), own: false, due_at, tries: TRIES, restoring: false };
         let gap = self.gaps.entry(block).or_insert(gap);
         if awaited && gap.tries == TRIES {
             gap.tries = 0;
@@ -200,13 +202,15 @@ impl Repair {
             }
             // A liar can cause this with large blocks, so it must not make one count as missing.
             Failed(Failure::Busy) if gap.tries == TRIES => {
-                self.gaps
-                    .insert(block, Gap { due_at: ctx.now + GRACE_MS, restoring: false, ..gap });
+                let due_at = ctx.now + ctx.policy.silence_ms;
+                self.gaps.insert(block, Gap { due_at, restoring: false, ..gap });
             }
             // Any other failure says nothing about the block, however often it comes.
             Invented | Failed(_) => {
-                gap.due_at = ctx.now + (500 << gap.tries.min(TRIES - 2));
-                (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
+                let backoff = Backoff::new(ctx.policy.answer_ms, ctx.policy.silence_ms);
+                gap.due_at = ctx.now + backoff.pause_ms(gap.tries);
+                gap.tries = (gap.tries + 1).min(TRIES - 1);
+                gap.restoring = false;
                 self.gaps.insert(block, gap);
             }
         }
