@@ -3,8 +3,6 @@
 //! A test gives the stage `&mut harness.ctx` and an event, and then takes the effects that the stage
 //! asked for. It plays the disk and the peers itself, and moves the relay chain through `net`.
 
-#![allow(dead_code, reason = "not every helper has a test yet")]
-
 use crate::{
     CheckStep, WasmValidation,
     chunks::{Held, life_ms},

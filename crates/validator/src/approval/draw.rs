@@ -3,6 +3,9 @@
 //! Shares go to a few collectors, who tell everybody the beacon. It proves itself, so checkers
 //! start without waiting for it to be on the relay chain.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     context::{Context, Effect, Job},
     peers::Budget,

@@ -3,6 +3,9 @@
 //! Each peer has a budget for each purpose, so that one kind of request cannot use up another's.
 //! Disk reads go to whoever asks first, but each peer has a few that nobody else can take.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     absence::Nonce,
     context::{Context, Effect, Job},

@@ -1,5 +1,8 @@
 //! Backing: check a block that was handed in, get it saved, and see it onto the relay chain.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     Case, CheckStep, Declined, Finding, HandIn, Source, Stage,
     availability::distribution::Distribution,

@@ -6,6 +6,9 @@
 //! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
 //! are read until an honest holder of every saved block must be among those that left no doubt.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     absence::includes_a_holder,
     chunks::{life_ms, slack_ms},

@@ -3,6 +3,9 @@
 //! One proof ends a search, so it starts with a few peers. Showing that there is no such block takes
 //! over two thirds of all validators, so the last wave asks everybody, and has a budget of its own.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     BlockRecord,
     absence::{Denials, Failure, Nonce, includes_a_holder},

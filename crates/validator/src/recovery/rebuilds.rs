@@ -3,6 +3,9 @@
 //! One client may use all the places while nobody else wants one. It then gives them up one by one,
 //! until it has no more than the newcomer.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     absence::{Failure, Nonce},
     context::{Context, Job},

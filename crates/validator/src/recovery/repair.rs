@@ -5,6 +5,9 @@
 //! "done" waits until it is proven that no saved block is missing. A block that can be neither
 //! rebuilt nor shown to be unsaved is put aside, and its listers' inventories stay in doubt.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{
     Progress,
     absence::Failure,

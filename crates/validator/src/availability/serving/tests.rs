@@ -1,0 +1,73 @@
+use super::*;
+use crate::harness::Harness;
+use lattice_relay::testing::chain;
+
+/// Asks for a block that is on disk and not in the cache. Whether that began a read.
+fn reads(h: &mut Harness, server: &mut PeerServer, from: ValidatorIndex, block: BlockId) -> bool {
+    h.hold(block);
+    server.on_want(&mut h.ctx, from, block, Purpose::Approval, false);
+    matches!(h.jobs()[..], [Job::ReadChunk(read)] if read == block)
+}
+
+#[test]
+fn one_read_serves_all_who_wait_and_only_a_pending_blocks_chunk_is_cached() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (pending, old) = (h.block(&chain(0), 1000), h.block(&chain(1), 1000));
+    h.include(&pending);
+    for (block, is_read_again) in [(pending, false), (old, true)] {
+        assert!(reads(&mut h, &mut server, 1, block.id));
+        assert!(!reads(&mut h, &mut server, 2, block.id));
+        let chunk = h.chunk_of(&block, 0);
+        server.on_read(&mut h.ctx, block.id, Some(chunk));
+        assert!(matches!(&h.sent()[..], [(to, Message::Chunk { .. })] if to == &[1, 2]));
+        assert_eq!(reads(&mut h, &mut server, 3, block.id), is_read_again);
+        assert_eq!(h.sent().is_empty(), is_read_again);
+    }
+}
+
+#[test]
+fn a_peer_that_fills_the_reads_gets_silence_and_another_still_has_a_place() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let begun = (0..100).filter(|&n| reads(&mut h, &mut server, 1, BlockId([n; 32]))).count();
+    assert_eq!(begun, MOST_READS);
+    assert!(h.sent().is_empty(), "a chunk that is here must never be denied");
+    assert!(reads(&mut h, &mut server, 2, BlockId([200; 32])));
+}
+
+#[test]
+fn a_peer_that_spends_one_budget_keeps_the_others() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let mut is_answered = |h: &mut Harness, purpose| {
+        server.on_want(&mut h.ctx, 1, BlockId::ZERO, purpose, false);
+        !h.sent().is_empty()
+    };
+    assert!((0..10_000).any(|_| !is_answered(&mut h, Purpose::Client(0))));
+    assert!(is_answered(&mut h, Purpose::Approval));
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
+    assert!(matches!(h.jobs()[..], [Job::ReadRecord(..)]));
+}
+
+#[test]
+fn a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing_or_past_its_time() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let [kept, lapsed, missing] = [1, 2, 3].map(|n| BlockId([n; 32]));
+    h.hold(kept);
+    h.hold_until(lapsed, h.ctx.state.time_ms() - 1);
+    let released = [kept, lapsed, missing].map(|block| {
+        server.on_want(&mut h.ctx, 1, block, Purpose::Client(9), false);
+        h.sent().iter().any(|(_, sent)| matches!(sent, Message::Released { rebuild: 9, .. }))
+    });
+    assert_eq!(released, [false, true, true]);
+}
+
+#[test]
+fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let serial = h.net.include(&chain(0));
+    h.net.approve(serial);
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
+    assert!(h.ctx.effects.is_empty());
+    h.follow();
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
+    assert!(matches!(h.jobs()[..], [Job::ReadRecord(1, ..)]));
+}

@@ -1,0 +1,140 @@
+use super::*;
+use crate::{
+    harness::{Block, Harness},
+    wire::ChunkDelivery,
+};
+use lattice_consensus::Mode;
+use lattice_protocol::Head;
+use lattice_relay::testing::{Net, chain};
+
+type Answer = oneshot::Receiver<Result<Candidate, Declined>>;
+
+/// The first backer of a chain, in a network that is larger than a backing group.
+struct Bench {
+    h: Harness,
+    backer: Backer,
+    block: Block,
+    group: Vec<ValidatorIndex>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let net = Net::new(25, 1);
+        let group = net.state.backers(&net.validator_set, &chain(0)).to_vec();
+        let h = Harness::of(net, group[0]);
+        Self { block: h.block(&chain(0), 1000), h, backer: Backer::default(), group }
+    }
+
+    /// Hands the block in, and runs its check.
+    fn hand_in(&mut self) -> Answer {
+        let (header, bundle) = (self.block.header.clone(), self.block.bundle.clone());
+        let (reply, answer) = oneshot::channel();
+        let hand_in = HandIn { header, backers: vec![self.group[0]], bundle };
+        self.backer.on_hand_in(&mut self.h.ctx, hand_in, reply);
+        while let Some((Owner::HandIn(check), step, ran_ms)) = self.h.run_slice() {
+            self.backer.on_step(&mut self.h.ctx, check, step, ran_ms);
+        }
+        answer
+    }
+
+    fn sync_verdict(&mut self) {
+        let [Job::Record(block, verdict)] = self.h.jobs()[..] else { panic!("no verdict") };
+        let recorded = self.h.record(block, verdict);
+        self.backer.on_recorded(&mut self.h.ctx, &recorded);
+    }
+
+    /// Every validator votes, and the worker certifies.
+    fn save(&mut self) {
+        let (net, block) = (self.h.net.clone(), self.block.id);
+        for (from, keys) in (0..).zip(net.keys.iter()) {
+            let vote = AvailabilityVote::new(&net.validator_set, keys, block, net.state.period());
+            self.backer.on_availability_vote(&mut self.h.ctx, from, vote);
+        }
+        let [Job::Certify(_, votes, _)] = &self.h.jobs()[..] else { panic!("nothing to certify") };
+        let saved = votes.certify_beyond(&net.validator_set, None);
+        self.backer.on_certified(&mut self.h.ctx, block, saved);
+    }
+
+    fn backed_by(&mut self, other: ValidatorIndex) {
+        let backing = self.h.net.backing(other, self.block.id);
+        self.backer.on_backing(&mut self.h.ctx, other, backing);
+    }
+
+    fn has_sent_a_backing(&mut self) -> bool {
+        self.h.sent().iter().any(|(_, sent)| matches!(sent, Message::Backing(_)))
+    }
+}
+
+#[test]
+fn a_valid_block_is_distributed_backed_saved_and_taken_by_the_relay_chain() {
+    let mut bench = Bench::new();
+    let mut answer = bench.hand_in();
+    let mut holders = Vec::new();
+    for (to, sent) in bench.h.sent() {
+        let Message::ChunkDelivery(delivery) = sent else { panic!("{sent:?} before the sync") };
+        let ChunkDelivery { chunk, .. } = *delivery;
+        assert_eq!(chunk, bench.h.chunk_of(&bench.block, to[0]));
+        holders.extend(to);
+    }
+    assert_eq!(holders.len(), 25);
+
+    bench.sync_verdict();
+    assert!(bench.has_sent_a_backing());
+    bench.save();
+    let outsider = bench.h.net.everyone().find(|v| !bench.group.contains(v)).unwrap();
+    bench.backed_by(outsider);
+    assert!(bench.h.submitted().is_empty() && answer.is_empty());
+
+    bench.backed_by(bench.group[1]);
+    let candidate = answer.try_recv().unwrap().unwrap();
+    let entries = bench.h.submitted();
+    assert_eq!(entries, [Entry::Candidate(Box::new(candidate))]);
+    assert!(bench.h.net.step(&entries).state.pending_block(&bench.block.id).is_some());
+}
+
+#[test]
+fn an_invalid_block_gets_no_verdict_on_disk_and_is_not_run_twice() {
+    let mut bench = Bench::new();
+    let mut header = bench.block.header.body.clone();
+    header.head = Head::ZERO;
+    bench.block.header = bench.h.net.sign(header);
+    assert!(matches!(bench.hand_in().try_recv(), Ok(Err(Declined::Invalid(_)))));
+    assert!(bench.h.jobs().is_empty() && !bench.has_sent_a_backing());
+    assert!(matches!(bench.hand_in().try_recv(), Ok(Err(Declined::Invalid(_)))));
+    assert!(bench.h.ctx.effects.is_empty());
+}
+
+#[test]
+fn other_bytes_under_a_replayed_header_do_not_harm_the_block() {
+    let mut bench = Bench::new();
+    let bundle = std::mem::replace(&mut bench.block.bundle, vec![0; 1000].into());
+    assert!(matches!(bench.hand_in().try_recv(), Ok(Err(Declined::WrongBundle))));
+    assert!(bench.h.ctx.effects.is_empty());
+    bench.block.bundle = bundle;
+    let _answer = bench.hand_in();
+    assert!(matches!(bench.h.jobs()[..], [Job::Record(_, Verdict::Valid)]));
+}
+
+#[test]
+fn a_backing_counts_only_if_its_sender_signed_it() {
+    let mut bench = Bench::new();
+    let answer = bench.hand_in();
+    bench.sync_verdict();
+    bench.save();
+    let [second, third] = [1, 2].map(|place| bench.group[place]);
+    let relayed = bench.h.net.backing(third, bench.block.id);
+    let mut forged = relayed.clone();
+    forged.body.validator = second;
+    bench.backer.on_backing(&mut bench.h.ctx, second, relayed);
+    bench.backer.on_backing(&mut bench.h.ctx, second, forged);
+    assert!(answer.is_empty());
+}
+
+#[test]
+fn a_validator_that_was_fenced_meanwhile_signs_no_backing() {
+    let mut bench = Bench::new();
+    let _answer = bench.hand_in();
+    bench.h.facts().mode = Mode::Fenced;
+    bench.sync_verdict();
+    assert!(!bench.has_sent_a_backing());
+}

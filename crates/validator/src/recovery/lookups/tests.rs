@@ -1,0 +1,139 @@
+use super::*;
+use crate::harness::Harness;
+use lattice_protocol::{KeySigned, SignedHeader};
+use lattice_relay::testing::chain;
+
+const NONCE: Nonce = 5;
+const VALIDATORS: ValidatorIndex = 31;
+
+fn unruled(header: SignedHeader) -> BlockRecord {
+    BlockRecord { header, proof: None, timeline: None, kept_until_ms: None }
+}
+
+/// Runs a client's lookup to its end. `peer` gives each validator's answer, or `None` for silence.
+/// Gives the result, and the size of each wave.
+fn look_up(
+    h: &mut Harness,
+    block: BlockId,
+    peer: impl Fn(ValidatorIndex) -> Option<Found>,
+) -> (Result<BlockRecord, Failure>, Vec<usize>) {
+    let (mut lookups, mut waves) = (Lookups::default(), Vec::new());
+    let (reply, mut answer) = oneshot::channel();
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Client(reply));
+    for _ in 0..10 {
+        for (wave, _) in h.sent() {
+            waves.push(wave.len());
+            for (from, found) in wave.into_iter().filter_map(|from| Some((from, peer(from)?))) {
+                lookups.on_found(&mut h.ctx, from, found);
+            }
+        }
+        if h.ctx.effects.is_empty() {
+            h.pass(h.ctx.policy.answer_ms);
+            lookups.on_tick(&mut h.ctx);
+        }
+    }
+    (answer.try_recv().expect("an end"), waves)
+}
+
+fn found(record: Option<BlockRecord>) -> Found {
+    Found { nonce: NONCE, record: record.map(Box::new), released: false }
+}
+
+/// The record of a block that was found invalid.
+fn ruled(h: &mut Harness) -> BlockRecord {
+    let serial = h.net.include(&chain(0));
+    let header = h.net.block(serial).header.clone();
+    h.net.draw(serial);
+    let votes = |v| h.net.votes(v, &[(serial, lattice_protocol::Verdict::Invalid)]);
+    let entries: Vec<_> =
+        h.net.everyone().take(h.ctx.thresholds().two_thirds()).map(votes).collect();
+    let applied = h.net.step(&entries);
+    BlockRecord { proof: Some(h.net.proof(&applied, 0)), ..unruled(header) }
+}
+
+#[test]
+fn one_proof_ends_a_lookup_and_a_forged_one_does_not() {
+    let mut h = Harness::new(VALIDATORS);
+    let record = ruled(&mut h);
+    let block = record.header.body.id();
+    let (result, waves) = look_up(&mut h, block, |_| Some(found(Some(record.clone()))));
+    assert!(result.unwrap().proof.is_some());
+    assert_eq!(waves, [3]);
+
+    let mut forged = record;
+    forged.proof.as_mut().unwrap().ruling.kind = lattice_protocol::RulingKind::Final;
+    let (result, _) = look_up(&mut h, block, |_| Some(found(Some(forged.clone()))));
+    assert!(result.is_err());
+}
+
+#[test]
+fn a_block_is_not_owed_only_once_an_honest_holder_would_be_among_the_deniers() {
+    let mut h = Harness::new(VALIDATORS);
+    let thresholds = h.ctx.thresholds();
+    let most_without = (thresholds.size() - thresholds.data_chunks()) as ValidatorIndex;
+    let mut denied_by =
+        |count| look_up(&mut h, BlockId::ZERO, |v| (v < count).then(|| found(None)));
+    let (result, waves) = denied_by(most_without + 1);
+    assert_eq!((result.unwrap_err(), waves), (Failure::NotOwed, vec![3, 21, 7]));
+    assert_ne!(denied_by(most_without).0.unwrap_err(), Failure::NotOwed);
+}
+
+#[test]
+fn denials_of_an_earlier_question_do_not_count() {
+    let mut h = Harness::new(VALIDATORS);
+    let stale = |_| Some(Found { nonce: NONCE - 1, ..found(None) });
+    assert_eq!(look_up(&mut h, BlockId::ZERO, stale).0.unwrap_err(), Failure::Silence);
+}
+
+#[test]
+fn one_peer_cannot_deny_for_all() {
+    let (mut h, mut lookups) = (Harness::new(VALIDATORS), Lookups::default());
+    let block = BlockId::ZERO;
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Some(9), Waiter::Repair(block));
+    let [(first_wave, _)] = &h.sent()[..] else { panic!("no wave") };
+    assert!(first_wave.contains(&9), "the peer that is thought to know is asked first");
+    for _ in 0..3 {
+        (0..VALIDATORS).for_each(|_| lookups.on_found(&mut h.ctx, 9, found(None)));
+        h.pass(h.ctx.policy.answer_ms);
+        lookups.on_tick(&mut h.ctx);
+    }
+    assert!(matches!(lookups.for_repair[..], [(_, Err(Failure::Silence))]));
+}
+
+#[test]
+fn a_header_without_a_ruling_needs_a_producers_key_or_many_witnesses() {
+    let mut h = Harness::new(VALIDATORS);
+    let header = h.net.header(&chain(0), 0);
+    let (block, own) = (header.id(), h.net.sign(header.clone()));
+    let foreign = KeySigned::new(&h.net.validator_set, &h.net.registrar, header);
+    let mut is_believed = |header: &SignedHeader, witnesses| {
+        let peer = |v| Some(found((v < witnesses).then(|| unruled(header.clone()))));
+        look_up(&mut h, block, peer).0.is_ok()
+    };
+    assert!(is_believed(&own, 1));
+    assert!(!is_believed(&foreign, 2));
+    assert!(is_believed(&foreign, VALIDATORS));
+}
+
+#[test]
+fn a_flood_of_clients_is_refused_and_repair_is_not() {
+    let (mut h, mut lookups) = (Harness::new(4), Lookups::default());
+    let (block, query) = (BlockId::ZERO, Query::Block(BlockId::ZERO));
+    let is_refused = |nonce| {
+        let (reply, mut answer) = oneshot::channel();
+        lookups.start(&mut h.ctx, nonce, query.clone(), None, Waiter::Client(reply));
+        matches!(answer.try_recv(), Ok(Err(Failure::Busy)))
+    };
+    assert!((1..1000).any(is_refused));
+    h.sent();
+    lookups.start(&mut h.ctx, 0, query, None, Waiter::Repair(block));
+    assert_eq!(h.sent().len(), 1);
+}
+
+#[test]
+fn peers_that_are_down_are_asked_last_and_not_waited_for() {
+    let mut h = Harness::new(VALIDATORS);
+    (4..VALIDATORS).for_each(|peer| h.disconnect(peer));
+    let (result, waves) = look_up(&mut h, BlockId::ZERO, |_| Some(found(None)));
+    assert_eq!((result.unwrap_err(), waves), (Failure::Silence, vec![3, 0, 1]));
+}

@@ -1,0 +1,113 @@
+use super::*;
+use crate::harness::Harness;
+
+fn block(number: u8) -> BlockId {
+    BlockId([number; 32])
+}
+
+fn begun(h: &mut Harness) -> Vec<BlockId> {
+    let recalled = |job| if let Job::Recall(block) = job { Some(block) } else { None };
+    h.jobs().into_iter().filter_map(recalled).collect()
+}
+
+/// Lets any pause run out. Gives the blocks whose repair then begins.
+fn wait(h: &mut Harness, repair: &mut Repair) -> Vec<BlockId> {
+    h.pass(h.ctx.policy.silence_ms);
+    repair.on_tick(&mut h.ctx);
+    begun(h)
+}
+
+/// A validator of four that has lost its disk, and whose three peers have sent these inventories.
+fn wiped(lists: [&[BlockId]; 3]) -> (Harness, Repair) {
+    let (mut h, mut repair) = (Harness::new(4), Repair::default());
+    h.facts().is_disk_intact = Box::new(|| false);
+    repair.on_synced(&h.ctx);
+    repair.on_tick(&mut h.ctx);
+    for (peer, list) in (1..).zip(lists) {
+        repair.on_inventory(&mut h.ctx, peer, None, list.to_vec(), None);
+    }
+    (h, repair)
+}
+
+fn is_done(h: &mut Harness, repair: &mut Repair) -> bool {
+    repair.on_tick(&mut h.ctx);
+    repair.on_tick(&mut h.ctx);
+    let is_marked = h.jobs().iter().any(|job| matches!(job, Job::MarkIntact));
+    assert_eq!(is_marked, repair.progress(&h.ctx).missing == 0);
+    is_marked
+}
+
+#[test]
+fn the_newest_go_first_and_a_chunk_that_was_on_its_way_is_left_alone() {
+    let (mut h, mut repair) = (Harness::new(4), Repair::default());
+    (1..=9).for_each(|number| repair.expect(&h.ctx, block(number)));
+    repair.on_tick(&mut h.ctx);
+    assert!(begun(&mut h).is_empty());
+    h.hold(block(8));
+    assert_eq!(wait(&mut h, &mut repair), [9, 7, 6, 5, 4, 3].map(block));
+}
+
+#[test]
+fn large_bundles_use_up_the_budget() {
+    let (mut h, mut repair) = (Harness::new(4), Repair::default());
+    (1..=7).for_each(|number| repair.expect(&h.ctx, block(number)));
+    wait(&mut h, &mut repair);
+    repair.on_outcome(&mut h.ctx, block(7), Outcome::Restored(BURST_MS * BYTES_PER_MS));
+    assert!(begun(&mut h).is_empty());
+    assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+}
+
+#[test]
+fn after_a_lost_disk_it_is_done_only_when_every_listed_block_is_back() {
+    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
+    assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+    assert!(!is_done(&mut h, &mut repair));
+    h.hold(block(1));
+    repair.on_outcome(&mut h.ctx, block(1), Outcome::Restored(1000));
+    assert!(is_done(&mut h, &mut repair));
+}
+
+#[test]
+fn silence_never_makes_it_give_a_block_up_and_it_pauses_between_tries() {
+    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
+    for _ in 0..3 * TRIES {
+        assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+        repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Silence));
+        assert!(begun(&mut h).is_empty());
+    }
+    assert!(!is_done(&mut h, &mut repair));
+}
+
+#[test]
+fn a_block_that_too_few_hold_is_put_aside_but_stays_in_doubt() {
+    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
+    for _ in 0..TRIES {
+        assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+        repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Scarce));
+    }
+    assert!(wait(&mut h, &mut repair).is_empty());
+    assert!(!is_done(&mut h, &mut repair));
+    let Progress { missing, in_doubt, .. } = repair.progress(&h.ctx);
+    assert!(in_doubt > 0 && missing == in_doubt);
+}
+
+#[test]
+fn a_peer_that_invents_a_block_loses_the_rest_of_its_list_and_others_lose_nothing() {
+    let invented: Vec<_> = (1..=100).map(block).collect();
+    let (mut h, mut repair) = wiped([&invented, &[block(100)], &[]]);
+    let mut tried = Vec::new();
+    for _ in 0..200 {
+        for block in wait(&mut h, &mut repair) {
+            tried.push(block);
+            repair.on_outcome(&mut h.ctx, block, Outcome::Invented);
+        }
+    }
+    assert!(tried.contains(&block(100)) && !tried.contains(&block(50)));
+}
+
+#[test]
+fn an_inventory_that_was_not_asked_for_is_ignored() {
+    let (mut h, mut repair) = (Harness::new(4), Repair::default());
+    repair.on_inventory(&mut h.ctx, 1, None, vec![block(1)], None);
+    assert!(wait(&mut h, &mut repair).is_empty());
+}
