@@ -26,6 +26,25 @@ pub struct Config {
     // Admission.
 
     // Distributing and fetching chunks.
+    /// How many of a block's backers send its chunks at first. The others stand by.
+    pub distributing_backers: usize,
+    /// Once a block is saved nobody waits for its last holders. They are sent their chunks again
+    /// after this time.
+    pub straggler_ms: u64,
+    /// How long a request for a chunk is counted on until the first answers show the pace.
+    pub first_timeout_ms: u64,
+    /// From then on the time-out is this much above the forecast, but no shorter than a busy
+    /// machine needs to answer.
+    pub timeout_slack_percent: u64,
+    pub least_timeout_ms: u64,
+    /// For each hundred requests that fail, this many are made besides their replacements.
+    pub spare_percent: usize,
+    /// How long a validator is counted on to send a small bundle whole.
+    pub whole_timeout_ms: u64,
+    /// The chunks that may be on their way to a checker, as a share of what just fills its link.
+    pub window_gain_percent: u64,
+    /// The same before anything is measured. The next fetch can begin before the last has ended.
+    pub least_window_bytes: usize,
 
     // Approval.
 
@@ -84,6 +103,15 @@ impl Default for Config {
             // Admission.
 
             // Distributing and fetching chunks.
+            distributing_backers: 2,
+            straggler_ms: 1500,
+            first_timeout_ms: 1000,
+            timeout_slack_percent: 15,
+            least_timeout_ms: 150,
+            spare_percent: 50,
+            whole_timeout_ms: 400,
+            window_gain_percent: 125,
+            least_window_bytes: 8 << 20,
 
             // Approval.
 

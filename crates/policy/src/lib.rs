@@ -6,8 +6,10 @@
 
 mod backoff;
 mod config;
+pub mod hedge;
 pub mod participation;
 pub mod peer_score;
+pub mod window;
 
 pub use backoff::Backoff;
 pub use config::Config;

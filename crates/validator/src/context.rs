@@ -20,6 +20,7 @@ use bytes::Bytes;
 use lattice_consensus::Mode;
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_net::To;
+use lattice_policy::window::Window;
 use lattice_protocol::{
     AvailabilityVotes, BeaconShares, BlockId, ChainName, Entry, Header, SavedCertificate,
     SignedHeader, Thresholds, ValidatorIndex, ValidatorSet, Verdict, encode,
@@ -94,6 +95,8 @@ pub struct Context {
     /// The stages feed it, and the handle asks it before a bundle is read.
     pub throttle: Arc<Mutex<Throttle>>,
     pub whole: Whole,
+    /// What the fetches have shown of this validator's link.
+    pub window: Window,
     pub meters: Meters,
     pub effects: Vec<Effect>,
 }
@@ -128,6 +131,7 @@ impl Context {
             bundles: Recent::new(Self::BUNDLES_BYTES),
             throttle,
             whole: Whole::new(thresholds),
+            window: Window::default(),
             meters,
             effects: Vec::new(),
             facts,

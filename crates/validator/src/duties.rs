@@ -165,9 +165,8 @@ impl Duties {
             }
             Message::Whole { block, bundle } => self.checker.on_whole(ctx, from, block, bundle),
             Message::Lack { block, whole } => {
-                let fetches =
-                    [self.checker.fetch_of(&block), self.recovery.rebuilds.fetch_of(&block)];
-                fetches.into_iter().flatten().for_each(|fetch| fetch.on_lack(ctx, from, whole));
+                self.checker.on_lack(ctx, from, block, whole);
+                self.recovery.rebuilds.on_lack(ctx, from, block, whole);
             }
             Message::Released { block, rebuild } => {
                 if let Some(fetch) = self.recovery.rebuilds.fetch_of(&block) {

@@ -2,7 +2,7 @@
 
 use crate::{
     Case, CheckStep, Finding, Source,
-    approval::priority::Owed,
+    approval::{priority::Owed, room::Room},
     context::{Context, Job},
     peers::PeerScore,
     recovery::fetch::Fetch,
@@ -18,21 +18,6 @@ use std::{
     sync::Arc,
 };
 
-/// Bundles being fetched or waiting for a worker, for approvals and for disputes each. Small ones
-/// count as larger. Blocks beyond this wait in the relay chain's state, which is bounded itself.
-const MOST_BYTES: usize = 32 << 20;
-const LEAST_BYTES: usize = 1 << 20;
-/// Bundles on the wire, for approvals and for disputes each. More would only lengthen the network's
-/// queues, in which the relay chain's messages wait too, and leave the workers idle until all had
-/// come.
-const FETCHING_BYTES: usize = 10 << 20;
-/// Overlapping fetches start no faster than this. Everybody learns the beacon in the same instant,
-/// and a rush of chunks makes TCP send many of them twice.
-const RAMP_BYTES_PER_MS: u64 = 20_000;
-/// A fetch that takes longer than this holds up no others.
-const STUCK_MS: u64 = 4000;
-/// So that one chain cannot fill the budget.
-const MOST_OF_ONE_CHAIN: usize = 3;
 const WHOLE_SOURCES: usize = 2;
 const FAULT_PAUSE_MS: u64 = 1000;
 const BEGUN_KEPT: usize = 1 << 14;
@@ -61,6 +46,8 @@ pub struct Checker {
     tasks: BTreeMap<BlockId, CheckTask>,
     attempts: u64,
     waiting: Vec<Owed>,
+    /// The shares in which a waiting check lacks only room on the link.
+    held_back: Vec<Share>,
     begun: VecDeque<Serial>,
 }
 
@@ -98,55 +85,61 @@ impl Checker {
         self.begin_waiting(ctx);
     }
 
+    /// Lets the fetches that are under way ask for what the link has room for, most urgent first.
+    fn ask(&mut self, ctx: &mut Context) -> Room {
+        let mut room = Room::new(ctx.window.bytes(&ctx.policy));
+        let mut fetches = Vec::new();
+        for CheckTask { owed, phase, .. } in self.tasks.values_mut() {
+            if let Phase::Fetching(fetch) = phase {
+                room.add_fetch(owed.share, fetch.awaited_bytes());
+                fetches.push((owed.rank, owed.share, fetch));
+            }
+        }
+        fetches.sort_by_key(|(rank, ..)| *rank);
+        for (_, share, fetch) in fetches {
+            let asked_bytes = fetch.ask(ctx, room.on_link(share));
+            room.add_fetch(share, asked_bytes);
+        }
+        room
+    }
+
+    /// After each answer, so that the link never idles.
+    fn refill(&mut self, ctx: &mut Context) {
+        let room = self.ask(ctx);
+        if self.held_back.iter().any(|&share| room.on_link(share) > 0) {
+            self.begin_waiting(ctx);
+        }
+    }
+
     fn begin_waiting(&mut self, ctx: &mut Context) {
+        let mut room = self.ask(ctx);
+        self.held_back.clear();
+        if self.waiting.is_empty() || !ctx.synced() {
+            return;
+        }
+        self.tasks.values().for_each(|task| room.add_check(ctx, &task.owed));
         let mut waiting = std::mem::take(&mut self.waiting);
         // Room goes the way that the workers' time does: by urgency, among chains not ahead.
         waiting.sort_by_cached_key(|owed| {
             (ctx.scheduler.is_ahead(owed.share, &owed.pending.header.body.chain), owed.rank)
         });
         for owed in waiting {
-            if ctx.synced() && self.has_room(ctx, &owed) {
-                self.begin(ctx, owed);
+            let is_small = ctx.fetched_whole(owed.pending.header.body.bundle_bytes as usize);
+            if !room.has_memory_for(ctx, &owed) {
+                self.waiting.push(owed);
+            } else if is_small || room.on_link(owed.share) > 0 {
+                self.begin(ctx, owed, &mut room);
             } else {
+                if !self.held_back.contains(&owed.share) {
+                    ctx.meters.done("window_full");
+                    self.held_back.push(owed.share);
+                }
                 self.waiting.push(owed);
             }
         }
     }
 
-    fn has_room(&self, ctx: &Context, owed: &Owed) -> bool {
-        let (mut bytes, mut fetching, mut same_chain) = (0, 0, 0);
-        let mut ramping = false;
-        for task in self.tasks.values().filter(|task| task.owed.share == owed.share) {
-            let header = &task.owed.pending.header.body;
-            same_chain += usize::from(header.chain == owed.pending.header.body.chain);
-            if matches!(task.phase, Phase::Fetching(_)) && ctx.now < task.phase_began_at + STUCK_MS
-            {
-                fetching += header.bundle_bytes as usize;
-                ramping |= ctx.now
-                    < task.phase_began_at + u64::from(header.bundle_bytes) / RAMP_BYTES_PER_MS
-                    && !ctx.fetched_whole(header.bundle_bytes as usize);
-            }
-            // A slow chain takes room from itself only. The scheduler bounds its memory.
-            if !ctx.scheduler.is_slow(owed.share, &header.chain) {
-                bytes += (header.bundle_bytes as usize).max(LEAST_BYTES);
-            }
-        }
-        // Disputes hold the oldest blocks, so approvals make do with half while there are any.
-        let yields = owed.share == Share::Approval
-            && self.tasks.values().any(|task| task.owed.share == Share::Dispute);
-        let most_fetching = FETCHING_BYTES >> usize::from(yields);
-        let small = ctx.fetched_whole(owed.pending.header.body.bundle_bytes as usize);
-        let wire_is_free = small || fetching < most_fetching && !ramping;
-        let header = &owed.pending.header.body;
-        let fits = if ctx.scheduler.is_slow(owed.share, &header.chain) {
-            ctx.scheduler.has_room_for(header.bundle_bytes)
-        } else {
-            bytes < MOST_BYTES
-        };
-        fits && wire_is_free && same_chain < MOST_OF_ONE_CHAIN
-    }
-
-    fn begin(&mut self, ctx: &mut Context, owed: Owed) {
+    fn begin(&mut self, ctx: &mut Context, owed: Owed, room: &mut Room) {
         let header = &owed.pending.header.body;
         let Some(chain) = ctx.state.chain(&header.chain) else { return };
         let rules = chain.rules_at(header.number).clone();
@@ -168,10 +161,15 @@ impl Checker {
             confirming: false,
         };
         task.fetch(ctx, sources);
+        room.add_check(ctx, &task.owed);
+        if let Phase::Fetching(fetch) = &mut task.phase {
+            let asked_bytes = fetch.ask(ctx, room.on_link(task.owed.share));
+            room.add_fetch(task.owed.share, asked_bytes);
+        }
         self.tasks.insert(task.owed.pending.id, task);
     }
 
-    pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
+    fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
         match &mut self.tasks.get_mut(block)?.phase {
             Phase::Fetching(fetch) => Some(fetch),
             _ => None,
@@ -185,8 +183,23 @@ impl Checker {
         block: BlockId,
         chunk: &Chunk,
     ) {
-        if let Some(chunks) = self.fetch_of(&block).and_then(|f| f.on_chunk(ctx, from, chunk)) {
-            self.validate(ctx, block, Source::Chunks(chunks), None);
+        let Some(fetch) = self.fetch_of(&block) else { return };
+        match fetch.on_chunk(ctx, from, chunk) {
+            Some(chunks) => self.validate(ctx, block, Source::Chunks(chunks), None),
+            None => self.refill(ctx),
+        }
+    }
+
+    pub fn on_lack(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        block: BlockId,
+        whole: bool,
+    ) {
+        if let Some(fetch) = self.fetch_of(&block) {
+            fetch.on_lack(ctx, from, whole);
+            self.refill(ctx);
         }
     }
 
@@ -260,6 +273,7 @@ impl Checker {
                 task.phase = Phase::Resting(ctx.now + FAULT_PAUSE_MS);
             }
         }
+        self.refill(ctx);
     }
 
     /// The verdict is still owed, so the check begins again.
@@ -319,8 +333,12 @@ fn whole_sources(ctx: &Context, pending: &Pending) -> Vec<ValidatorIndex> {
         |&peer: &ValidatorIndex| ctx.peers.peer_score(peer, ctx.now) <= PeerScore::Absent;
     let mut sources: Vec<_> = checked.filter(reliable).collect();
     // Each checker has its own order, to spread the load.
-    sources.sort_by_cached_key(|peer| Digest::of("source", &(pending.serial, ctx.me, peer)));
+    sources.sort_by_cached_key(|&peer| {
+        let lot = Digest::of("source", &(pending.serial, ctx.me, peer));
+        (ctx.peers.peer_score(peer, ctx.now), lot)
+    });
     sources.dedup();
     sources.truncate(WHOLE_SOURCES);
+    sources.reverse();
     sources
 }

@@ -3,4 +3,5 @@
 pub mod checking;
 pub mod draw;
 pub mod priority;
+mod room;
 pub mod voting;

@@ -1,7 +1,8 @@
 //! Gathers enough of one block to rebuild it.
 //!
 //! It asks reliable holders of data chunks first, because then nothing needs decoding. A holder
-//! that lies, lacks or is late is replaced at once, and nothing gathered is ever thrown away.
+//! that lies, lacks or is late is replaced, and nothing gathered is ever thrown away. Chunks are
+//! asked for only in [`Fetch::ask`], so that the caller can share a link among its fetches.
 
 use crate::{
     Source,
@@ -13,16 +14,10 @@ use crate::{
 use bytes::Bytes;
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_net::To;
+use lattice_policy::{hedge::Hedge, window::Stamp};
 use lattice_protocol::{BlockId, Header, Signers, ValidatorIndex};
 use std::collections::BTreeMap;
 
-/// How long a request is counted on before any pace is known. If most holders are this slow, the
-/// jam is probably our own, and asking more would make it worse.
-const FIRST_TIMEOUT_MS: u64 = 1000;
-const LEAST_TIMEOUT_MS: u64 = 150;
-const WHOLE_TIMEOUT_MS: u64 = 400;
-/// The pause before asking those again who have given nothing.
-const ROUND_MS: u64 = 2000;
 /// A client's fetch lasts at least this long before it counts as hopeless.
 const RELEASED_MS: u64 = 250;
 
@@ -30,21 +25,23 @@ pub struct Fetch {
     header: Header,
     block: BlockId,
     purpose: Purpose,
-    /// Validators still to be asked for the whole bundle, and the one last asked.
+    chunk_bytes: usize,
+    /// Validators still to be asked for the whole bundle, and the one that is counted on.
     sources: Vec<ValidatorIndex>,
-    source: Option<(ValidatorIndex, u64)>,
+    source: Option<ValidatorIndex>,
+    /// When each was asked for the whole bundle, if it has not answered.
+    asked_whole: BTreeMap<ValidatorIndex, u64>,
+    hedge: Hedge,
     proven: Vec<ProvenChunk>,
     given: Signers,
-    /// Asked in this round, and when, for those who are still counted on.
-    asked: Signers,
-    awaited: BTreeMap<ValidatorIndex, u64>,
+    /// Holders still to be asked in this round, best last. They are ranked at most once a tick.
+    unasked: Option<Vec<ValidatorIndex>>,
+    asked: BTreeMap<ValidatorIndex, Stamp>,
     lacking: Signers,
     /// Those who have said, in any round, that they lack their chunk or that its time is up.
     denials: Denials,
-    began_at: Option<u64>,
+    began_at: u64,
     asked_at: u64,
-    given_at: u64,
-    timeout_ms: u64,
 }
 
 impl Fetch {
@@ -61,20 +58,24 @@ impl Fetch {
         };
         let mut fetch = Self {
             block: header.id(),
+            chunk_bytes: ctx.code.chunk_len(header.bundle_bytes as usize),
             header,
             purpose,
             sources,
             source: None,
+            asked_whole: BTreeMap::new(),
+            hedge: Hedge::new(
+                ctx.thresholds().data_chunks(),
+                ctx.window.first_timeout_ms(&ctx.policy),
+            ),
             proven: Vec::new(),
             given: Signers::default(),
-            asked: Signers::default(),
-            awaited: BTreeMap::new(),
+            unasked: None,
+            asked: BTreeMap::new(),
             lacking: Signers::default(),
             denials: Denials::new(nonce),
-            began_at: None,
+            began_at: ctx.now,
             asked_at: ctx.now,
-            given_at: 0,
-            timeout_ms: FIRST_TIMEOUT_MS,
         };
         fetch.next_source(ctx);
         fetch
@@ -85,6 +86,11 @@ impl Fetch {
         self.given.len()
     }
 
+    /// The bytes of the chunks that are counted on.
+    pub fn awaited_bytes(&self) -> usize {
+        self.hedge.awaited() * self.chunk_bytes
+    }
+
     /// What it would show if the fetch ended now.
     pub fn failure(&self, ctx: &Context) -> Failure {
         self.denials.failure(ctx.thresholds(), self.given.len() + self.lacking.len())
@@ -93,8 +99,7 @@ impl Fetch {
     /// Whether so many holders said that they have nothing that it cannot succeed.
     pub fn hopeless(&self, ctx: &Context) -> bool {
         // A holder's "released" may come just after its "lack", and makes a client's answer certain.
-        let young = self.began_at.is_some_and(|began_at| ctx.now < began_at + RELEASED_MS);
-        if young && matches!(self.purpose, Purpose::Client(_)) {
+        if ctx.now < self.began_at + RELEASED_MS && matches!(self.purpose, Purpose::Client(_)) {
             return false;
         }
         let thresholds = ctx.thresholds();
@@ -105,14 +110,14 @@ impl Fetch {
         self.denials.add(from, nonce);
     }
 
-    /// An unproven bundle is taken only from the validator that was asked last.
+    /// An unproven bundle is taken only from a validator that was asked for it, however late.
     pub fn on_whole(
         &mut self,
         ctx: &mut Context,
         from: ValidatorIndex,
         bundle: Bytes,
     ) -> Option<Source> {
-        let (_, asked_at) = self.source.take_if(|(source, _)| *source == from)?;
+        let asked_at = self.asked_whole.remove(&from)?;
         if from != ctx.me {
             ctx.whole.came(ctx.now - asked_at, ctx.now);
         }
@@ -129,7 +134,6 @@ impl Fetch {
         if self.given.contains(from) {
             return None;
         }
-        self.awaited.remove(&from);
         let (root, length) = (self.header.chunk_root.0, self.header.bundle_bytes as usize);
         let theirs = usize::from(chunk.index) == ctx.thresholds().chunk_of(&self.block, from);
         let Some(proven) =
@@ -137,114 +141,124 @@ impl Fetch {
         else {
             ctx.meters.dropped("wrong_chunk");
             ctx.peers.distrust(from, ctx.now);
-            self.ask_holders(ctx);
+            self.hedge.on_failure(from);
             return None;
         };
         self.given.insert(from);
-        self.given_at = ctx.now;
         self.proven.push(proven);
-        let needed = ctx.thresholds().data_chunks();
-        if let Some(began_at) = self.began_at.filter(|_| self.proven.len() == needed.div_ceil(2)) {
-            let pace_ms = ctx.now - began_at;
-            self.timeout_ms = (2 * pace_ms).clamp(LEAST_TIMEOUT_MS, 4 * FIRST_TIMEOUT_MS);
-        }
-        // The last few are cheap to replace, and one lost packet would cost a second.
-        if let Some(began_at) = self.began_at.filter(|_| self.proven.len() == needed * 9 / 10) {
-            let nearly_ms = (ctx.now - began_at) * 5 / 4;
-            self.timeout_ms = nearly_ms.clamp(LEAST_TIMEOUT_MS, self.timeout_ms);
+        let (needed, now) = (ctx.thresholds().data_chunks(), ctx.now);
+        // Another fetch of the same block may have asked for it.
+        let asked = self.asked.get(&from).copied();
+        self.hedge.on_answer(from, asked.map_or(0, |asked| now - asked.at), now);
+        if let Some(asked) = asked.filter(|_| from != ctx.me) {
+            ctx.window.on_chunk(asked, self.chunk_bytes, now);
+            if self.given.len() == needed / 2 + 1 {
+                ctx.window.on_median_delay(now - asked.at);
+            }
         }
         (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
     }
 
     pub fn on_lack(&mut self, ctx: &mut Context, from: ValidatorIndex, whole: bool) {
         if whole {
-            if self.source.is_some_and(|(source, _)| source == from) {
+            self.asked_whole.remove(&from);
+            if self.source == Some(from) {
                 self.next_source(ctx);
             }
-        } else if self.asked.contains(from) && !self.given.contains(from) {
+        } else if self.asked.contains_key(&from) && !self.given.contains(from) {
             self.lacking.insert(from);
-            self.awaited.remove(&from);
-            self.ask_holders(ctx);
+            self.hedge.on_failure(from);
         }
     }
 
+    /// Stops counting on those who are late.
     pub fn on_tick(&mut self, ctx: &mut Context) {
         let now = ctx.now;
-        if let Some((_, asked_at)) = self.source {
-            if now >= asked_at + WHOLE_TIMEOUT_MS {
+        if self.source.is_some() {
+            if now >= self.asked_at + ctx.policy.whole_timeout_ms {
                 ctx.whole.was_late(self.header.bundle_bytes as usize, now);
                 self.next_source(ctx);
             }
             return;
         }
-        let timeout_ms = self.timeout_ms;
-        // While chunks pour in, the rest are queued behind them, and asking more feeds the jam.
-        let pouring = 2 * self.proven.len() < ctx.thresholds().data_chunks()
-            && now < self.given_at + timeout_ms / 4;
-        if pouring {
-            return;
+        if self.hedge.expire(&ctx.policy, now) > 0 {
+            ctx.meters.done("hedged");
         }
-        self.awaited.retain(|_, asked_at| now < *asked_at + timeout_ms);
-        if self.awaited.is_empty() && now >= self.asked_at + ROUND_MS {
-            (self.asked, self.lacking) = (self.given.clone(), Signers::default());
+        self.unasked = None;
+        if self.hedge.awaited() == 0 && now >= self.asked_at + 2 * ctx.policy.first_timeout_ms {
+            // A new round, in which all who have given nothing are asked again.
+            self.asked.clear();
+            self.lacking = Signers::default();
         }
-        self.ask_holders(ctx);
     }
 
     fn next_source(&mut self, ctx: &mut Context) {
-        self.source = self.sources.pop().map(|source| (source, ctx.now));
-        match self.source {
-            Some((source, _)) => self.ask(ctx, vec![source], true),
-            None => self.ask_holders(ctx),
+        self.source = self.sources.pop();
+        if let Some(source) = self.source {
+            self.asked_whole.insert(source, ctx.now);
+            self.send(ctx, vec![source], true);
         }
     }
 
-    /// Asks as many more as are needed.
-    fn ask_holders(&mut self, ctx: &mut Context) {
+    /// Asks as many more holders as are needed, until `room` bytes are used. Gives the bytes used.
+    pub fn ask(&mut self, ctx: &mut Context, room: usize) -> usize {
+        let wanted = self.hedge.wanted(&ctx.policy).min(room.div_ceil(self.chunk_bytes));
+        if wanted == 0 || self.source.is_some() {
+            return 0;
+        }
+        let mut unasked = self.unasked.take().unwrap_or_else(|| self.rank(ctx));
+        let mut chosen = unasked.split_off(unasked.len().saturating_sub(wanted));
+        self.unasked = Some(unasked);
+        chosen.retain(|&holder| !self.given.contains(holder));
+        if chosen.is_empty() {
+            return 0;
+        }
+        chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
+        let asked_bytes = chosen.len() * self.chunk_bytes;
+        self.send(ctx, chosen, false);
+        asked_bytes
+    }
+
+    /// The holders, best last. Those under suspicion are asked now and then, but not counted on.
+    fn rank(&mut self, ctx: &mut Context) -> Vec<ValidatorIndex> {
         let (thresholds, now) = (ctx.thresholds(), ctx.now);
         let needed = thresholds.data_chunks();
-        let short = needed.saturating_sub(self.proven.len() + self.awaited.len());
-        if short == 0 || self.source.is_some() {
-            return;
+        let (mut ranked, mut probed) = (Vec::new(), Vec::new());
+        let is_fresh =
+            |&holder: &_| !self.given.contains(holder) && !self.asked.contains_key(&holder);
+        for holder in thresholds.indices().filter(is_fresh) {
+            let place = match thresholds.chunk_of(&self.block, holder) {
+                chunk if chunk < needed => 0,
+                // Each checker starts elsewhere among the other chunks, to spread the load.
+                chunk => 1 + (chunk + usize::from(ctx.me)) % (thresholds.size() - needed),
+            };
+            match ctx.peers.peer_score(holder, now) {
+                PeerScore::Disconnected => {}
+                PeerScore::Overdue | PeerScore::Mute
+                    if place == 0 && ctx.peers.due_a_probe(holder, now) =>
+                {
+                    probed.push(holder);
+                }
+                score => ranked.push((score, place, holder.wrapping_sub(ctx.me), holder)),
+            }
         }
-        // Once a holder has failed, some of its replacements will too.
-        let wanted = if self.began_at.is_some() { short + short / 2 + 1 } else { short };
-        self.began_at.get_or_insert(now);
-        let place = |holder: ValidatorIndex| match thresholds.chunk_of(&self.block, holder) {
-            chunk if chunk < needed => 0,
-            // Each checker starts elsewhere among the other chunks, to spread the load.
-            chunk => 1 + (chunk + usize::from(ctx.me)) % (thresholds.size() - needed),
-        };
-        let fresh = thresholds.indices().filter(|&holder| !self.asked.contains(holder));
-        let mut ranked: Vec<_> =
-            fresh.map(|v| (ctx.peers.peer_score(v, now), place(v), v)).collect();
+        if !probed.is_empty() {
+            self.send(ctx, probed, false);
+        }
         ranked.sort_unstable();
-        let mut chosen = Vec::new();
-        for (rank, (peer_score, place, holder)) in ranked.into_iter().enumerate() {
-            let counted = rank < wanted && peer_score != PeerScore::Disconnected;
-            let probed = matches!(peer_score, PeerScore::Overdue | PeerScore::Mute)
-                && place == 0
-                && ctx.peers.due_a_probe(holder, now);
-            if counted {
-                self.awaited.insert(holder, now);
-            }
-            if counted || probed {
-                self.asked.insert(holder);
-                chosen.push(holder);
-            }
-        }
-        if !chosen.is_empty() {
-            self.ask(ctx, chosen, false);
-        }
+        ranked.into_iter().rev().map(|(.., holder)| holder).collect()
     }
 
-    fn ask(&mut self, ctx: &mut Context, peers: Vec<ValidatorIndex>, whole: bool) {
+    fn send(&mut self, ctx: &mut Context, peers: Vec<ValidatorIndex>, whole: bool) {
         self.asked_at = ctx.now;
         ctx.meters.chunks_asked.inc_by(peers.len() as u64);
-        peers.iter().for_each(|&peer| ctx.peers.asked(peer, ctx.now));
-        ctx.send(
-            To::Some(peers),
-            &Message::Want { block: self.block, purpose: self.purpose, whole },
-        );
+        for &peer in &peers {
+            ctx.peers.asked(peer, ctx.now);
+            if !whole {
+                self.asked.insert(peer, ctx.window.stamp(ctx.now));
+            }
+        }
+        let want = Message::Want { block: self.block, purpose: self.purpose, whole };
+        ctx.send(To::Some(peers), &want);
     }
 }

@@ -91,8 +91,10 @@ impl Rebuilds {
             }
         } else if self.make_room(ctx, asker) {
             let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
+            let mut fetch = Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new());
+            fetch.ask(ctx, usize::MAX);
             let rebuild = Rebuild {
-                fetch: Some(Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new())),
+                fetch: Some(fetch),
                 header,
                 owner: waiter,
                 began_at: ctx.now,
@@ -131,6 +133,19 @@ impl Rebuilds {
 
     pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
         self.open.get_mut(block)?.fetch.as_mut()
+    }
+
+    pub fn on_lack(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        block: BlockId,
+        whole: bool,
+    ) {
+        if let Some(fetch) = self.fetch_of(&block) {
+            fetch.on_lack(ctx, from, whole);
+            fetch.ask(ctx, usize::MAX);
+        }
     }
 
     pub fn on_chunk(
@@ -187,6 +202,7 @@ impl Rebuilds {
                 failed.push((block, failure));
             } else {
                 fetch.on_tick(ctx);
+                fetch.ask(ctx, usize::MAX);
             }
         }
         failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));
