@@ -124,9 +124,12 @@ impl Peers {
         fit.choose(&mut rand::rng()).copied()
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.typical().unwrap_or(Duration::from_millis(100))
+    }
+
     /// How long a validator may stay silent before another is asked in its place.
     pub fn silence(&self) -> Duration {
-        let typical = self.round_trips.typical().unwrap_or(Duration::from_millis(100));
-        (typical * 4).clamp(Duration::from_millis(200), Duration::from_secs(3))
+        (self.round_trip() * 4).clamp(Duration::from_millis(200), Duration::from_secs(3))
     }
 }

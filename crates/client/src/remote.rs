@@ -2,6 +2,7 @@
 
 use crate::{
     Carrier, Client, Code, Problem,
+    deliver::Turn,
     wire::{HandInStep, NodeStatus, SIGNED_HEADER},
 };
 use bytes::{Bytes, BytesMut};
@@ -9,7 +10,10 @@ use futures::{StreamExt, stream};
 use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::{Serialize, de::DeserializeOwned};
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::sync::watch;
 
 /// For an answer that takes the validator no work.
@@ -186,7 +190,8 @@ impl Client {
         backers: &[ValidatorIndex],
         bundle: Bytes,
     ) -> Result<Candidate, Error> {
-        self.hand_in_watched(to, header, backers, Upload { bundle, wary: false }, || ()).await
+        self.hand_in_watched(to, header, backers, Upload { bundle, wary: false, turn: None }, || ())
+            .await
     }
 
     /// Calls `heard` at each sign of life.
@@ -246,19 +251,27 @@ pub(crate) struct Upload {
     pub bundle: Bytes,
     /// A refusal is likely, so spend a round trip to hear it before sending anything.
     pub wary: bool,
+    pub turn: Option<Turn>,
 }
 
 impl Upload {
     /// The body stops when `accepted`'s sender is dropped, so a refusal saves most of it.
     fn body(self, accepted: watch::Receiver<bool>) -> reqwest::Body {
-        let Self { bundle, wary } = self;
+        let Self { bundle, wary, turn } = self;
+        // A small bundle takes the link for too short a time to be worth a wait.
+        let mut turn = turn.filter(|_| bundle.len() > UPLOAD_PIECE).map(Arc::new);
         let starts = stream::iter((0..bundle.len()).step_by(UPLOAD_PIECE));
         reqwest::Body::wrap_stream(starts.then(move |start| {
             let piece = bundle.slice(start..bundle.len().min(start + UPLOAD_PIECE));
             let mut accepted = accepted.clone();
+            let is_last = start + piece.len() == bundle.len();
+            let turn = if is_last { turn.take() } else { turn.clone() };
             async move {
                 if wary && start == 0 {
                     let _ = tokio::time::timeout(QUICK, accepted.wait_for(|&yes| yes)).await;
+                }
+                if let Some(turn) = turn.filter(|_| start == 0) {
+                    turn.wait().await;
                 }
                 accepted.has_changed().map(|_| piece)
             }

@@ -38,6 +38,11 @@ impl Timeout {
         }
     }
 
+    /// Whether enough answers have come to show the pace.
+    pub fn is_measured(&self) -> bool {
+        self.forecast_ms.is_some()
+    }
+
     pub fn ms(&self, config: &Config) -> u64 {
         let with_slack = |ms: u64| ms * (100 + config.timeout_slack_percent) / 100;
         self.forecast_ms.map_or(self.first_ms, with_slack).max(config.least_timeout_ms)
@@ -96,8 +101,7 @@ impl Hedge {
     pub fn expire(&mut self, config: &Config, now: u64) -> usize {
         // While the first answers are still coming, the rest are probably queued behind them, and
         // asking more would lengthen that queue.
-        let is_early = self.timeout.forecast_ms.is_none();
-        if is_early && now < self.answered_at + config.least_timeout_ms {
+        if !self.timeout.is_measured() && now < self.answered_at + config.least_timeout_ms {
             return 0;
         }
         let (before, timeout_ms) = (self.awaited.len(), self.timeout.ms(config));

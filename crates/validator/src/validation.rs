@@ -167,7 +167,7 @@ impl WasmCheck {
         let length = self.header.bundle_bytes as usize;
         match source {
             Source::HandedIn(bundle) if bundle.len() == length => {
-                let encoding = code.encode(&bundle);
+                let encoding = code.encode_shared(bundle.clone());
                 if encoding.root() != root {
                     return CheckStep::Done(Finding::WrongBundle);
                 }

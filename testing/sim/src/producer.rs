@@ -1,6 +1,6 @@
 //! Producers of toy blocks, honest and not. They call validators directly, without HTTP.
 
-use crate::{Load, Setup, Truth, cpu, machine::Site};
+use crate::{Hardware, Load, Setup, Truth, cpu, machine::Site};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future::{join_all, select};
@@ -51,6 +51,15 @@ pub(crate) fn registration(index: usize, key: &SigningKey, setup: &Setup) -> Reg
         _ => Rules { module: MODULE.clone(), limits },
     };
     Registration { interval_ms: load.interval_ms, ..Registration::new(name, key.public(), rules) }
+}
+
+/// When the real client would begin the copy at `place`: see `deliver/uploads.rs` there.
+fn upload_start(hardware: Hardware, bytes: usize, place: usize) -> Duration {
+    let copy = Duration::from_nanos(bytes as u64 * 8000 / hardware.mbit_s);
+    match place {
+        1 => copy.min(Duration::from_millis(hardware.round_trip_ms)),
+        _ => copy * place as u32,
+    }
 }
 
 /// How a producer behaves when it works by itself.
@@ -204,7 +213,10 @@ impl Producer {
     pub fn hand_in_to(&self, truth: &Arc<Truth>, backers: Vec<ValidatorIndex>) {
         let (site, truth, chain) = (self.site.clone(), truth.clone(), self.index);
         self.site.context.child("hand_in").spawn(move |context| async move {
-            let ask = async |&backer: &ValidatorIndex| {
+            let ask = async |(place, &backer): (usize, &ValidatorIndex)| {
+                if let Some(hardware) = site.setup.hardware {
+                    context.sleep(upload_start(hardware, truth.bundle.len(), place)).await;
+                }
                 let arrived = site.net.upload(chain, backer, truth.bundle.len()).await;
                 let Some(handle) = site.handle(backer).filter(|_| arrived) else { return };
                 site.checker.received(truth.id());
@@ -214,7 +226,7 @@ impl Producer {
                     Err(why) => tracing::debug!(backer, id = ?truth.id(), %why, "SIM declined"),
                 }
             };
-            let asks: Vec<_> = backers.iter().map(ask).collect();
+            let asks: Vec<_> = backers.iter().enumerate().map(ask).collect();
             select(pin!(join_all(asks)), pin!(context.sleep(TIMEOUT))).await;
         });
     }

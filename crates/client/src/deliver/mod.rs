@@ -5,8 +5,10 @@ mod lineage;
 mod plan;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 pub(crate) use lineage::Lineage;
+pub(crate) use uploads::Turn;
 
 use crate::{
     Client, Code, Draft, Error, blocking,
@@ -220,7 +222,10 @@ impl<'a> Delivery<'a> {
         for step in self.plan.step(&self.client.group(chain), parent, self.start.elapsed()) {
             match step {
                 DeliveryStep::HandIn { to, team } => {
-                    to.iter().for_each(|&to| self.hand_in(to, &team))
+                    let round_trip = self.client.0.peers.lock().round_trip();
+                    for (&to, turn) in to.iter().zip(Turn::queue(to.len(), round_trip)) {
+                        self.hand_in(to, &team, turn);
+                    }
                 }
                 DeliveryStep::Frozen(backer) => self.client.0.peers.lock().down(backer),
                 DeliveryStep::Rebroadcast => self.rebroadcast(),
@@ -323,13 +328,13 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    fn hand_in(&mut self, to: ValidatorIndex, team: &[ValidatorIndex]) {
+    fn hand_in(&mut self, to: ValidatorIndex, team: &[ValidatorIndex], turn: Turn) {
         self.handed_at.get_or_insert_with(Instant::now);
         let (client, draft) = (self.client, self.draft);
         let (team, hints, wary) = (team.to_vec(), self.hints.clone(), self.plan.is_blocked());
         let attempt = async move {
             let heard = || drop(hints.try_send(Hint::Heard(to)));
-            let upload = Upload { bundle: draft.bundle.clone(), wary };
+            let upload = Upload { bundle: draft.bundle.clone(), wary, turn: Some(turn) };
             let candidate = client.hand_in_watched(to, &draft.header, &team, upload, heard).await?;
             let (validator_set, id) = (client.validator_set().clone(), draft.id());
             let checked =

@@ -1,8 +1,9 @@
 //! A backer gives out one block's chunks, and turns the availability votes into a saved
 //! certificate.
 //!
-//! The backers split the validators between them, and every availability vote goes to all of them.
-//! Each then covers for the others: it sends a chunk to whoever it has no availability vote from.
+//! The producer uploads to its backers one after another, so the first two share the validators
+//! between them, and the rest stand by. Every availability vote goes to all of them. When the votes
+//! are late, each sends a chunk to whoever it has no vote from.
 
 use crate::{
     context::{Context, Job},
@@ -10,20 +11,16 @@ use crate::{
 };
 use lattice_erasure::Encoding;
 use lattice_net::To;
+use lattice_policy::hedge::Timeout;
 use lattice_protocol::{
     AvailabilityVote, AvailabilityVotes, BlockId, SavedCertificate, Sifted, SignedHeader, Signers,
     ValidatorIndex,
 };
 use std::sync::Arc;
 
-/// The wait before resending, until the first availability votes show how fast the network is.
-const FIRST_TIMEOUT_MS: u64 = 2000;
-const LEAST_TIMEOUT_MS: u64 = 250;
 /// A gap this long in the relay chain was an outage, and the wait before resending has grown for
 /// nothing.
 const OUTAGE_MS: u64 = 4000;
-/// Once the block is saved nobody waits, so stragglers get longer before they are covered.
-const STRAGGLER_MS: u64 = 1500;
 /// Aggregating again costs each backer what it saves about fifteen validators.
 const REAGGREGATE_FROM_VALIDATORS: usize = 64;
 const MOST_REAGGREGATIONS: u8 = 2;
@@ -44,15 +41,18 @@ pub struct Distribution {
     reaggregations: u8,
     saved: Option<SavedCertificate>,
     began_at: u64,
-    own_availability_votes: usize,
-    timeout_ms: u64,
-    resend_at: u64,
+    /// When chunks were last sent, or the block was saved.
+    waiting_since: u64,
+    timeout: Timeout,
+    resends: u32,
+    /// It has sent no chunks yet, because other backers should.
+    is_standing_by: bool,
     /// Relay time at the last tick.
     relay_ms: u64,
 }
 
 impl Distribution {
-    /// `backers` is sorted, and includes this validator.
+    /// `backers` is in the producer's order, and includes this validator.
     pub fn start(
         ctx: &mut Context,
         header: SignedHeader,
@@ -60,7 +60,7 @@ impl Distribution {
         backers: Vec<ValidatorIndex>,
     ) -> Self {
         let block = header.body.id();
-        let distribution = Self {
+        let mut distribution = Self {
             header,
             block,
             encoding: Some(encoding),
@@ -72,13 +72,18 @@ impl Distribution {
             reaggregations: 0,
             saved: None,
             began_at: ctx.now,
-            own_availability_votes: 0,
-            timeout_ms: FIRST_TIMEOUT_MS,
-            resend_at: ctx.now + FIRST_TIMEOUT_MS,
+            waiting_since: ctx.now,
+            timeout: timeout(ctx, 0, 0),
+            resends: 0,
+            is_standing_by: false,
             relay_ms: ctx.state.time_ms(),
         };
-        let me = ctx.me;
-        distribution.send(ctx, |holder| distribution.distributor_of(holder) == me);
+        // Nobody need wait to find out that a backer without a connection sends nothing.
+        let distributors = distribution.backers.iter().take(ctx.policy.distributing_backers);
+        let is_mine: Vec<_> =
+            distributors.map(|&backer| backer == ctx.me || !ctx.peers.connected(backer)).collect();
+        distribution.is_standing_by = !is_mine.contains(&true);
+        distribution.send(ctx, |holder| is_mine[usize::from(holder) % is_mine.len()]);
         distribution
     }
 
@@ -93,10 +98,6 @@ impl Distribution {
     /// Whether it still holds the chunks.
     pub fn is_active(&self) -> bool {
         self.encoding.is_some()
-    }
-
-    fn distributor_of(&self, holder: ValidatorIndex) -> ValidatorIndex {
-        self.backers[usize::from(holder) % self.backers.len()]
     }
 
     fn send(&self, ctx: &mut Context, to: impl Fn(ValidatorIndex) -> bool) {
@@ -129,14 +130,8 @@ impl Distribution {
         if self.saved.is_some() {
             return self.certify(ctx);
         }
-        if first && self.distributor_of(from) == ctx.me {
-            self.own_availability_votes += 1;
-            if self.own_availability_votes
-                == ctx.thresholds().size().div_ceil(2 * self.backers.len())
-            {
-                self.timeout_ms = (2 * (ctx.now - self.began_at)).max(LEAST_TIMEOUT_MS);
-                self.resend_at = ctx.now + self.timeout_ms;
-            }
+        if first {
+            self.timeout.on_answer(ctx.now - self.waiting_since);
         }
         if availability_vote.period == self.period() {
             self.certify(ctx);
@@ -188,7 +183,7 @@ impl Distribution {
                 if self.saved.replace(saved).is_none() {
                     ctx.meters.done("saved");
                     ctx.meters.saving.took(ctx.now - self.began_at);
-                    self.resend_at = self.resend_at.max(ctx.now + STRAGGLER_MS);
+                    self.waiting_since = ctx.now;
                 }
                 self.certify(ctx);
             }
@@ -212,25 +207,51 @@ impl Distribution {
             self.reaggregate(ctx);
         }
         let relay_ms = std::mem::replace(&mut self.relay_ms, ctx.state.time_ms());
-        if self.relay_ms >= relay_ms + OUTAGE_MS && self.timeout_ms >= OUTAGE_MS {
-            // The relay chain moves again, so enough holders are back.
-            (self.resend_at, self.timeout_ms) = (ctx.now, FIRST_TIMEOUT_MS / 2);
+        // When the relay chain moves again after an outage, enough holders are back.
+        let is_back = self.relay_ms >= relay_ms + OUTAGE_MS && self.resends > 1;
+        if is_back {
+            self.resends = 0;
         }
-        if ctx.now < self.resend_at || ctx.is_loop_lagging() || self.encoding.is_none() {
+        if ctx.is_loop_lagging() || self.encoding.is_none() {
             return;
         }
+        let waited_ms = ctx.now - self.waiting_since;
         if self.saved.is_some() || included {
-            // A chunk sent now is far cheaper than the rebuild that its holder would need later.
-            self.send(ctx, |holder| !self.heard.contains(holder));
-            self.encoding = None;
-        } else if !self.certifying {
-            ctx.meters.done("covered");
-            self.send(ctx, |one| !self.availability_votes.signatures.contains(one));
-            if self.availability_votes.signatures.admit_deferred() {
-                self.certify(ctx);
+            if waited_ms >= ctx.policy.straggler_ms {
+                // A chunk sent now is far cheaper than the rebuild that its holder would need later.
+                self.send(ctx, |holder| !self.heard.contains(holder));
+                self.encoding = None;
             }
-            self.timeout_ms *= 2;
-            self.resend_at = ctx.now + self.timeout_ms;
+        } else if !self.certifying && (is_back || waited_ms >= self.timeout_ms(ctx)) {
+            self.resend(ctx);
         }
     }
+
+    fn timeout_ms(&self, ctx: &Context) -> u64 {
+        if self.is_standing_by && !self.timeout.is_measured() {
+            // The others had the bundle first, and its own link is idle, so it need not wait long.
+            2 * ctx.policy.least_timeout_ms
+        } else {
+            self.timeout.ms(&ctx.policy)
+        }
+    }
+
+    fn resend(&mut self, ctx: &mut Context) {
+        ctx.meters.done("covered");
+        self.send(ctx, |one| !self.availability_votes.signatures.contains(one));
+        if self.availability_votes.signatures.admit_deferred() {
+            self.certify(ctx);
+        }
+        self.timeout = timeout(ctx, self.availability_votes.signatures.count(), self.resends);
+        self.resends += 1;
+        self.waiting_since = ctx.now;
+        self.is_standing_by = false;
+    }
+}
+
+/// For the votes that are still missing. One backer's holders must be enough to show the pace, even
+/// if a third of them are silent. Without such a measure, each wait is twice the one before.
+fn timeout(ctx: &Context, votes: usize, resends: u32) -> Timeout {
+    let missing = ctx.thresholds().two_thirds().saturating_sub(votes);
+    Timeout::new(missing, missing.div_ceil(3), ctx.policy.first_timeout_ms << (1 + resends.min(8)))
 }

@@ -18,7 +18,7 @@ use lattice_erasure::Encoding;
 use lattice_net::To;
 use lattice_protocol::{
     AvailabilityVote, Backing, BlockId, Candidate, Entry, SavedCertificate, Sifted, Signed,
-    SignedHeader, ValidatorIndex, ValidatorSet, Verdict,
+    SignedHeader, Signers, ValidatorIndex, ValidatorSet, Verdict,
 };
 use lattice_relay::State;
 use std::{
@@ -151,11 +151,13 @@ impl Backer {
                 return drop(reply.send(Err(declined)));
             }
         };
-        backers.retain(|&backer| backer != ctx.me && ctx.thresholds().contains(backer));
-        backers.truncate(MOST_BACKERS - 1);
-        backers.push(ctx.me);
-        backers.sort_unstable();
-        backers.dedup();
+        let mut listed = Signers::default();
+        backers.retain(|&backer| ctx.thresholds().contains(backer) && listed.insert(backer));
+        backers.truncate(MOST_BACKERS);
+        if !backers.contains(&ctx.me) {
+            backers.truncate(MOST_BACKERS - 1);
+            backers.push(ctx.me);
+        }
         let case = Case { header: header.body.clone(), rules, source: Source::HandedIn(bundle) };
         self.next_check += 1;
         ctx.queue_check(Owner::HandIn(self.next_check), Share::Backing, ctx.now, case);
