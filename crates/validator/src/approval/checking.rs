@@ -49,6 +49,8 @@ pub struct Checker {
     /// The shares in which a waiting check lacks only room on the link.
     held_back: Vec<Share>,
     begun: VecDeque<Serial>,
+    /// Since when each verdict has been called for.
+    called_at: BTreeMap<BlockId, u64>,
 }
 
 impl Checker {
@@ -74,7 +76,12 @@ impl Checker {
             keep
         });
         self.waiting.clear();
+        let before = std::mem::take(&mut self.called_at);
         for owed in owed {
+            if owed.called {
+                let id = owed.pending.id;
+                self.called_at.insert(id, before.get(&id).copied().unwrap_or(ctx.now));
+            }
             if let Some(task) = self.tasks.get_mut(&owed.pending.id) {
                 ctx.scheduler.rerank(task.owner(), owed.share, owed.rank);
                 task.owed = owed;
@@ -272,6 +279,9 @@ impl Checker {
                 tracing::warn!(%block, why, "this machine failed to check a block");
                 task.phase = Phase::Resting(ctx.now + FAULT_PAUSE_MS);
             }
+        }
+        if let (Phase::Recording, Some(called_at)) = (&task.phase, self.called_at.get(&block)) {
+            ctx.meters.checking.took(ctx.now - called_at);
         }
         self.refill(ctx);
     }
