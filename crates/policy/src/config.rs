@@ -26,8 +26,9 @@ pub struct Config {
     // Admission.
 
     // Distributing and fetching chunks.
-    /// How many of a block's backers send its chunks at first. The others stand by.
-    pub distributing_backers: usize,
+    /// The shares of a block's chunks that its first, second and third backer send. The third gets
+    /// the bundle last, so the first two must be enough even if some holders are slow.
+    pub distribution_shares: [usize; 3],
     /// Once a block is saved nobody waits for its last holders. They are sent their chunks again
     /// after this time.
     pub straggler_ms: u64,
@@ -103,7 +104,7 @@ impl Default for Config {
             // Admission.
 
             // Distributing and fetching chunks.
-            distributing_backers: 2,
+            distribution_shares: [2, 2, 1],
             straggler_ms: 1500,
             first_timeout_ms: 1000,
             timeout_slack_percent: 15,

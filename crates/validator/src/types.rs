@@ -30,7 +30,7 @@ pub enum Error {
 #[derive(Clone, Debug)]
 pub struct HandIn {
     pub header: SignedHeader,
-    /// All whom the producer is asking. The first two share the distribution of the chunks.
+    /// All whom the producer is asking. In this order they share the distribution of the chunks.
     pub backers: Vec<ValidatorIndex>,
     pub bundle: Bytes,
 }

@@ -1,9 +1,8 @@
 //! A backer gives out one block's chunks, and turns the availability votes into a saved
 //! certificate.
 //!
-//! The producer uploads to its backers one after another, so the first two share the validators
-//! between them, and the rest stand by. Every availability vote goes to all of them. When the votes
-//! are late, each sends a chunk to whoever it has no vote from.
+//! The backers split the validators between them, and every availability vote goes to all of them.
+//! When the votes are late, each sends a chunk to whoever it has no vote from.
 
 use crate::{
     context::{Context, Job},
@@ -16,7 +15,7 @@ use lattice_protocol::{
     AvailabilityVote, AvailabilityVotes, BlockId, SavedCertificate, Sifted, SignedHeader, Signers,
     ValidatorIndex,
 };
-use std::sync::Arc;
+use std::{iter::repeat_n, sync::Arc};
 
 /// A gap this long in the relay chain was an outage, and the wait before resending has grown for
 /// nothing.
@@ -45,8 +44,6 @@ pub struct Distribution {
     waiting_since: u64,
     timeout: Timeout,
     resends: u32,
-    /// It has sent no chunks yet, because other backers should.
-    is_standing_by: bool,
     /// Relay time at the last tick.
     relay_ms: u64,
 }
@@ -60,7 +57,7 @@ impl Distribution {
         backers: Vec<ValidatorIndex>,
     ) -> Self {
         let block = header.body.id();
-        let mut distribution = Self {
+        let distribution = Self {
             header,
             block,
             encoding: Some(encoding),
@@ -75,14 +72,13 @@ impl Distribution {
             waiting_since: ctx.now,
             timeout: timeout(ctx, 0, 0),
             resends: 0,
-            is_standing_by: false,
             relay_ms: ctx.state.time_ms(),
         };
         // Nobody need wait to find out that a backer without a connection sends nothing.
-        let distributors = distribution.backers.iter().take(ctx.policy.distributing_backers);
-        let is_mine: Vec<_> =
-            distributors.map(|&backer| backer == ctx.me || !ctx.peers.connected(backer)).collect();
-        distribution.is_standing_by = !is_mine.contains(&true);
+        let mut is_mine = Vec::new();
+        for (&backer, share) in distribution.backers.iter().zip(ctx.policy.distribution_shares) {
+            is_mine.extend(repeat_n(backer == ctx.me || !ctx.peers.connected(backer), share));
+        }
         distribution.send(ctx, |holder| is_mine[usize::from(holder) % is_mine.len()]);
         distribution
     }
@@ -228,8 +224,9 @@ impl Distribution {
     }
 
     fn timeout_ms(&self, ctx: &Context) -> u64 {
-        if self.is_standing_by && !self.timeout.is_measured() {
-            // The others had the bundle first, and its own link is idle, so it need not wait long.
+        let is_spare = !self.backers.iter().take(2).any(|&backer| backer == ctx.me);
+        if is_spare && self.resends == 0 && !self.timeout.is_measured() {
+            // The first two had the bundle earlier, so their silence is probably a fault.
             2 * ctx.policy.least_timeout_ms
         } else {
             self.timeout.ms(&ctx.policy)
@@ -245,7 +242,6 @@ impl Distribution {
         self.timeout = timeout(ctx, self.availability_votes.signatures.count(), self.resends);
         self.resends += 1;
         self.waiting_since = ctx.now;
-        self.is_standing_by = false;
     }
 }
 
