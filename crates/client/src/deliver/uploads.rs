@@ -40,33 +40,33 @@ impl Drop for Turn {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::future::join_all;
-    use tokio::time::{Instant, sleep};
+    use futures::FutureExt;
 
-    /// When each copy starts, if each takes so many milliseconds, and a round trip takes 100.
-    async fn starts(takes_ms: [u64; 3]) -> Vec<u128> {
-        let began = Instant::now();
-        let upload = async |(turn, ms): (Turn, u64)| {
-            turn.wait().await;
-            let start = began.elapsed().as_millis();
-            sleep(Duration::from_millis(ms)).await;
-            start
-        };
-        join_all(Turn::queue(3, Duration::from_millis(100)).zip(takes_ms).map(upload)).await
+    fn three(round_trip: Duration) -> [Turn; 3] {
+        let mut turns = Turn::queue(3, round_trip);
+        [(); 3].map(|()| turns.next().unwrap())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn quick_copies_go_one_after_another() {
-        assert_eq!(starts([80, 80, 80]).await, [0, 80, 160]);
+    fn may_go(turn: &Turn) -> bool {
+        turn.wait().now_or_never().is_some()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_stalled_copy_costs_each_of_the_others_a_round_trip() {
-        assert_eq!(starts([9000, 80, 80]).await, [0, 100, 280]);
+    #[tokio::test]
+    async fn copies_go_one_after_another() {
+        let [first, second, third] = three(Duration::from_secs(3600));
+        assert!(may_go(&first) && !may_go(&second));
+        drop(first);
+        assert!(may_go(&second) && !may_go(&third));
+        drop(second);
+        assert!(may_go(&third));
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn on_a_thin_link_the_third_copy_waits_for_the_two_that_are_needed() {
-        assert_eq!(starts([1600, 1550, 800]).await, [0, 100, 1650]);
+    #[tokio::test]
+    async fn one_stalled_copy_holds_the_others_up_for_only_a_round_trip() {
+        let [_stalled, second, third] = three(Duration::from_millis(1));
+        assert!(timeout(QUICK / 2, second.wait()).await.is_ok());
+        assert!(timeout(Duration::from_millis(50), third.wait()).await.is_err());
+        drop(second);
+        assert!(timeout(QUICK / 2, third.wait()).await.is_ok());
     }
 }

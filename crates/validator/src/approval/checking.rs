@@ -352,3 +352,6 @@ fn whole_sources(ctx: &Context, pending: &Pending) -> Vec<ValidatorIndex> {
     sources.reverse();
     sources
 }
+
+#[cfg(test)]
+mod tests;

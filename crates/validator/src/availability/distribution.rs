@@ -251,3 +251,6 @@ fn timeout(ctx: &Context, votes: usize, resends: u32) -> Timeout {
     let missing = ctx.thresholds().two_thirds().saturating_sub(votes);
     Timeout::new(missing, missing.div_ceil(3), ctx.policy.first_timeout_ms << (1 + resends.min(8)))
 }
+
+#[cfg(test)]
+mod tests;

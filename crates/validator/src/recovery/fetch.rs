@@ -262,3 +262,6 @@ impl Fetch {
         ctx.send(To::Some(peers), &want);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,81 @@
+use super::*;
+use crate::harness::{Block, Harness};
+use lattice_relay::testing::{Net, chain};
+
+const VALIDATORS: ValidatorIndex = 30;
+
+fn start(h: &mut Harness, backers: [ValidatorIndex; 3]) -> (Distribution, Block) {
+    let block = h.block(&chain(0), 1000);
+    let (header, encoding) = (block.header.clone(), block.encoding.clone());
+    (Distribution::start(&mut h.ctx, header, encoding, backers.into()), block)
+}
+
+/// Lets time pass, and gives those who have been sent a chunk since the last call.
+fn sent_after(h: &mut Harness, distribution: &mut Distribution, ms: u64) -> Vec<ValidatorIndex> {
+    h.pass(ms);
+    distribution.on_tick(&mut h.ctx, false);
+    h.sent().into_iter().flat_map(|(to, _)| to).collect()
+}
+
+fn vote(h: &mut Harness, distribution: &mut Distribution, block: &Block, from: &[ValidatorIndex]) {
+    for &holder in from {
+        let (keys, period) = (&h.net.keys[usize::from(holder)], h.ctx.state.period());
+        let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, period);
+        distribution.on_availability_vote(&mut h.ctx, holder, &vote);
+    }
+}
+
+#[test]
+fn every_holder_gets_one_chunk_and_the_first_two_backers_are_enough() {
+    let shares = [7, 3, 5].map(|me| {
+        let mut h = Harness::of(Net::new(VALIDATORS, 1), me);
+        let (mut distribution, _) = start(&mut h, [7, 3, 5]);
+        sent_after(&mut h, &mut distribution, 0)
+    });
+    assert_eq!(shares.each_ref().map(Vec::len), [12, 12, 6]);
+    let mut all = shares.concat();
+    all.sort_unstable();
+    assert!(all.into_iter().eq(0..VALIDATORS));
+}
+
+#[test]
+fn a_disconnected_backers_share_is_sent_at_once() {
+    let mut h = Harness::new(VALIDATORS);
+    h.disconnect(1);
+    let (mut distribution, _) = start(&mut h, [1, 0, 2]);
+    assert_eq!(sent_after(&mut h, &mut distribution, 0).len(), 23);
+}
+
+#[test]
+fn a_silent_backer_is_covered_for_at_the_pace_of_the_votes() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    let own = sent_after(&mut h, &mut distribution, 0);
+    h.pass(100);
+    vote(&mut h, &mut distribution, &block, &own);
+    assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
+    let rest = sent_after(&mut h, &mut distribution, 50);
+    assert!(rest.len() == 18 && rest.iter().all(|holder| !own.contains(holder)));
+    // Those chunks may be slow, so they are not sent again before some have been answered.
+    assert!(sent_after(&mut h, &mut distribution, 1500).is_empty());
+    vote(&mut h, &mut distribution, &block, &rest[..8]);
+    assert!(matches!(h.jobs()[..], [Job::Certify(..)]));
+}
+
+#[test]
+fn the_third_backer_soon_takes_over_from_two_that_send_nothing() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [1, 2, 0]);
+    let own = sent_after(&mut h, &mut distribution, 0);
+    vote(&mut h, &mut distribution, &block, &own);
+    assert_eq!(sent_after(&mut h, &mut distribution, 300).len(), 24);
+}
+
+#[test]
+fn without_any_votes_chunks_are_sent_ever_more_seldom() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, _) = start(&mut h, [0, 1, 2]);
+    h.sent();
+    let resent = (1..20).filter(|_| !sent_after(&mut h, &mut distribution, 1000).is_empty());
+    assert_eq!(resent.collect::<Vec<_>>(), [2, 4, 8, 16]);
+}
