@@ -7,9 +7,9 @@ use lattice_sim::{Conduct, Setup, World, simulate};
 const CHECK_MS: u64 = 50;
 
 /// Chain 0 is the honest one. Its blocks are made by hand, and the others attack by themselves.
-/// Gives whether the hostile blocks got their share, without which the run shows little.
+/// Gives how many hostile blocks were saved. They are valid, and must get their share.
 #[must_use]
-fn honest_blocks_stay_quick(setup: Setup, attackers: &[Conduct]) -> bool {
+fn honest_blocks_stay_quick(setup: Setup, attackers: &[Conduct]) -> usize {
     let mut hostile_saved = 0;
     let chains = [&[Conduct::Honest], attackers].concat();
     simulate(&Setup { chains, ..setup }, async |world: &mut World| {
@@ -28,30 +28,30 @@ fn honest_blocks_stay_quick(setup: Setup, attackers: &[Conduct]) -> bool {
         hostile_saved = hostile.count();
     })
     .unwrap();
-    hostile_saved >= 3
+    hostile_saved
 }
 
 #[test]
 fn slow_blocks_hold_up_no_other_chain() {
-    assert!(honest_blocks_stay_quick(Setup::new(1, 4), &[Conduct::SlowFuel; 3]));
+    assert!(honest_blocks_stay_quick(Setup::new(1, 4), &[Conduct::SlowFuel; 3]) >= 3);
 }
 
 #[test]
 fn runs_that_fill_the_memory_hold_up_no_other_chain() {
-    // These chains evict each other's runs, so in about three seeds of ten few of their blocks get
-    // two backings. The honest chain must be quick in every run, up to one in which they do.
+    // Evictions make the count vary from 0 to 8 between seeds, so it is judged by its mean.
     let run = |seed| honest_blocks_stay_quick(Setup::new(seed, 4), &[Conduct::MemoryHog; 4]);
-    assert!((2..8).any(run));
+    let saved: usize = (2..8).map(run).sum();
+    assert!(saved >= 3 * 6, "{saved} hostile blocks were saved");
 }
 
 #[test]
 fn endless_upgrades_hold_up_no_other_chain() {
-    assert!(honest_blocks_stay_quick(Setup::new(3, 4), &[Conduct::SlowCompile; 2]));
+    assert!(honest_blocks_stay_quick(Setup::new(3, 4), &[Conduct::SlowCompile; 2]) >= 3);
 }
 
 #[test]
 fn nor_do_all_of_these_when_liars_back_them_unchecked() {
     let liars = (0..2).map(|liar| (liar, vec![Behaviour::BackInvalid])).collect();
     let attackers = [Conduct::SlowFuel, Conduct::MemoryHog, Conduct::SlowCompile].repeat(2);
-    assert!(honest_blocks_stay_quick(Setup { liars, ..Setup::new(4, 7) }, &attackers));
+    assert!(honest_blocks_stay_quick(Setup { liars, ..Setup::new(4, 7) }, &attackers) >= 3);
 }
