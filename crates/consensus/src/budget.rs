@@ -47,8 +47,8 @@ impl Budgets {
     }
 }
 
-/// Peers that the engine does not hear for a while, because they sent it something invalid. Each
-/// forgery costs a signature check, so the while doubles.
+/// Peers that sent the engine something invalid. For a while it hears only those of their votes
+/// that it needs. Each forgery costs a signature check, so the while doubles.
 pub struct BanList {
     /// Until when, and for how long the next time.
     peers: Vec<(u64, u64)>,

@@ -1,7 +1,6 @@
 //! The validator's handle on the relay chain, and what the relay chain's tasks share.
 
 use crate::{
-    Rotation,
     archive::Archive,
     import::Command,
     schedule::Schedule,
@@ -36,7 +35,10 @@ pub struct Counters {
     pub unread_entries: Counter,
     pub jumps: Counter,
     pub root_mismatches: Counter,
-    pub stretch: Gauge,
+    pub reshuffles: Counter,
+    pub stretches: Counter,
+    pub deadline_ms: Gauge,
+    pub votes_set_aside: Counter,
     pub sent_entries: CounterFamily<[(&'static str, &'static str); 1]>,
     pub sent_entry_bytes: CounterFamily<[(&'static str, &'static str); 1]>,
 }
@@ -86,10 +88,13 @@ impl Shared {
             ),
             sent_entries: context.family("sent_entry_messages", "Entries sent to leaders"),
             sent_entry_bytes: context.family("sent_entry_bytes", "Their bytes"),
-            stretch: context
-                .gauge("stretch_percent", "Time-outs, as a share of their usual length"),
+            reshuffles: context.counter("reshuffles", "New seeds for the order of leaders"),
+            stretches: context.counter("stretches", "Times that the deadline of a view grew"),
+            deadline_ms: context.gauge("deadline_ms", "How long a view may last"),
+            votes_set_aside: context
+                .counter("votes_set_aside", "Votes of known forgers, kept until they are needed"),
         };
-        let schedule = Mutex::new(Schedule::new(Rotation::new(&validator_set), me, links.clone()));
+        let schedule = Mutex::new(Schedule::new(&validator_set, policy.clone(), me, links.clone()));
         let (timing, archived) = (Timing::new(validator_set.params()), AtomicU64::new(0));
         Self {
             validator_set,

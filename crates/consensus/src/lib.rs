@@ -15,12 +15,13 @@ mod engine;
 mod golden;
 mod handle;
 mod import;
+mod rotation;
 mod schedule;
 mod timing;
 pub mod wire;
 
 pub use handle::Consensus;
-pub use schedule::Rotation;
+pub use rotation::Rotation;
 
 use archive::Archive;
 use handle::Shared;
@@ -121,6 +122,9 @@ pub async fn start(
     let tip = archive.newest_snapshot(&validator_set).await?;
     let shared =
         Arc::new(Shared::new(&context, validator_set, policy, me, links, workers, archive));
+
+    // The engine fixes a view's leader when it first enters the view.
+    shared.schedule.lock().follow(&tip.state);
 
     let (commands, commands_out) = mpsc::channel(COMMANDS);
     let (updates, updates_out) = mpsc::channel(UPDATES);

@@ -2,35 +2,17 @@
 //!
 //! Only the rotation is agreed. The rest is this validator's guess, and a wrong one costs time.
 
+use crate::{Rotation, timing::Timing};
 use lattice_net::Links;
-use lattice_protocol::{Digest, ValidatorIndex, ValidatorSet};
-use std::{collections::BTreeSet, sync::Arc};
+use lattice_policy::{Config, Deadline};
+use lattice_protocol::{Digest, Thresholds, ValidatorIndex, ValidatorSet};
+use lattice_relay::State;
+use std::sync::Arc;
 
-/// A leader announces itself this many views before its turn. Earlier would leave more leaders
-/// trusted after they freeze; later would leave too few collectors known to be up.
-const NOTICE_VIEWS: u64 = 7;
 /// Up to this size votes go to everybody, which saves a hop.
 const ALL_TO_ALL: usize = 10;
-/// How many collectors get a vote the first, the second and every later time.
-const COLLECTORS: [usize; 3] = [3, 8, 24];
-/// Later tries also visit this many others, so that in the end they reach everybody.
-const ROVING: u64 = 8;
-
-/// The leaders' order: a shuffle seeded by the genesis hash.
-#[derive(Clone, Debug)]
-pub struct Rotation(Arc<[ValidatorIndex]>);
-
-impl Rotation {
-    pub fn new(validator_set: &ValidatorSet) -> Self {
-        let mut order: Vec<_> = validator_set.thresholds().indices().collect();
-        order.sort_by_cached_key(|index| Digest::of("leader", &(validator_set.hash(), index)));
-        Self(order.into())
-    }
-
-    pub fn leader(&self, view: u64) -> ValidatorIndex {
-        self.0[(view % self.0.len() as u64) as usize]
-    }
-}
+/// From this sending of a vote on, counted from 0, its collectors are not chosen by guessing.
+pub const LAST_RESORT: u32 = 2;
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
@@ -46,6 +28,9 @@ struct Peer {
 }
 
 pub struct Schedule {
+    policy: Arc<Config>,
+    thresholds: Thresholds,
+    genesis: Digest,
     rotation: Rotation,
     me: ValidatorIndex,
     links: Arc<dyn Links>,
@@ -56,26 +41,40 @@ pub struct Schedule {
     proposed: u64,
     /// Announcements up to this view may have been made while we were away.
     unheard_until: u64,
-    passed_over: BTreeSet<u64>,
+    pub deadline: Deadline,
     /// Whether this validator may sign and has caught up.
     pub fit_to_lead: bool,
 }
 
 impl Schedule {
-    pub fn new(rotation: Rotation, me: ValidatorIndex, links: Arc<dyn Links>) -> Self {
-        let peers = vec![Peer::default(); rotation.0.len()];
-        let (view, proposed, unheard_until) = (0, 0, NOTICE_VIEWS);
+    pub fn new(
+        validator_set: &ValidatorSet,
+        policy: Arc<Config>,
+        me: ValidatorIndex,
+        links: Arc<dyn Links>,
+    ) -> Self {
         Self {
-            rotation,
+            thresholds: validator_set.thresholds(),
+            genesis: validator_set.hash(),
+            rotation: Rotation::new(validator_set),
             me,
             links,
-            peers,
-            view,
-            proposed,
-            unheard_until,
-            passed_over: BTreeSet::new(),
+            peers: vec![Peer::default(); validator_set.thresholds().size()],
+            view: 0,
+            proposed: 0,
+            unheard_until: policy.notice_views,
+            deadline: Deadline::new(&policy, Timing::new(validator_set.params()).leader_ms()),
             fit_to_lead: false,
+            policy,
         }
+    }
+
+    /// Takes in a final state. Returns whether it has a new seed for the rotation.
+    pub fn follow(&mut self, state: &State) -> bool {
+        for (index, peer) in (0..).zip(&mut self.peers) {
+            peer.disabled = state.is_disabled(index);
+        }
+        self.rotation.follow(state.leader_seeds())
     }
 
     pub fn view(&self) -> u64 {
@@ -91,11 +90,7 @@ impl Schedule {
     }
 
     fn notice(&self) -> u64 {
-        NOTICE_VIEWS.min(self.size() - 1)
-    }
-
-    pub fn is_all_to_all(&self) -> bool {
-        self.peers.len() <= ALL_TO_ALL
+        self.policy.notice_views.min(self.size() - 1)
     }
 
     /// Notes that `view` is next, and says whether its leader is worth waiting for.
@@ -104,18 +99,11 @@ impl Schedule {
             self.unheard_until = view + self.notice();
         }
         self.view = self.view.max(view);
-        let (expected, leader) = (self.expects(view), usize::from(self.leader(view)));
-        self.peers[leader].absent = !expected && !self.peers[leader].disabled;
-        if !expected {
-            self.passed_over.insert(view);
-        }
-        self.passed_over.retain(|passed| passed + NOTICE_VIEWS > self.view);
+        let leader = self.leader(view);
+        let expected = self.expects(leader, view);
+        let leader = &mut self.peers[usize::from(leader)];
+        leader.absent = !expected && !leader.disabled;
         expected
-    }
-
-    /// Whether the leader of this recent view was waited for.
-    pub fn was_awaited(&self, view: u64) -> bool {
-        !self.passed_over.contains(&view)
     }
 
     pub fn note_proposal(&mut self, view: u64) {
@@ -129,8 +117,7 @@ impl Schedule {
     }
 
     pub fn note_ready(&mut self, peer: ValidatorIndex, view: u64) {
-        if self.leader(view) == peer {
-            let peer = &mut self.peers[usize::from(peer)];
+        if let Some(peer) = self.peers.get_mut(usize::from(peer)) {
             (peer.ready, peer.announced_in) = (view.max(peer.ready), self.view);
         }
     }
@@ -142,17 +129,15 @@ impl Schedule {
         stale.for_each(|peer| peer.ready = 0);
     }
 
-    pub fn note_disabled(&mut self, is_disabled: impl Fn(ValidatorIndex) -> bool) {
-        for (index, peer) in (0..).zip(&mut self.peers) {
-            peer.disabled = is_disabled(index);
-        }
-    }
-
-    /// This validator's coming turn, if it is time to announce it.
+    /// This validator's last turn, as leader or collector, that it is time to announce.
     pub fn turn_to_announce(&self) -> Option<u64> {
-        let fit = self.fit_to_lead && !self.peers[usize::from(self.me)].disabled;
-        let mut coming = (self.view..=self.view + self.notice()).filter(|_| fit);
-        coming.find(|&view| self.leader(view) == self.me)
+        if !self.fit_to_lead || self.peers[usize::from(self.me)].disabled {
+            return None;
+        }
+        let collects =
+            |view| self.peers.len() > ALL_TO_ALL && self.rotation.collector(view) == self.me;
+        let mut coming = self.view..=self.view + self.notice();
+        coming.rfind(|&view| self.leader(view) == self.me || collects(view))
     }
 
     fn is_connected(&self, peer: ValidatorIndex) -> bool {
@@ -163,46 +148,49 @@ impl Schedule {
         self.peers.get(usize::from(peer)).is_some_and(|p| !p.absent) && self.is_connected(peer)
     }
 
-    /// Whether the leader of `view` is expected to take its turn.
-    fn expects(&self, view: u64) -> bool {
-        let leader = self.leader(view);
-        let peer = self.peers[usize::from(leader)];
+    /// Whether `validator` is expected to take its turn in `view`.
+    fn expects(&self, validator: ValidatorIndex, view: u64) -> bool {
+        let peer = self.peers[usize::from(validator)];
         let due = view > self.unheard_until && view < self.view + self.notice();
-        !peer.disabled && (peer.ready >= view || !due) && self.is_connected(leader)
+        !peer.disabled && (peer.ready >= view || !due) && self.is_connected(validator)
     }
 
     /// The next views whose leaders could still take an entry, with those leaders.
     pub fn open_turns(&self, count: usize) -> Vec<(u64, ValidatorIndex)> {
         let first = self.view.max(self.proposed + 1);
-        let open = (first..first + self.size()).filter(|&view| self.expects(view));
-        open.map(|view| (view, self.leader(view))).take(count).collect()
+        let turns = (first..first + self.size()).map(|view| (view, self.leader(view)));
+        turns.filter(|&(view, leader)| self.expects(leader, view)).take(count).collect()
     }
 
-    /// Who gets a vote of `view` at its `attempt`th sending, counted from 0: the coming leaders,
-    /// who have just announced themselves. The very next is spared, since it has a block to build.
+    /// Who gets a vote of `view` at its `attempt`th sending, counted from 0.
     pub fn collectors(&self, view: u64, attempt: u32) -> Vec<ValidatorIndex> {
-        let after = view + 2..view + 2 + self.size();
-        let leader = |view| self.leader(view);
-        if self.is_all_to_all() {
-            return after.map(leader).collect();
+        if self.peers.len() <= ALL_TO_ALL {
+            return self.thresholds.indices().collect();
         }
-        let count = COLLECTORS[(attempt as usize).min(COLLECTORS.len() - 1)];
-        if count < COLLECTORS[2] {
-            return after.filter(|&view| self.expects(view)).map(leader).take(count).collect();
-        }
-        // No guesses here: all who are stuck must meet at the same collectors.
-        let roving = after.start + count as u64 + u64::from(attempt - 2) * ROVING;
-        let mut all: Vec<_> =
-            after.take(count).chain(roving..roving + ROVING).map(leader).collect();
-        all.sort_unstable();
-        all.dedup();
-        all
+        let [first, second, last] = self.policy.vote_collectors;
+        let mut collectors: Vec<_> = if attempt < LAST_RESORT {
+            let turns =
+                (view..view + self.size()).map(|turn| (turn, self.rotation.collector(turn)));
+            let expected = turns.filter(|&(turn, collector)| self.expects(collector, turn));
+            let count = if attempt == 0 { first } else { second };
+            expected.map(|(_, collector)| collector).take(count).collect()
+        } else {
+            // All who are stuck must meet, even if they guess differently or know other seeds. A
+            // few more change with each try, so that in the end everybody is reached.
+            let lot = Digest::of("vote collectors", &(self.genesis, view));
+            let start = lot.number() % self.size() + u64::from(attempt) * second as u64;
+            let roving = (start..).take(second).map(|at| (at % self.size()) as ValidatorIndex);
+            self.thresholds.draw(&lot, last).into_iter().chain(roving).collect()
+        };
+        collectors.sort_unstable();
+        collectors.dedup();
+        collectors
     }
 
     /// Some peer to ask, chosen by `lot`. Those that seem live come first.
     pub fn somebody(&self, lot: u64) -> Option<ValidatorIndex> {
         let start = lot % self.size();
-        let others = (start..start + self.size()).map(|view| self.leader(view));
+        let others = (start..start + self.size()).map(|at| (at % self.size()) as ValidatorIndex);
         let mut others = others.filter(|&peer| peer != self.me);
         // One time in four it may be anybody, since a fenced peer is absent but can still serve.
         let choosy = !(lot >> 32).is_multiple_of(4);
@@ -226,27 +214,43 @@ mod tests {
         }
     }
 
-    /// In view 20 of a network in which validator `v` leads view `v`.
-    fn schedule(announced: &[ValidatorIndex]) -> Schedule {
-        let mut schedule = Schedule::new(Rotation((0..100).collect()), 0, Arc::new(AllUp));
+    /// In view 20, with nobody announced.
+    fn schedule() -> Schedule {
+        let validator_set =
+            lattice_relay::testing::Net::at_genesis(100, 0, Default::default()).validator_set;
+        let mut schedule = Schedule::new(&validator_set, Arc::default(), 0, Arc::new(AllUp));
         (1..=20).for_each(|view| _ = schedule.enter(view));
-        announced.iter().for_each(|&peer| schedule.note_ready(peer, peer.into()));
         schedule
     }
 
     #[test]
-    fn silent_and_disabled_validators_neither_lead_nor_collect() {
-        let mut schedule = schedule(&[21, 23, 24, 25]);
-        schedule.note_ready(21, 22);
-        schedule.note_disabled(|peer| peer == 23);
-        assert_eq!(schedule.collectors(20, 0), [24, 25, 27]);
+    fn silent_and_disabled_leaders_are_not_waited_for() {
+        let mut schedule = schedule();
+        for view in [21, 23, 24] {
+            schedule.note_ready(schedule.leader(view), view);
+        }
+        let disabled = schedule.leader(23);
+        schedule.peers[usize::from(disabled)].disabled = true;
         assert_eq!([21, 22, 23, 24].map(|view| schedule.enter(view)), [true, false, false, true]);
     }
 
     #[test]
+    fn silent_and_disabled_validators_do_not_collect() {
+        let mut schedule = schedule();
+        let rotation = schedule.rotation.clone();
+        for turn in [21, 23, 24, 25] {
+            schedule.note_ready(rotation.collector(turn), turn);
+        }
+        schedule.peers[usize::from(rotation.collector(23))].disabled = true;
+        let mut expected = [21, 24, 25].map(|turn| rotation.collector(turn));
+        expected.sort_unstable();
+        assert_eq!(schedule.collectors(20, 0), expected);
+    }
+
+    #[test]
     fn retries_reach_everybody_in_the_end_but_never_many_at_once() {
-        let schedule = schedule(&[]);
-        let tries: Vec<_> = (2..12).map(|attempt| schedule.collectors(20, attempt)).collect();
+        let schedule = schedule();
+        let tries: Vec<_> = (2..15).map(|attempt| schedule.collectors(20, attempt)).collect();
         assert!(tries.iter().all(|peers| peers.len() <= 32));
         assert!((0..100).all(|peer| tries.iter().any(|peers| peers.contains(&peer))));
     }

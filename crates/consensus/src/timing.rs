@@ -51,29 +51,9 @@ impl Timing {
         self.leader_ms() - self.leader_timeout_ms / 16
     }
 
+    /// The shortest deadline of a view, whether or not its leader has proposed.
     pub fn leader_ms(self) -> u64 {
         self.block_time_ms + self.leader_timeout_ms
-    }
-
-    pub fn certification_ms(self) -> u64 {
-        self.block_time_ms + 2 * self.leader_timeout_ms
-    }
-}
-
-/// How long something has lately taken, so that a slow network is not also flooded with retries.
-#[derive(Clone, Copy, Default)]
-pub struct Usual {
-    ms: u64,
-}
-
-impl Usual {
-    pub fn observe(&mut self, ms: u64) {
-        self.ms = (self.ms * 7 + ms.min(60_000)).div_ceil(8);
-    }
-
-    /// When to stop expecting it.
-    pub fn overdue_ms(self, least_ms: u64, most_ms: u64) -> u64 {
-        (self.ms * 5 / 2).min(most_ms).max(least_ms)
     }
 }
 

@@ -28,7 +28,7 @@ pub enum EngineMessage {
     Certificate(Bytes),
     /// The engine's own requests for missing certificates, and their answers.
     Resolver(Bytes),
-    /// "I am up, and will lead this view."
+    /// "I am up, and will take my turns as leader or collector until this view."
     Ready { view: u64 },
     /// "I am starting: what have you seen me sign?" (R11)
     Hello,

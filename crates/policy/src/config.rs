@@ -4,6 +4,20 @@
 #[derive(Clone, Debug)]
 pub struct Config {
     // Leaders and votes.
+    /// The deadline of a view grows once time-outs exceed twice the successful views by this many.
+    /// Fewer would let runs of hostile leaders lengthen it; more would adapt later to slow blocks.
+    pub tolerated_timeouts: u32,
+    /// Liars can make views fail for as long as they are needed for a quorum. Once they are not,
+    /// each of their turns must still be short.
+    pub longest_deadline_ms: u64,
+    /// Leaders and collectors announce themselves this many views before their turn. Earlier would
+    /// leave more of them trusted after they freeze; later would leave too few known to be up.
+    pub notice_views: u64,
+    /// How many collectors get a vote the first, the second and every later time.
+    pub vote_collectors: [usize; 3],
+    /// About this many validators echo each certificate to the first collectors, so that a hostile
+    /// collector cannot show it to only a part of the network.
+    pub certificate_echoes: u64,
 
     // Relay blocks and their entries.
     /// How many coming leaders are sent each entry. With two, it is in time for the next block even
@@ -91,6 +105,11 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             // Leaders and votes.
+            tolerated_timeouts: 12,
+            longest_deadline_ms: 10_000,
+            notice_views: 7,
+            vote_collectors: [3, 8, 24],
+            certificate_echoes: 24,
 
             // Relay blocks and their entries.
             entry_leaders: 2,

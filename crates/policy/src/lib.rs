@@ -6,6 +6,7 @@
 
 mod backoff;
 mod config;
+mod deadline;
 pub mod hedge;
 pub mod participation;
 pub mod peer_score;
@@ -13,3 +14,4 @@ pub mod window;
 
 pub use backoff::Backoff;
 pub use config::Config;
+pub use deadline::Deadline;

@@ -167,22 +167,35 @@ pub(crate) type Part = (ValidatorIndex, PublicKey, Signature);
 
 /// The signers of those `parts` that are not signatures on `message`, found by halving.
 pub(crate) fn culprits(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> {
-    if parts.is_empty() || weighted_sum_holds(message, parts) {
-        return Vec::new();
-    }
-    culprits_among_spoiled(message, parts)
+    search(parts, &|parts| weighted_sum_holds(message, parts))
 }
 
-fn culprits_among_spoiled(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> {
+/// The signers of those `parts` without which the plain sum is a signature on `message`.
+pub(crate) fn spoilers(message: &Hashed, parts: &[Part]) -> Vec<ValidatorIndex> {
+    search(parts, &|parts| {
+        let keys: Vec<_> = parts.iter().map(|part| part.1).collect();
+        let signatures: Vec<_> = parts.iter().map(|part| part.2).collect();
+        verify(&keys.add().to_public_key(), message, &signatures.add().to_signature())
+    })
+}
+
+fn search(parts: &[Part], holds: &impl Fn(&[Part]) -> bool) -> Vec<ValidatorIndex> {
+    if parts.is_empty() || holds(parts) {
+        return Vec::new();
+    }
+    search_spoiled(parts, holds)
+}
+
+fn search_spoiled(parts: &[Part], holds: &impl Fn(&[Part]) -> bool) -> Vec<ValidatorIndex> {
     if let [(signer, ..)] = parts {
         return vec![*signer];
     }
     let (left, right) = parts.split_at(parts.len() / 2);
-    let found = culprits(message, left);
+    let found = search(left, holds);
     if found.is_empty() {
-        return culprits_among_spoiled(message, right);
+        return search_spoiled(right, holds);
     }
-    [found, culprits(message, right)].concat()
+    [found, search(right, holds)].concat()
 }
 
 fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {

@@ -68,10 +68,11 @@ pub struct Params {
     /// The least time between two relay blocks.
     #[serde(rename = "pace_ms")]
     pub block_time_ms: u32,
-    /// How long, beyond the block time, a leader is waited for.
+    /// How long a view may last beyond the block time, unless the network proves to be slow.
     #[serde(rename = "patience_ms")]
     pub leader_timeout_ms: u32,
-    /// Relay heights for which backing groups stay the same.
+    /// Relay heights for which backing groups stay the same. A new order of leaders takes effect
+    /// as many views after it is drawn.
     pub period_heights: u64,
     /// How long chunks are kept (R3).
     pub retention_ms: u64,
@@ -94,7 +95,7 @@ impl Params {
     pub fn with_block_time(block_time_ms: u32) -> Self {
         Self {
             block_time_ms,
-            leader_timeout_ms: 1000 + block_time_ms,
+            leader_timeout_ms: 1500 + block_time_ms,
             period_heights: u64::from(60_000 / block_time_ms.max(1)).max(1),
             retention_ms: 24 * 3600 * 1000,
             caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },

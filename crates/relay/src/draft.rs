@@ -11,6 +11,7 @@ pub struct Applied {
     pub state: State,
     pub events: Vec<Event>,
     pub ruled: Vec<Ruled>,
+    pub(crate) period_heights: u64,
 }
 
 impl Applied {
@@ -117,7 +118,8 @@ impl<'a> Draft<'a> {
         self.escalate();
         self.finalize();
         self.state.forget_old_books();
-        Applied { state: self.state, events: self.events, ruled: self.ruled }
+        let period_heights = self.validator_set.params().period_heights;
+        Applied { state: self.state, events: self.events, ruled: self.ruled, period_heights }
     }
 
     fn nonce(&mut self, signed: &Signed<Nonce>) -> Result<(), Rejection> {

@@ -25,6 +25,11 @@ impl Groups {
         self.newest = self.newest.max((beacon.height, beacon.seed()));
     }
 
+    /// The genesis hash, until there is a beacon.
+    pub fn newest_randomness(&self) -> Digest {
+        self.newest.1
+    }
+
     pub fn advance(&mut self, validator_set: &ValidatorSet, height: u64) {
         let period = height / validator_set.params().period_heights;
         if period != self.period {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | chains, their limits, their modules and their chain updates | `chain`, `allowance`, `modules`, `chain_updates` |
 //! | commitments to tickets | `books` |
+//! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5), claims and approvals (R6) | `approval` |
@@ -32,6 +33,7 @@ pub mod golden;
 mod groups;
 mod inclusion;
 mod kind;
+mod leaders;
 mod limits;
 mod modules;
 mod offence;
@@ -54,6 +56,7 @@ pub use escalation::Tuning;
 pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
 pub use kind::{KINDS, Kind, Name, entry_bytes};
+pub use leaders::LeaderSeeds;
 pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES};
 pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError};

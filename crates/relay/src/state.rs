@@ -1,7 +1,7 @@
 //! Everything that the validators agree on after a relay block.
 
 use crate::{
-    Chain, EndedDispute, Offence, Pending, Rejection, Standing, Tuning,
+    Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing, Tuning,
     ballots::Ballots,
     books::Books,
     clock::Moment,
@@ -23,6 +23,7 @@ pub struct State {
     pub(crate) next_serial: Serial,
     pub(crate) tuning: Tuning,
     pub(crate) groups: Groups,
+    pub(crate) leaders: LeaderSeeds,
     pub(crate) disabled: Signers,
     pub(crate) turnout: Shared<Turnout>,
     #[borsh(
@@ -51,6 +52,7 @@ impl Commit for State {
             next_serial,
             tuning,
             groups,
+            leaders,
             disabled,
             turnout,
             chains,
@@ -62,6 +64,7 @@ impl Commit for State {
             nonces,
         } = self;
         write(out, &(now, time_ms, next_serial, tuning, groups, disabled));
+        write(out, leaders);
         let parts: [&dyn Commit; 8] =
             [turnout, chains, books, pending, ballots, ended_disputes, offences, nonces];
         parts.iter().for_each(|part| part.commit(out));
@@ -82,6 +85,7 @@ impl State {
             next_serial: 0,
             tuning,
             groups: Groups::new(validator_set),
+            leaders: LeaderSeeds::genesis(validator_set),
             disabled: Signers::default(),
             turnout: Shared::default(),
             chains: Shared::default(),

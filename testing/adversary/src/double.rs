@@ -4,10 +4,7 @@ use crate::{Mutator, liar::LiarState};
 use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Nullify, Proposal, Vote};
-use lattice_consensus::{
-    Rotation,
-    wire::{self, EngineMessage, EngineVote},
-};
+use lattice_consensus::wire::{self, EngineMessage, EngineVote};
 use lattice_protocol::{
     Digest, EngineDigest, EngineScheme, RelayBlock, RelayHeader, ValidatorIndex, ValidatorKeys,
     ValidatorSet, decode, encode,
@@ -50,7 +47,6 @@ impl Forger {
 
 pub struct Double {
     forger: Forger,
-    rotation: Rotation,
     /// The view in which it last proposed two blocks, with the second one and its digest.
     twin: Mutex<Option<(u64, Digest, Bytes)>>,
 }
@@ -58,11 +54,7 @@ pub struct Double {
 impl Double {
     pub fn new(liar_state: &LiarState) -> Option<Self> {
         let forger = Forger::new(&liar_state.validator_set, &liar_state.keys)?;
-        Some(Self {
-            forger,
-            rotation: Rotation::new(&liar_state.validator_set),
-            twin: Mutex::default(),
-        })
+        Some(Self { forger, twin: Mutex::default() })
     }
 
     /// Whether `peer` is told the second story about `view`. All allies split the network alike.
@@ -74,7 +66,7 @@ impl Double {
     pub fn twin_of(&self, liar_state: &LiarState, block: &Bytes) -> Option<(u64, Bytes)> {
         let header = decode::<RelayBlock>(block).ok()?.header;
         let (view, mut twin) = (header.view, self.twin.lock());
-        if self.rotation.leader(view) != liar_state.me {
+        if liar_state.leader(view) != liar_state.me {
             return None;
         }
         if twin.as_ref().is_none_or(|twin| twin.0 < view) {
@@ -96,9 +88,14 @@ impl Double {
     }
 
     /// If `vote` is `from`'s proposal: messages that support it, whatever else was signed.
-    pub fn second(&self, from: ValidatorIndex, vote: &Bytes) -> Option<[Bytes; 2]> {
+    pub fn second(
+        &self,
+        liar_state: &LiarState,
+        from: ValidatorIndex,
+        vote: &Bytes,
+    ) -> Option<[Bytes; 2]> {
         let Vote::Notarize(Notarize { proposal, .. }) = wire::vote(vote)? else { return None };
-        if self.rotation.leader(proposal.round.view().get()) != from {
+        if liar_state.leader(proposal.round.view().get()) != from {
             return None;
         }
         let [notarize, finalize, _] = self.forger.all_ways(proposal)?;
@@ -111,7 +108,8 @@ fn empty_twin(liar_state: &LiarState, header: RelayHeader) -> Option<RelayBlock>
     let parent =
         liar_state.state.lock().clone().filter(|state| state.height() + 1 == header.height)?;
     let (time_ms, entries) = (header.time_ms + 1, Vec::new());
-    let applied = parent.apply(&liar_state.validator_set, time_ms, &entries).ok()?;
+    let applied =
+        parent.apply(&liar_state.validator_set, time_ms, &entries).ok()?.in_view(header.view);
     let header = RelayHeader {
         time_ms,
         entries: RelayBlock::entries_hash(&entries),

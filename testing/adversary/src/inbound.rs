@@ -62,7 +62,7 @@ fn hear(outbound: &Outbound, from: ValidatorIndex, lane: Lane, message: Bytes) -
         && let Some(double) = outbound.double()
         && let Some(EngineMessage::Vote { vote, again: false }) = EngineMessage::decode(&message)
     {
-        let votes = double.second(from, &vote).into_iter().flatten();
+        let votes = double.second(liar_state, from, &vote).into_iter().flatten();
         votes.for_each(|vote| outbound.links.send(To::Others, lane, vote));
     }
     Some(message)

@@ -3,6 +3,7 @@
 use crate::{
     Behaviour, Plot, garbage::Scraps, inbound, outbound::Outbound, tactics, validation::Crooked,
 };
+use lattice_consensus::Rotation;
 use lattice_net::{Lane, Network, Runtime, now_ms};
 use lattice_protocol::{
     Entry, Signed, SigningKey, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
@@ -37,6 +38,7 @@ pub(crate) struct LiarState {
     pub state: Mutex<Option<Arc<State>>>,
     /// The dispute votes that it has signed on purpose.
     pub lies: Mutex<Vec<Signed<Votes>>>,
+    rotation: Mutex<Rotation>,
     pub scraps: Mutex<Scraps>,
     /// The newest nonces on the relay chain, oldest first.
     pub nonces: Mutex<Vec<Entry>>,
@@ -60,6 +62,14 @@ impl LiarState {
 
     pub fn will(&self, behaviour: Behaviour) -> bool {
         self.behaviours.contains(&behaviour)
+    }
+
+    pub fn leader(&self, view: u64) -> ValidatorIndex {
+        let mut rotation = self.rotation.lock();
+        if let Some(state) = &*self.state.lock() {
+            rotation.follow(state.leader_seeds());
+        }
+        rotation.leader(view)
     }
 
     pub fn is_ally(&self, validator: ValidatorIndex) -> bool {
@@ -101,6 +111,7 @@ impl Liar {
         me: ValidatorIndex,
     ) -> Self {
         let liar_state = LiarState {
+            rotation: Mutex::new(Rotation::new(&validator_set)),
             validator_set,
             identity: keys.seed.identity(),
             keys,

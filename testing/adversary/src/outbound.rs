@@ -1,12 +1,13 @@
 //! What a liar lets its validator say, to whom, and when.
 
 use crate::{Behaviour, Mutator, double::Double, liar::LiarState, producer::has_wrong_head};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::{Lane, Links, To};
 use lattice_protocol::{
-    AvailabilityVote, BeaconShare, Entry, Serial, Signed, ValidatorIndex, Verdict, Votes, decode,
-    encode,
+    AvailabilityVote, BeaconShare, BlsSignature, Entry, RelayHeader, Serial, Signed,
+    ValidatorIndex, Verdict, Votes, decode, encode,
 };
 use lattice_validator::wire::Message;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ const SLOW_BUNDLE_MS: u64 = 250;
 const LATE_APPROVAL_MS: u64 = 1600;
 /// About what it takes to find one forgery among hundreds of signatures.
 const FORGERY_GAP_MS: u64 = 30;
+/// Negates a signature. The result is a point of the group too, so only a pairing can tell.
+const SIGN_BIT: u8 = 0x20;
 
 /// Delayed messages, and approvals whose time is noted. Further ones are dropped.
 const MOST_DELAYED: usize = 4096;
@@ -130,8 +133,35 @@ impl Outbound {
         self.receivers(to).into_iter().partition(deceived)
     }
 
+    /// If it forges votes and `message` is one: the same with a bad signature. As leader it signs
+    /// properly, since it wants its proposal waited for.
+    fn forged_vote(&self, message: &[u8]) -> Option<Bytes> {
+        let forges = self.liar_state.does(Behaviour::TrickleForgeries);
+        let EngineMessage::Vote { vote, again } =
+            forges.then(|| EngineMessage::decode(message))??
+        else {
+            return None;
+        };
+        if self.liar_state.leader(About::read(&vote)?.view) == self.liar_state.me {
+            return None;
+        }
+        let mut vote = vote.to_vec();
+        let signature = vote.len().checked_sub(size_of::<BlsSignature>())?;
+        vote[signature] ^= SIGN_BIT;
+        Some(EngineMessage::Vote { vote: vote.into(), again }.encode())
+    }
+
+    /// Whether it leads `view`, and its block is to reach nobody.
+    fn withholds(&self, view: u64) -> bool {
+        let liar = &self.liar_state;
+        liar.does(Behaviour::WithholdProposal) && liar.leader(view) == liar.me
+    }
+
     /// Each half hears one story first, and then everything else that could be signed.
     fn send_engine(&self, to: To, message: Bytes) {
+        if let Some(forged) = self.forged_vote(&message) {
+            return self.trickle(to, Lane::Engine, forged);
+        }
         let contradictions =
             self.double().and_then(|double| match EngineMessage::decode(&message)? {
                 EngineMessage::Vote { vote, .. } => double.contradict(&vote),
@@ -162,6 +192,10 @@ impl Outbound {
             }
             Some(ConsensusMessage::Piece(piece))
                 if self.liar_state.does(Behaviour::Censor) && piece.view != *self.led.lock() => {}
+            Some(ConsensusMessage::Piece(piece)) if self.withholds(piece.view) => {}
+            Some(ConsensusMessage::Block { block, .. })
+                if RelayHeader::deserialize(&mut &block[..])
+                    .is_ok_and(|it| self.withholds(it.view)) => {}
             Some(ConsensusMessage::Block { block, relay }) => {
                 let twin =
                     self.double().and_then(|double| double.twin_of(&self.liar_state, &block));
@@ -243,8 +277,7 @@ impl Outbound {
             | Message::Share(BeaconShare { signature, .. })
                 if does(Behaviour::TrickleForgeries) =>
             {
-                // Its negative is a point of the group too, so only a pairing can tell.
-                signature.0[0] ^= 0x20;
+                signature.0[0] ^= SIGN_BIT;
                 return self.trickle(to, lane, encode(&message).into());
             }
             Message::Backing(_) if does(Behaviour::Censor) => {

@@ -40,10 +40,12 @@ pub enum Behaviour {
     ReplayNonces,
     /// Sends leaders as much as its budget allows of whatever costs them most to refuse.
     JunkEntries,
+    /// As leader, announces itself and votes for its block, and sends the block to nobody.
+    WithholdProposal,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -61,6 +63,7 @@ impl Behaviour {
         Self::NeverFinalize,
         Self::ReplayNonces,
         Self::JunkEntries,
+        Self::WithholdProposal,
     ];
 }
 

@@ -5,6 +5,7 @@
 
 use super::{
     News, Standing,
+    announcer::Announcer,
     instance::{Instance, Launcher},
     ports::{Channel, sign_of_life},
     record::{RecordFile, VoteRecord},
@@ -72,9 +73,10 @@ pub struct Bridge<E> {
     handshake: Option<Handshake>,
     budgets: Budgets,
     blocks: BanList,
-    /// The turn that was last announced, and when to repeat that if it has not come by then.
-    announced: (u64, u64),
-    /// The present view, and since when.
+    /// How many certificates of each known forger are checked.
+    forgers_budgets: Budgets,
+    announcer: Announcer,
+    /// The view after the newest certificate, and since when.
     entered: (u64, u64),
 }
 
@@ -86,12 +88,13 @@ impl<E: Runtime> Bridge<E> {
         let mut bridge = Self {
             // A fenced validator asks too, to learn how far the relay chain has got.
             handshake: Some(Handshake::new(thresholds, me, voice, record.clone())),
-            router: Router::new(thresholds, me, shared.timing),
+            router: Router::new(shared.clone()),
             sightings: Sightings::new(size),
             budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
             blocks: BanList::new(size),
+            forgers_budgets: Budgets::new(size, 1),
             held: VecDeque::new(),
-            announced: (0, 0),
+            announcer: Announcer::default(),
             entered: (0, 0),
             version: 0,
             synced: 0,
@@ -240,13 +243,25 @@ impl<E: Runtime> Bridge<E> {
         if about.kind == Kind::Nullify {
             let _ = self.importer.send(News::Nullified(about.view));
         }
+        self.adapt_deadline(about, now_ms);
         let lot = self.context.next_u64();
-        let schedule = self.shared.schedule.lock();
-        let sends = self.router.certificate(&schedule, about, certificate, now_ms, lot);
-        let percent = self.router.stretch_percent();
-        self.shared.counters.stretch.set(percent.into());
-        self.launcher.time.stretch(self.context.current(), percent);
-        sends
+        self.router.certificate(&self.shared.schedule.lock(), about, certificate, lot)
+    }
+
+    /// Learns from how long a view lasted, if this is the certificate that ends it.
+    fn adapt_deadline(&mut self, about: About, now_ms: u64) {
+        let (view, entered_ms) = self.entered;
+        let deadline = &mut self.shared.schedule.lock().deadline;
+        if about.view == view && deadline.observe(now_ms - entered_ms, about.kind != Kind::Nullify)
+        {
+            self.shared.counters.stretches.inc();
+        }
+        if about.view >= view {
+            self.entered = (about.view + 1, now_ms);
+        }
+        self.shared.counters.deadline_ms.set(deadline.ms() as i64);
+        let percent = (deadline.ms() * 100).div_ceil(self.shared.timing.leader_ms());
+        self.launcher.time.stretch(self.context.current(), percent as u32);
     }
 
     fn tell_finalization(&self, about: About, certificate: &Bytes) {
@@ -265,10 +280,10 @@ impl<E: Runtime> Bridge<E> {
     /// Does what is due, and says when to come back.
     fn tick(&mut self) -> u64 {
         let now_ms = self.context.monotonic_ms();
-        let sends = self.router.retries(&self.shared.schedule.lock(), now_ms);
-        let is_vote = |send: &&(To, EngineMessage)| matches!(send.1, EngineMessage::Vote { .. });
-        self.shared.counters.retries.inc_by(sends.iter().filter(is_vote).count() as u64);
+        let (overdue, sends) = self.router.retries(&self.shared.schedule.lock(), now_ms);
+        self.shared.counters.retries.inc_by(overdue.len() as u64);
         self.send(sends);
+        overdue.into_iter().for_each(|slot| self.admit_votes_set_aside(slot, now_ms));
         let announce_ms = self.announce(now_ms);
         self.shake_hands(now_ms);
         let leader_timeout_ms = self.shared.timing.leader_timeout_ms;
@@ -279,30 +294,20 @@ impl<E: Runtime> Bridge<E> {
 
     /// Announces our coming turn, and again whenever a view is late. Says when that will be.
     fn announce(&mut self, now_ms: u64) -> u64 {
-        let (mut schedule, timing) = (self.shared.schedule.lock(), self.shared.timing);
-        if self.entered.0 != schedule.view() {
-            self.entered = (schedule.view(), now_ms);
-            self.announced.1 = now_ms + timing.late_ms();
-        }
-        let Some(turn) = schedule.turn_to_announce() else { return u64::MAX };
-        let late = now_ms >= self.announced.1;
-        if late {
-            // If the relay chain is stalled, peers may start meanwhile.
-            self.announced.1 = now_ms + 4 * timing.leader_ms();
-        }
-        if std::mem::replace(&mut self.announced.0, turn) != turn || late {
-            schedule.note_ready(self.shared.me, turn);
+        let mut schedule = self.shared.schedule.lock();
+        let (turn, again_ms) = self.announcer.poll(&schedule, self.shared.timing, now_ms);
+        if let Some(view) = turn {
+            schedule.note_ready(self.shared.me, view);
             drop(schedule);
-            self.shared.send_engine(To::Others, &EngineMessage::Ready { view: turn });
+            self.shared.send_engine(To::Others, &EngineMessage::Ready { view });
         }
-        self.announced.1
+        again_ms
     }
 
     fn route(&mut self, about: About, vote: Bytes, now_ms: u64) -> Sends {
         let mut schedule = self.shared.schedule.lock();
-        let (view, entered_ms) = self.entered;
-        let timed_out = now_ms.saturating_sub(entered_ms) > self.shared.timing.timed_out_ms();
-        if timed_out && (about.view, about.kind) == (view, Kind::Nullify) && view == schedule.view()
+        if (about.view, about.kind) == (schedule.view(), Kind::Nullify)
+            && self.announcer.has_timed_out(about.view, self.shared.timing, now_ms)
         {
             schedule.doubt_announcements();
         }
@@ -353,24 +358,49 @@ impl<E: Runtime> Bridge<E> {
                 self.shared.schedule.lock().note_ready(from, view);
                 self.pass_in(Channel::Votes, from, sign_of_life());
             }
-            _ if blocked => drop(self.shared.counters.refused.inc()),
-            EngineMessage::Vote { vote, again } => {
-                let Some(about) = About::read(&vote) else { return };
-                self.sightings.note_vote(from, about, &vote);
-                let schedule = self.shared.schedule.lock();
-                let sends = self.router.heard(&schedule, from, (about, again), now_ms);
-                drop(schedule);
-                self.send(sends);
-                if !self.router.knows(about) {
-                    self.pass_in(Channel::Votes, from, vote);
-                }
-            }
+            EngineMessage::Vote { vote, again } => self.hear_vote(from, vote, again, blocked),
             EngineMessage::Certificate(certificate) => {
-                if About::read(&certificate).is_some_and(|about| !self.router.knows(about)) {
+                let Some(about) = About::read(&certificate) else { return };
+                // A forger that has been mended may be the only one who can end a view, since the
+                // engine takes no second vote from it.
+                let is_needed = self.router.is_overdue(about);
+                if blocked && !(is_needed && self.forgers_budgets.allow(from, 1, now_ms)) {
+                    self.shared.counters.refused.inc();
+                } else if !self.router.knows(about) {
                     self.pass_in(Channel::Certificates, from, certificate);
                 }
             }
+            _ if blocked => drop(self.shared.counters.refused.inc()),
             EngineMessage::Resolver(message) => self.pass_in(Channel::Resolver, from, message),
+        }
+    }
+
+    fn hear_vote(&mut self, from: ValidatorIndex, vote: Bytes, again: bool, has_forged: bool) {
+        let Some(about) = About::read(&vote) else { return };
+        self.sightings.note_vote(from, about, &vote);
+        let schedule = self.shared.schedule.lock();
+        let sends = self.router.heard(&schedule, from, about, again);
+        let leads = schedule.leader(about.view) == from;
+        drop(schedule);
+        self.send(sends);
+        if self.router.knows(about) {
+            return;
+        }
+        // Finding a forgery is costly, so a forger's vote counts only when the others have not
+        // sufficed. It cannot be ignored: a bare quorum needs even one who has been mended.
+        if has_forged && !leads && !self.router.is_overdue(about) {
+            self.shared.counters.votes_set_aside.inc();
+        } else {
+            self.pass_in(Channel::Votes, from, vote);
+        }
+    }
+
+    fn admit_votes_set_aside(&self, (view, kind): (u64, Kind), now_ms: u64) {
+        let everybody = self.shared.validator_set.thresholds().indices();
+        for peer in everybody.filter(|&peer| self.blocks.is_blocked(peer, now_ms)) {
+            if let Some(vote) = self.sightings.vote(peer, view, kind) {
+                self.pass_in(Channel::Votes, peer, vote);
+            }
         }
     }
 

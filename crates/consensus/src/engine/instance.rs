@@ -136,8 +136,10 @@ fn config(
         write_buffer: NZUsize!(4096),
         page_cache: page_cache(),
         leader_timeout: ms(timing.leader_ms()),
-        certification_timeout: ms(timing.certification_ms()),
-        timeout_retry: ms(timing.leader_timeout_ms.div_ceil(2)),
+        // A leader must gain no time by announcing a block. The engine insists on a difference.
+        certification_timeout: ms(timing.leader_ms() + 1),
+        // A vote that fell due before the validator could sign is cast only at one of these.
+        timeout_retry: ms(timing.leader_timeout_ms.div_ceil(8)),
         view_retention: ViewDelta::new(4),
         // Early time-outs must be on for the schedule to pass over leaders. See `sign_of_life`.
         skip: SkipPolicy::Enabled {

@@ -1,6 +1,7 @@
 //! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a signer on
 //! signing.
 
+mod announcer;
 mod bridge;
 mod instance;
 mod ports;

@@ -35,12 +35,18 @@ impl Sightings {
         Self { votes: vec![Default::default(); size], certificates: vec![Default::default(); size] }
     }
 
-    /// The vote is unchecked. Only `from` will ever be shown it, and will check it.
+    /// The vote is unchecked. Whoever uses it checks it.
     pub fn note_vote(&mut self, from: ValidatorIndex, about: About, vote: &Bytes) {
         if vote.len() <= MAX_VOTE_BYTES {
             let seen = Arc::new((about.view, vote.clone()));
             keep_newer(&mut self.votes[usize::from(from)][about.kind as usize], &seen);
         }
+    }
+
+    /// The peer's newest vote of this kind, if it is of this view.
+    pub fn vote(&self, peer: ValidatorIndex, view: u64, kind: Kind) -> Option<Bytes> {
+        let seen = self.votes[usize::from(peer)][kind as usize].as_ref()?;
+        (seen.0 == view).then(|| seen.1.clone())
     }
 
     pub fn note_certificate(

@@ -9,7 +9,7 @@ use commonware_cryptography::{
         primitives::variant::{MinSig, Variant},
     },
     certificate::{
-        self, AssemblyError, Attestation, Membership, Scheme, Signers, Subject as _, Verification,
+        AssemblyError, Attestation, Membership, Scheme, Signers, Subject as _, Verification,
         Verifier,
     },
     ed25519::PublicKey,
@@ -84,18 +84,33 @@ impl Voice {
             .is_some_and(|sum| sum.is_quorums(validator_set, &signers, &self.message(subject)))
     }
 
-    /// Adds up votes and checks only their sum, which is all that a certificate claims. Checking
-    /// that each one is in the group would be most of a collector's work.
-    fn sum<'a, D: Digest>(
+    /// Adds up votes. Checking that each one is in the group would be most of a collector's work,
+    /// and a certificate claims only their sum.
+    fn sum<'a>(
         &self,
-        subject: Subject<D>,
         votes: impl Iterator<Item = &'a Attestation<Self>> + Clone,
     ) -> Option<Certificate<MinSig>> {
         let count = self.0.validator_set.thresholds().size() as u32;
         let signers = Signers::new(count, votes.clone().map(|vote| vote.signer)).ok()?;
         let votes: Vec<_> = votes.map(|vote| ours(&vote.signature)).collect::<Option<_>>()?;
-        let certificate = Certificate { signers, signature: theirs(BlsSignature::sum(votes)?)? };
-        self.holds(subject, &certificate).then_some(certificate)
+        Some(Certificate { signers, signature: theirs(BlsSignature::sum(votes)?)? })
+    }
+
+    /// Removes the votes that spoil the sum. The engine calls the rest verified, and only ever
+    /// adds all of them to a certificate, so it is enough that their sum holds.
+    fn sift<D: Digest>(
+        &self,
+        subject: Subject<D>,
+        votes: Vec<Attestation<Self>>,
+    ) -> Verification<Self> {
+        let index = |vote: &Attestation<Self>| vote.signer.get() as ValidatorIndex;
+        let signature =
+            |vote: &Attestation<Self>| ours(&vote.signature).unwrap_or(BlsSignature([0; 48]));
+        let parts = votes.iter().map(|vote| (index(vote), signature(vote)));
+        let spoilers = BlsSignature::spoilers(&self.0.validator_set, &self.message(subject), parts);
+        let (bad, good): (Vec<_>, _) =
+            votes.into_iter().partition(|vote| spoilers.contains(&index(vote)));
+        Verification::new(good, bad.iter().map(|vote| vote.signer).collect())
     }
 }
 
@@ -197,11 +212,11 @@ impl Scheme for Voice {
 
     fn optimistic_assemble<'a, R, D, I, J>(
         &self,
-        rng: &mut R,
+        _: &mut R,
         subject: Subject<'_, D>,
         pending: I,
         verified: J,
-        strategy: &impl Strategy,
+        _: &impl Strategy,
     ) -> Result<Self::Certificate, Verification<Self>>
     where
         R: CryptoRng,
@@ -213,12 +228,15 @@ impl Scheme for Voice {
     {
         let pending: Vec<_> = pending.into_iter().collect();
         let verified: Vec<_> = verified.into_iter().collect();
-        match self.sum(subject, pending.iter().chain(verified.iter().copied())) {
-            Some(certificate) => Ok(certificate),
-            None => certificate::verify_then_assemble::<_, _, D, _, _>(
-                self, rng, subject, pending, verified, strategy,
-            ),
+        // Besides our own vote, there are verified ones only after a try was spoiled. From then on
+        // a new vote costs one check, and the engine calls `assemble` when there are enough.
+        if verified.len() <= 1 {
+            let sum = self.sum(pending.iter().chain(verified));
+            if let Some(certificate) = sum.filter(|sum| self.holds(subject, sum)) {
+                return Ok(certificate);
+            }
         }
+        Err(self.sift(subject, pending))
     }
 
     fn assemble<I>(
@@ -229,7 +247,8 @@ impl Scheme for Voice {
     where
         I: Iterator<Item = Attestation<Self>> + Send,
     {
-        self.0.multisig.assemble::<Self, _>(attestations)
+        let votes: Vec<_> = attestations.into_iter().collect();
+        self.sum(votes.iter()).ok_or(AssemblyError::RecoveryFailed)
     }
 
     fn is_attributable() -> bool {

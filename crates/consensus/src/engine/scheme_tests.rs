@@ -4,10 +4,13 @@ use super::*;
 use commonware_codec::Decode;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_parallel::Sequential;
-use lattice_protocol::{EngineDigest, EngineScheme, Params, deal};
+use lattice_protocol::{
+    EngineDigest, EngineScheme, Params, deal,
+    probe::{self, Probe, Work},
+};
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
-use std::time::Instant;
+use std::{any::Any, cell::Cell, rc::Rc, time::Instant};
 
 fn subject(view: u64) -> Subject<'static, EngineDigest> {
     Subject::Nullify { round: Round::new(Epoch::zero(), View::new(view)) }
@@ -70,6 +73,56 @@ fn a_forged_vote_is_named_and_makes_no_certificate() {
     votes[2] = [&votes[2][..1], &votes[9][1..]].concat().into();
     let found = assemble(&voice, subject(7), &votes[..7]).err().unwrap();
     assert_eq!((found.verified.len(), found.invalid[0].get()), (6, 2));
+}
+
+/// Counts pairings, and the signatures that are read.
+#[derive(Default)]
+struct Costs {
+    pairings: Cell<usize>,
+    parsed: Cell<usize>,
+}
+
+impl Probe for Costs {
+    fn spend(&self, work: Work) {
+        match work {
+            Work::BlsVerify { .. } => self.pairings.update(|count| count + 1),
+            Work::BlsParse => self.parsed.update(|count| count + 1),
+            _ => {}
+        }
+    }
+
+    fn recall(&self, _: &lattice_protocol::Digest) -> Option<Rc<dyn Any>> {
+        None
+    }
+
+    fn keep(&self, _: lattice_protocol::Digest, _: Rc<dyn Any>) {}
+}
+
+#[test]
+fn after_the_first_forgery_each_further_one_costs_one_check() {
+    let (voice, library, votes) = network(100);
+    let decode = |vote: &bytes::Bytes| Attestation::<Voice>::decode(vote.clone()).unwrap();
+    let forged =
+        |at: usize| Attestation { signature: decode(&votes[99]).signature, ..decode(&votes[at]) };
+    let costs = Rc::new(Costs::default());
+    probe::install(Some(costs.clone()));
+    let try_with = |pending: Vec<_>, verified: &[_]| {
+        let tried =
+            voice.optimistic_assemble(&mut rng(), subject(7), pending, verified, &Sequential);
+        (tried.err().unwrap(), costs.pairings.take(), costs.parsed.take())
+    };
+    let (first, pairings, _) =
+        try_with(votes[..66].iter().map(decode).chain([forged(66)]).collect(), &[]);
+    assert!(first.verified.len() == 66 && (2..=16).contains(&pairings), "{pairings}");
+    for liar in 67..98 {
+        let (found, pairings, parsed) = try_with(vec![forged(liar)], &first.verified);
+        assert_eq!((found.invalid.len(), pairings, parsed), (1, 1, 1));
+    }
+    let (last, ..) = try_with(vec![decode(&votes[98])], &first.verified);
+    probe::install(None);
+    let quorum = NonEmpty::try_new(first.verified.into_iter().chain(last.verified)).unwrap();
+    let certificate = voice.assemble(quorum, &Sequential).unwrap();
+    assert!(library.verify_certificate(&mut rng(), subject(7), &certificate, &Sequential));
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl Block {
     ) -> (Self, Outcome) {
         let time_ms = now_ms.max(state.time_ms() + 1);
         let (entries, applied) = pool.build_within(state, time_ms, limit);
+        let applied = applied.in_view(view);
         let header = RelayHeader {
             height: state.height() + 1,
             view,
@@ -93,7 +94,8 @@ impl Block {
         let applied = parent
             .apply(validator_set, header.time_ms, &entries)
             .inspect_err(|why| tracing::warn!(view = header.view, "invalid relay block: {why}"))
-            .ok()?;
+            .ok()?
+            .in_view(header.view);
         let (state, rulings) = (applied.state.root(), applied.rulings_root());
         if (state, rulings) != (header.state, header.rulings) {
             mismatches.inc();

@@ -64,7 +64,9 @@ impl<E: Runtime> Importer<E> {
         self.catch_up.known = self.catch_up.known.max(tip.height());
         self.pool.prune(&tip.state);
         self.outbox.prune(&self.shared.validator_set, &tip.state);
-        self.shared.schedule.lock().note_disabled(|peer| tip.state.is_disabled(peer));
+        if self.shared.schedule.lock().follow(&tip.state) {
+            self.shared.counters.reshuffles.inc();
+        }
         self.again = true;
         // R12. Only the certificate's view is sure not to have been skipped before the nonce
         // existed. The header's may be earlier, if the block was proposed again.

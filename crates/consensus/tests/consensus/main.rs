@@ -6,6 +6,7 @@ mod catching_up;
 mod clocks;
 mod entries;
 mod formats;
+mod leaders;
 mod net;
 mod progress;
 mod restarts;

@@ -202,8 +202,8 @@ pub fn run_with(policy: Policy, size: ValidatorIndex, seed: u64, test: impl Asyn
 impl Net {
     async fn found(context: deterministic::Context, size: ValidatorIndex, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let founded =
-            deal(&mut rng, size, Params::with_block_time(100), Vec::new(), |_| Default::default());
+        let params = Params { leader_timeout_ms: 1100, ..Params::with_block_time(100) };
+        let founded = deal(&mut rng, size, params, Vec::new(), |_| Default::default());
         let validator_set = ValidatorSet::new(founded.genesis).unwrap();
         let disks: Vec<_> = (0..size).map(|i| SimDisk::new(seed << 16 | u64::from(i))).collect();
         for (index, disk) in disks.iter().enumerate() {

@@ -7,7 +7,7 @@ use lattice_protocol::{Entry, RelayBlock, decode, encode};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
-/// `Params::with_block_time(100)` waits this long for a leader.
+/// The deadline of a view in these networks.
 const LEADER_MS: u64 = 1200;
 
 /// The longest that any of `count` entries, submitted one after another, took to be final.

@@ -37,8 +37,9 @@ fn only_the_beacon_of_the_including_height_draws_a_block() {
 #[test]
 fn a_certificate_takes_exactly_its_need_from_open_tranches() {
     let mut net = Net::new(150, 1);
-    net.include(&chain(0));
-    net.draw(0);
+    net.include_drawn(&chain(0), |net| {
+        net.drawn(0).len() >= net.validator_set.needs().at(net.block(0).level)
+    });
     let (tranches, mut drawn) = (net.tranches(0), net.drawn(0));
     let outsider = net.everyone().find(|v| !drawn.contains(v)).unwrap();
     assert_eq!(net.state.standing(&net.validator_set, &net.claim(outsider, 0)), Standing::Early);

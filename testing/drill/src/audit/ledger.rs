@@ -106,6 +106,7 @@ impl Ledger {
         require(header.entries == RelayBlock::entries_hash(&block.entries), "has other entries")?;
         let applied = self.state.apply(&self.validator_set, header.time_ms, &block.entries);
         let applied = applied.map_err(|rejection| format!("does not apply: {rejection}"))?;
+        let applied = applied.in_view(header.view);
         require(header.state == applied.state.root(), "commits to another state")?;
         require(header.rulings == applied.rulings_root(), "commits to other rulings")?;
 

@@ -54,7 +54,7 @@ impl Log {
     }
 
     pub fn propose(&self, entries: Vec<Entry>) -> RelayBlock {
-        let applied = self.net.try_step(&entries).unwrap();
+        let applied = self.net.try_step(&entries).unwrap().in_view(self.net.state.height() + 1);
         let header = RelayHeader {
             height: applied.state.height(),
             view: applied.state.height(),
@@ -88,7 +88,7 @@ impl Log {
     fn step(&mut self, entries: Vec<Entry>) {
         let block = self.propose(entries);
         assert!(self.ledger.append(&block, &self.finality_certificate(&block.header)));
-        self.net.step(&block.entries);
+        self.net.state = self.net.step(&block.entries).in_view(block.header.view).state;
         self.parent = block.header.digest();
     }
 

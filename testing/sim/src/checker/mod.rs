@@ -389,7 +389,8 @@ impl Notes {
             return Err(bad("no quorum put it after its parent"));
         }
         let applied = self.state.apply(validator_set, header.time_ms, entries);
-        let applied = applied.map_err(|rejection| bad(&rejection.to_string()))?;
+        let applied =
+            applied.map_err(|rejection| bad(&rejection.to_string()))?.in_view(header.view);
         let roots =
             (RelayBlock::entries_hash(entries), applied.state.root(), applied.rulings_root());
         if roots != (header.entries, header.state, header.rulings) {
