@@ -24,3 +24,11 @@ We write only our own idea. The figures here are from research done before the p
   saved certificate has at least 400 of 600 signers, so we keep the sum of all keys and subtract
   the absent ones.
 - **marshal**, commonware's block store for Simplex, is not used ([engine](engine.md)).
+
+## Weighed when the crates were laid out
+
+- **rustix** replaced our unsafe calls for signals, priorities, clocks and borrowed descriptors, and **zeroize**
+  wipes seeds and the contents of key files.
+- **procfs** would replace four lines, and **schnellru** a cache of 26, so neither is used.
+- The simulated disk stays in `store`, although it can inject faults. A real validator runs the engine on
+  one, because the engine's own journal must not reach the real disk.

@@ -79,11 +79,9 @@ pub fn rounds_per_ms(executor: &Executor) -> u32 {
     (u128::from(ROUNDS) * 1_000 / times[2].as_micros().max(1)).max(1) as u32
 }
 
-#[allow(unsafe_code)]
-fn thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call writes only to `time`, which outlives it.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+/// How long the calling thread has run.
+pub fn thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 

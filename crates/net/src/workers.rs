@@ -107,12 +107,11 @@ fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<Wo
     Ok(sender)
 }
 
-#[allow(unsafe_code)]
 fn lower_priority(niceness: i32) {
     // Only Linux keeps a priority for each thread.
     if cfg!(target_os = "linux") {
-        // SAFETY: `nice` touches no memory of ours.
-        unsafe { libc::nice(niceness) };
+        // A thread that keeps its priority still does its work.
+        let _ = rustix::process::nice(niceness);
     }
 }
 

@@ -4,6 +4,7 @@ use super::os;
 use anyhow::{Context, Result};
 use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use std::{
     collections::BTreeMap,
     fs, io,
@@ -79,7 +80,7 @@ impl Fleet {
     /// Returns whether it was paused before.
     pub fn set_paused(&self, validator: ValidatorIndex, paused: bool) -> bool {
         self.with(validator, |process| {
-            os::send(&process.child, if paused { libc::SIGSTOP } else { libc::SIGCONT });
+            os::send(&process.child, if paused { Signal::STOP } else { Signal::CONT });
             std::mem::replace(&mut process.paused, paused)
         })
         .unwrap_or(false)
@@ -127,10 +128,10 @@ impl Fleet {
     /// Asks every validator to stop, and kills those that have not after `grace`.
     pub fn stop(&self, grace: Duration) {
         let running = self.running.lock().take().unwrap_or_default();
-        let signal = if grace.is_zero() { libc::SIGKILL } else { libc::SIGTERM };
+        let signal = if grace.is_zero() { Signal::KILL } else { Signal::TERM };
         for process in running.values() {
             os::send(&process.child, signal);
-            os::send(&process.child, libc::SIGCONT);
+            os::send(&process.child, Signal::CONT);
         }
         let deadline = Instant::now() + grace;
         for mut process in running.into_values() {

@@ -1,7 +1,6 @@
 //! The few system calls that the standard library lacks.
 
-#![allow(unsafe_code)]
-
+use rustix::process::{Pid, Signal, kill_process};
 use std::{
     io,
     os::unix::process::CommandExt,
@@ -19,20 +18,17 @@ pub fn raise_file_limit() -> usize {
 }
 
 /// A child keeps its id until it is waited for, so the signal cannot reach a stranger.
-pub(super) fn send(child: &Child, signal: libc::c_int) {
-    // SAFETY: `kill` touches no memory.
-    unsafe { libc::kill(child.id() as libc::pid_t, signal) };
+pub(super) fn send(child: &Child, signal: Signal) {
+    let _ = kill_process(Pid::from_child(child), signal);
 }
 
 /// On Linux, the child is killed when the thread that spawns it ends, for whatever reason.
+#[allow(unsafe_code)]
 pub(super) fn tie_to_this_thread(command: &mut Command) {
     let parent = std::process::id();
     let tie = move || {
         #[cfg(target_os = "linux")]
-        // SAFETY: `prctl` touches no memory with these arguments.
-        unsafe {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL)
-        };
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         let orphaned = std::os::unix::process::parent_id() != parent;
         if orphaned { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
     };

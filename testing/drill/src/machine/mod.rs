@@ -4,4 +4,3 @@ mod meter;
 mod os;
 
 pub use meter::Meter;
-pub use os::thread_cpu_time;

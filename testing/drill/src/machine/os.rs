@@ -1,15 +1,6 @@
 //! The system calls that measure processes.
 
-#![allow(unsafe_code)]
-
-use std::{io, time::Duration};
-
-pub fn thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call writes only to `time`, which outlives it.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
+use std::io;
 
 /// A process's CPU seconds so far, and its resident bytes. It needs Linux's `/proc`.
 pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
@@ -17,9 +8,8 @@ pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
     // The fields are numbered from 1, and the name, which may hold spaces, is the second.
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    // SAFETY: `sysconf` touches no memory.
-    let (ticks, page) =
-        unsafe { (libc::sysconf(libc::_SC_CLK_TCK), libc::sysconf(libc::_SC_PAGESIZE)) };
+    let ticks = rustix::param::clock_ticks_per_second();
+    let page = rustix::param::page_size();
     Some(((field(14)? + field(15)?) as f64 / ticks as f64, field(24)? * page as u64))
 }
 
@@ -29,19 +19,13 @@ pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
 /// say whose they are. So borrow each descriptor and ask it.
 #[cfg(target_os = "linux")]
 pub(super) fn bytes_sent(pid: u32) -> io::Result<Vec<(u64, u64)>> {
-    use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+    use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+    use std::os::fd::{AsRawFd, OwnedFd};
 
     /// The place of `tcpi_bytes_acked` in `tcp_info`, in 8-byte words.
     const BYTES_ACKED: usize = 15;
 
-    fn owned(result: libc::c_long) -> io::Result<OwnedFd> {
-        if result < 0 {
-            return Err(io::Error::last_os_error());
-        }
-        // SAFETY: both callers pass a descriptor that the kernel has just made for them.
-        Ok(unsafe { OwnedFd::from_raw_fd(result as libc::c_int) })
-    }
-
+    #[allow(unsafe_code)]
     fn option<const N: usize>(of: &OwnedFd, level: i32, name: i32) -> Option<[u64; N]> {
         let (mut words, mut len) = ([0u64; N], 8 * N as libc::socklen_t);
         let place = words.as_mut_ptr().cast();
@@ -50,15 +34,13 @@ pub(super) fn bytes_sent(pid: u32) -> io::Result<Vec<(u64, u64)>> {
         (result == 0).then_some(words)
     }
 
-    // SAFETY: the call touches no memory.
-    let process = owned(unsafe { libc::syscall(libc::SYS_pidfd_open, pid, 0) })?;
+    let id = Pid::from_raw(pid as i32).ok_or(io::ErrorKind::InvalidInput)?;
+    let process = pidfd_open(id, PidfdFlags::empty())?;
     let mut sockets = Vec::new();
     for entry in std::fs::read_dir(format!("/proc/{pid}/fd"))? {
         let Ok(number) = entry?.file_name().to_string_lossy().parse::<i32>() else { continue };
-        // SAFETY: the call touches no memory.
-        let copy = unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), number, 0) };
-        let socket = match owned(copy) {
-            Err(error) if error.raw_os_error() == Some(libc::EBADF) => continue,
+        let socket = match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+            Err(rustix::io::Errno::BADF) => continue,
             other => other?,
         };
         if let Some(info) = option::<16>(&socket, libc::IPPROTO_TCP, libc::TCP_INFO)

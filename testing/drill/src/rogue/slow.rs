@@ -1,7 +1,8 @@
 //! The `slow` fault: each step of a check holds its worker `factor` times as long.
 
 use super::Schedule;
-use crate::{machine::thread_cpu_time, scenario::Action};
+use crate::scenario::Action;
+use lattice_executor::toy::thread_cpu_time;
 use lattice_protocol::ChainName;
 use lattice_relay::Registered;
 use lattice_validator::{Case, Check, CheckStep, Validation};
