@@ -189,10 +189,14 @@ impl Duties {
         let ctx = &mut self.ctx;
         match request {
             Request::HandIn(hand_in, reply) => self.backer.on_hand_in(ctx, *hand_in, reply),
-            Request::BackerStage(block, reply) => drop(reply.send(self.backer.stage(&block))),
+            Request::BackerStage(block, reply) => {
+                let _ = reply.send(self.backer.stage(&block));
+            }
             Request::Lookup(query, reply) => self.recovery.look_up(ctx, query, reply),
             Request::Rebuild(header, by, reply) => self.recovery.rebuild(ctx, *header, by, reply),
-            Request::ChecksBegun(reply) => drop(reply.send(self.checker.begun())),
+            Request::ChecksBegun(reply) => {
+                let _ = reply.send(self.checker.begun());
+            }
         }
     }
 

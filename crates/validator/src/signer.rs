@@ -88,7 +88,9 @@ impl Verdicts {
         let mut unsynced = self.unsynced.lock();
         match unsynced.get_mut(&block) {
             Some((_, writers)) if *writers > 1 => *writers -= 1,
-            _ => drop(unsynced.remove(&block)),
+            _ => {
+                unsynced.remove(&block);
+            }
         }
         Ok(Recorded { block, verdict })
     }

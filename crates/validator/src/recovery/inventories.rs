@@ -1,7 +1,8 @@
 //! Inventories: read peers' lists of blocks for repair, and know when enough have been read.
 //!
 //! Each peer is read at its own pace, so a liar slows only its own list. A list that leaves a doubt
-//! is read again for a day. So it is also the list of what to retry, which no flood can overflow.
+//! is read again for as long as a chunk lives. So it is also the list of what to retry, which no
+//! flood can overflow.
 //!
 //! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
 //! are read until an honest holder of every saved block must be among those that left no doubt.
