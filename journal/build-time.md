@@ -38,6 +38,10 @@ That is a cut of 22%, of which 6 points come from leaving the simulator out. On 
 decides. With many idle cores, fewer units can make the wait longer, and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`
 undoes that.
 
+The old and the new binaries played `scenarios/smoke.toml` side by side, once, on the busy machine. Each validator
+used 0.027 cores in both. The median wait was 0.28 s and 0.34 s, and the longest of 24 was 0.80 s and 1.08 s. At that
+load we cannot tell this from noise, and we did not compare them at full load.
+
 ## What was left alone
 
 `cranelift-codegen` is the largest part, at about 170 s. It compiles chains' rules, and the limits on modules
