@@ -81,7 +81,10 @@ fn a_valid_block_is_distributed_backed_saved_and_taken_by_the_relay_chain() {
     bench.sync_verdict();
     assert!(bench.has_sent_a_backing());
     bench.save();
-    let outsider = bench.h.net.everyone().find(|v| !bench.group.contains(v)).unwrap();
+    // The last period's group may back too.
+    let net = &bench.h.net;
+    let outsider = net.everyone().find(|&v| !net.state.may_back(&net.validator_set, &chain(0), v));
+    let outsider = outsider.unwrap();
     bench.backed_by(outsider);
     assert!(bench.h.submitted().is_empty() && answer.is_empty());
 
