@@ -54,27 +54,56 @@ pub enum ConsensusMessage {
     /// For a coming leader's pool.
     Entries(Vec<Entry>),
     /// For a coming leader: entries that the sender holds, and that its state at `height` lacks.
-    Offers { height: u64, offers: Vec<Offer> },
+    Offers {
+        height: u64,
+        offers: Vec<Offer>,
+    },
     /// A coming leader's answer to `Offers`. It is answered by `Entries`.
     WantEntries(Vec<Name>),
     /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). With `relay`, its leader asks the
     /// receiver to pass it on.
-    Block { block: Bytes, relay: bool },
+    Block {
+        block: Bytes,
+        relay: bool,
+    },
     /// From a view's leader: the block with this digest is on its way, in pieces.
-    Coming { view: u64, block: Digest },
+    Coming {
+        view: u64,
+        block: Digest,
+    },
     /// From a leader to a relayer, or from a relayer to its group.
     Piece(Piece),
-    /// Answered by `Block`, or not at all. With `only_small`, a large block is not wanted from this
-    /// peer, because another has been asked for it.
-    WantBlock { block: Digest, only_small: bool },
+    /// Answered by `Block` if that is small, by the piece with this index if it is large, and not at
+    /// all by a peer that lacks it.
+    WantBlock {
+        block: Digest,
+        piece: u16,
+    },
+    PulledPiece {
+        block: Digest,
+        piece: Piece,
+    },
     /// Answered by `Finals`.
-    WantFinals { from: u64 },
+    WantFinals {
+        from: u64,
+    },
     /// Final blocks from this height on: as many as the sender has, and as fit.
-    Finals { from: u64, blocks: Vec<CertifiedBlock> },
+    Finals {
+        from: u64,
+        blocks: Vec<CertifiedBlock>,
+    },
     /// Answered by `Snapshot`. For piece 0 the height is ignored, and the peer chooses.
-    WantSnapshot { height: u64, piece: u32 },
+    WantSnapshot {
+        height: u64,
+        piece: u32,
+    },
     /// A piece of an encoded `(FinalityCertificate, State)`. With no `pieces` the sender has none to give.
-    Snapshot { height: u64, piece: u32, pieces: u32, bytes: Bytes },
+    Snapshot {
+        height: u64,
+        piece: u32,
+        pieces: u32,
+        bytes: Bytes,
+    },
 }
 
 impl ConsensusMessage {

@@ -10,6 +10,7 @@ mod entries;
 mod finality;
 mod offers;
 mod outbox;
+mod pieces;
 mod propagation;
 mod pull;
 mod requests;
@@ -89,7 +90,9 @@ enum Done {
     Read(Option<Bytes>),
     Run(Vec<(Block, FinalityCertificate)>),
     Jump(Option<Tip>, Bytes),
-    Answer(ValidatorIndex, Option<ConsensusMessage>),
+    Answer(ValidatorIndex, ConsensusMessage),
+    /// A block from the disk, for a peer that asked for this piece of it.
+    Requested(ValidatorIndex, Option<Bytes>, u16),
     Offer(u64, Bytes),
     Failed(Error),
     Nothing,
@@ -333,7 +336,8 @@ impl<E: Runtime> Importer<E> {
             Done::Read(bytes) => bytes.into_iter().for_each(|bytes| self.admit(bytes)),
             Done::Run(run) => self.on_run(run),
             Done::Jump(tip, snapshot) => self.on_jump(tip, snapshot),
-            Done::Answer(peer, message) => self.on_answer_read(peer, message),
+            Done::Answer(peer, message) => self.on_answer_read(peer, &message),
+            Done::Requested(peer, block, piece) => self.on_block_read(peer, block, piece),
             Done::Offer(height, snapshot) => self.on_offer(height, snapshot),
             Done::Failed(error) => self.fail(error.to_string()),
             Done::Nothing => {}
@@ -377,8 +381,11 @@ impl<E: Runtime> Importer<E> {
             ConsensusMessage::Block { block, relay } => self.on_block(from, block, relay),
             ConsensusMessage::Coming { view, block } => self.on_coming(from, view, block),
             ConsensusMessage::Piece(piece) => self.on_block_piece(from, piece),
-            ConsensusMessage::WantBlock { block, only_small } => {
-                self.on_request(from, Request::Block { block, only_small })
+            ConsensusMessage::WantBlock { block, piece } => {
+                self.on_request(from, Request::Block { block, piece })
+            }
+            ConsensusMessage::PulledPiece { block, piece } => {
+                self.on_pulled_piece(from, block, &piece)
             }
             ConsensusMessage::WantFinals { from: height } => {
                 self.on_request(from, Request::Finals { from: height })

@@ -6,12 +6,12 @@
 
 use super::{
     Done, Importer,
-    block::{Block, MAX_ENCODED_BYTES},
+    block::Block,
+    pieces::{Collection, Encoded, prove, shape_of},
     route::{Route, Shape},
 };
 use crate::wire::{ConsensusMessage, Piece};
 use bytes::Bytes;
-use lattice_erasure::ProvenChunk;
 use lattice_net::{Runtime, To};
 use lattice_protocol::{Digest, Signers, Thresholds, ValidatorIndex};
 use std::collections::BTreeMap;
@@ -30,8 +30,7 @@ struct Arrival {
     senders: Signers,
     /// The digest of the block that the leader says is coming in pieces.
     announced: Option<Digest>,
-    /// By root and length. `None` once there were enough.
-    pieces: BTreeMap<([u8; 32], u32), Option<Vec<ProvenChunk>>>,
+    pieces: Collection,
     unvouched: Vec<Block>,
 }
 
@@ -78,11 +77,9 @@ impl<E: Runtime> Importer<E> {
                 To::Others,
                 &ConsensusMessage::Coming { view, block: block.digest },
             );
-            let encoding = shape.code().encode_shared(block.bytes.clone());
-            for index in 0..shape.relayers {
+            let encoded = Encoded::new(thresholds, block);
+            for (index, piece) in (0..).map_while(|index| encoded.piece(index)).enumerate() {
                 let to = relayers.iter().filter_map(|group| group.get(index).copied());
-                let (root, chunk) = (encoding.root(), encoding.chunk(index));
-                let piece = Piece { view, root, block_bytes: bytes as u32, chunk };
                 shared.send_consensus(To::Some(to.collect()), &ConsensusMessage::Piece(piece));
             }
         }
@@ -171,30 +168,20 @@ impl<E: Runtime> Importer<E> {
     }
 
     pub(super) fn on_block_piece(&mut self, from: ValidatorIndex, piece: Piece) {
-        let (view, root, bytes) = (piece.view, piece.root, piece.block_bytes as usize);
-        let shape =
-            Shape::coded(self.shared.validator_set.thresholds(), bytes.min(MAX_ENCODED_BYTES));
-        let heard = self.hears(from, view, shape).filter(|_| bytes <= MAX_ENCODED_BYTES);
-        let Some(from_leader) = heard else { return };
-        let key = (root, piece.block_bytes);
-        let is_rebuilt = matches!(self.propagation.0[&view].pieces.get(&key), Some(None));
-        if is_rebuilt && !from_leader {
+        let view = piece.view;
+        let Some(shape) = shape_of(self.shared.validator_set.thresholds(), &piece) else { return };
+        let Some(from_leader) = self.hears(from, view, shape) else { return };
+        if !from_leader && self.propagation.0[&view].pieces.had_enough(&piece) {
             return;
         }
-        let Ok(chunk) = shape.code().prove(&root, bytes, piece.chunk.clone()) else { return };
+        let Some(chunk) = prove(shape, &piece) else { return };
         if from_leader {
-            self.relay(view, shape, &ConsensusMessage::Piece(piece));
+            self.relay(view, shape, &ConsensusMessage::Piece(piece.clone()));
         }
         let Some((arrival, _)) = self.arrival(view) else { return };
-        let held = arrival.pieces.entry(key).or_insert(Some(Vec::new()));
-        if let Some(chunks) = held.as_mut().filter(|all| all.iter().all(|c| c.index != chunk.index))
-        {
-            chunks.push(chunk);
-        }
-        if let Some(chunks) = held.take_if(|chunks| chunks.len() == shape.needed) {
+        if let Some(rebuild) = arrival.pieces.add(shape, &piece, chunk) {
             self.work(move || {
-                let block = shape.code().rebuild(&root, bytes, &chunks).ok().and_then(Block::read);
-                let block = block.filter(|block| block.header.view == view);
+                let block = rebuild().filter(|block| block.header.view == view);
                 block.map_or(Done::Nothing, |block| Done::Rebuilt(Box::new(block)))
             });
         }

@@ -1,26 +1,43 @@
 //! Fetching a block that is needed and that nobody pushed in time.
 //!
 //! The times are fixed, so nothing that a relayer sends or holds back can put a pull off. Each round
-//! asks several peers, because any one of them is likely to lack the block or to be hostile. Only
-//! one of them may answer with a large block at first, and twice as many in each later round.
+//! asks several peers, because any one of them is likely to lack the block or to be hostile. For a
+//! large block each sends only one piece. So a round never brings more than a push would, and its
+//! cost is spread over many peers.
 
-use super::{Done, Importer, block::Block, propagation::NEAR_VIEWS};
-use crate::wire::ConsensusMessage;
+use super::{
+    Done, Importer,
+    block::{Block, MAX_ENCODED_BYTES},
+    pieces::{Collection, prove, shape_of},
+    propagation::NEAR_VIEWS,
+    route::Shape,
+};
+use crate::wire::{ConsensusMessage, Piece};
 use bytes::Bytes;
 use lattice_net::{Runtime, To};
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A block that comes in pieces gets this many times as long to arrive.
-const PIECES_TIMEOUT: u64 = 4;
-/// The time between rounds doubles after this many, and so on, up to the wait for a leader.
+const PIECES_TIMEOUT: u64 = 6;
+/// For a small block, the time between rounds doubles only after every so many.
 const QUICK_ROUNDS: u32 = 4;
+/// After so many rounds for a large block its pieces are dropped, since false ones would pile up.
+const KEEP_ROUNDS: u32 = 16;
 
+#[derive(Default)]
 struct Pull {
     since_ms: u64,
-    /// When the newest round began.
-    asked_ms: u64,
     rounds: u32,
+    /// The rounds that asked for every piece.
+    wide_rounds: u32,
+    /// When the next round is due, once there has been one.
+    due_ms: u64,
+    /// A peer has answered with a piece.
+    is_large: bool,
+    /// How many answers each peer may still send.
+    owed: BTreeMap<ValidatorIndex, u32>,
+    pieces: Collection,
 }
 
 #[derive(Default)]
@@ -63,7 +80,7 @@ impl<E: Runtime> Importer<E> {
                 continue;
             }
             if !self.pulls.awaits(digest) {
-                self.pulls.open.insert(digest, Pull { since_ms: now_ms, asked_ms: 0, rounds: 0 });
+                self.pulls.open.insert(digest, Pull { since_ms: now_ms, ..Pull::default() });
                 self.read_from_disk(digest);
             }
             if self.next_round_ms(digest) <= now_ms {
@@ -83,8 +100,7 @@ impl<E: Runtime> Importer<E> {
     fn next_round_ms(&self, digest: Digest) -> u64 {
         let (pull, pull_ms) = (&self.pulls.open[&digest], self.shared.policy.pull_ms);
         if pull.rounds > 0 {
-            let wait_ms = pull_ms << (pull.rounds / QUICK_ROUNDS).min(8);
-            pull.asked_ms + wait_ms.min(self.shared.timing.leader_timeout_ms.max(pull_ms))
+            pull.due_ms
         } else if self.propagation.is_announced(digest) {
             pull.since_ms + PIECES_TIMEOUT * pull_ms
         } else if self.pulls.overdue == Some(digest) {
@@ -95,22 +111,49 @@ impl<E: Runtime> Importer<E> {
     }
 
     fn ask_for(&mut self, block: Digest) {
-        let now_ms = self.now_ms();
+        let (now_ms, shared) = (self.now_ms(), &self.shared);
         let Some(pull) = self.pulls.open.get_mut(&block) else { return };
-        let any_size = 1 << pull.rounds.min(8);
-        (pull.asked_ms, pull.rounds) = (now_ms, pull.rounds + 1);
-        self.shared.counters.pulls.inc();
-        let (mut asked, peers) = (BTreeSet::new(), self.shared.policy.pull_peers);
-        // Twice as many lots as peers, since in a small network many fall on the same peer.
-        for _ in 0..2 * peers {
-            let peer = self.shared.schedule.lock().somebody(self.context.next_u64());
-            if let Some(peer) = peer.filter(|&peer| asked.len() < peers && asked.insert(peer)) {
-                let only_small = asked.len() > any_size;
-                self.shared.send_consensus(
-                    To::One(peer),
-                    &ConsensusMessage::WantBlock { block, only_small },
-                );
+        let (mut requests, pull_ms) = (shared.policy.pull_peers, shared.policy.pull_ms);
+        let timeout_ms = shared.timing.leader_timeout_ms.max(pull_ms);
+        pull.rounds += 1;
+        let mut wait_ms = timeout_ms.min(pull_ms << (pull.rounds / QUICK_ROUNDS).min(8));
+        if pull.is_large || self.propagation.is_announced(block) {
+            let largest = Shape::coded(shared.validator_set.thresholds(), MAX_ENCODED_BYTES);
+            requests = requests.max(largest.relayers);
+            pull.wide_rounds += 1;
+            // On a slow link the last round's pieces may still be coming.
+            wait_ms = (2 * timeout_ms).min(pull_ms << pull.wide_rounds.min(8));
+            if pull.wide_rounds.is_multiple_of(KEEP_ROUNDS) {
+                (pull.pieces, pull.owed) = Default::default();
             }
+        }
+        pull.due_ms = now_ms + wait_ms;
+        shared.counters.pulls.inc();
+        let (schedule, mut asked) = (shared.schedule.lock(), BTreeSet::new());
+        for piece in 0..requests as u16 {
+            // A few lots, since in a small network many fall on a peer that has been asked.
+            let lots = std::iter::repeat_with(|| schedule.somebody(self.context.next_u64()));
+            let lots: Vec<_> = lots.take(3).flatten().collect();
+            let fresh = lots.iter().find(|peer| !asked.contains(*peer));
+            let Some(&peer) = fresh.or(lots.first()) else { return };
+            asked.insert(peer);
+            *pull.owed.entry(peer).or_default() += 1;
+            shared.send_consensus(To::One(peer), &ConsensusMessage::WantBlock { block, piece });
+        }
+    }
+
+    pub(super) fn on_pulled_piece(&mut self, from: ValidatorIndex, digest: Digest, piece: &Piece) {
+        let Some(pull) = self.pulls.open.get_mut(&digest) else { return };
+        let Some(owed) = pull.owed.get_mut(&from).filter(|owed| **owed > 0) else { return };
+        *owed -= 1;
+        let Some(shape) = shape_of(self.shared.validator_set.thresholds(), piece) else { return };
+        let Some(chunk) = prove(shape, piece) else { return };
+        pull.is_large = true;
+        if let Some(rebuild) = pull.pieces.add(shape, piece, chunk) {
+            self.work(move || {
+                let block = rebuild().filter(|block| block.digest == digest);
+                Done::Read(block.map(|block| block.bytes))
+            });
         }
     }
 }

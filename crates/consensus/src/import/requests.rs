@@ -19,7 +19,7 @@ const MAX_WAITING: usize = 4;
 const EVERYBODY: ValidatorIndex = 0;
 
 pub enum Request {
-    Block { block: Digest, only_small: bool },
+    Block { block: Digest, piece: u16 },
     Finals { from: u64 },
     Snapshot { height: u64, piece: u32 },
 }

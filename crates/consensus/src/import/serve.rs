@@ -2,17 +2,21 @@
 
 use super::{
     Done, Importer,
+    block::Block,
     catch_up::{PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    pieces::Encoded,
     requests::{Request, Requests},
 };
 use crate::wire::ConsensusMessage;
 use bytes::Bytes;
 use lattice_net::{Runtime, To};
 use lattice_protocol::{Digest, ValidatorIndex};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 /// A snapshot is offered for this long after it was made, and kept this long after its last use.
 const SNAPSHOT_MS: u64 = 10_000;
+/// So many blocks are kept in pieces for peers who pull them, for as long as a snapshot.
+const MAX_ENCODED: usize = 4;
 
 struct Offer {
     height: u64,
@@ -24,17 +28,25 @@ struct Offer {
 pub struct BlockServer {
     requests: Requests,
     offer: Option<Offer>,
+    /// The newest first, each with its digest and the time of its making.
+    encoded: VecDeque<(Digest, Encoded, u64)>,
     /// Who waits for the snapshot that is being made.
     waiting: BTreeSet<ValidatorIndex>,
 }
 
 impl BlockServer {
     pub fn new(size: usize) -> Self {
-        Self { requests: Requests::new(size), offer: None, waiting: BTreeSet::new() }
+        Self {
+            requests: Requests::new(size),
+            offer: None,
+            encoded: VecDeque::new(),
+            waiting: BTreeSet::new(),
+        }
     }
 
     pub fn expire(&mut self, now_ms: u64) {
         self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
+        self.encoded.retain(|kept| kept.2.abs_diff(now_ms) <= SNAPSHOT_MS);
     }
 }
 
@@ -48,7 +60,7 @@ impl<E: Runtime> Importer<E> {
         let now_ms = self.now_ms();
         while let Some((peer, request)) = self.server.requests.next(now_ms) {
             match request {
-                Request::Block { block, only_small } => self.serve_block(peer, block, only_small),
+                Request::Block { block, piece } => self.serve_block(peer, block, piece),
                 Request::Finals { from } => self.serve_finals(peer, from),
                 Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
             }
@@ -63,27 +75,53 @@ impl<E: Runtime> Importer<E> {
         self.shared.send_consensus(To::One(peer), message);
     }
 
-    pub(super) fn on_answer_read(
-        &mut self,
-        peer: ValidatorIndex,
-        message: Option<ConsensusMessage>,
-    ) {
+    pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
         self.server.requests.reading.remove(&peer);
-        message.iter().for_each(|message| self.answer(peer, message));
+        self.answer(peer, message);
     }
 
-    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest, only_small: bool) {
-        let most = if only_small { self.shared.policy.whole_block_bytes } else { usize::MAX };
-        let message = move |block: Bytes| {
-            (block.len() <= most).then_some(ConsensusMessage::Block { block, relay: false })
-        };
+    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest, piece: u16) {
         let archive = self.shared.archive.clone();
-        if let Some(node) = self.tree.get(&digest) {
-            message(node.block.bytes.clone()).iter().for_each(|block| self.answer(peer, block));
+        if self.server.encoded.iter().any(|kept| kept.0 == digest) {
+            self.send_block_piece(peer, digest, piece);
+        } else if let Some(node) = self.tree.get(&digest) {
+            self.send_block(peer, &node.block.clone(), piece);
         } else if archive.has_block(digest) {
             self.server.requests.reading.insert(peer);
-            let read = async move { archive.block(digest).await.and_then(message) };
-            self.jobs.push(Box::pin(async move { Done::Answer(peer, read.await) }));
+            let read = async move { Done::Requested(peer, archive.block(digest).await, piece) };
+            self.jobs.push(Box::pin(read));
+        }
+    }
+
+    pub(super) fn on_block_read(&mut self, peer: ValidatorIndex, bytes: Option<Bytes>, piece: u16) {
+        self.server.requests.reading.remove(&peer);
+        if let Some(block) = bytes.and_then(Block::read) {
+            self.send_block(peer, &block, piece);
+        }
+    }
+
+    fn send_block(&mut self, peer: ValidatorIndex, block: &Block, piece: u16) {
+        let (policy, now_ms) = (&self.shared.policy, self.now_ms());
+        if block.bytes.len() > policy.whole_block_bytes {
+            // Whoever makes us encode a block pays as if we had sent all of it.
+            self.server.requests.charge(peer, block.bytes.len() as u64);
+            let encoded = Encoded::new(self.shared.validator_set.thresholds(), block);
+            self.server.encoded.push_front((block.digest, encoded, now_ms));
+            self.server.encoded.truncate(MAX_ENCODED);
+            self.send_block_piece(peer, block.digest, piece);
+        } else if usize::from(piece) < policy.pull_peers {
+            // The asker may have been misled into a wide round, which must not bring it many copies.
+            self.answer(
+                peer,
+                &ConsensusMessage::Block { block: block.bytes.clone(), relay: false },
+            );
+        }
+    }
+
+    fn send_block_piece(&mut self, peer: ValidatorIndex, block: Digest, index: u16) {
+        let kept = self.server.encoded.iter().find(|kept| kept.0 == block);
+        if let Some(piece) = kept.and_then(|kept| kept.1.piece(index.into())) {
+            self.answer(peer, &ConsensusMessage::PulledPiece { block, piece });
         }
     }
 
@@ -92,7 +130,7 @@ impl<E: Runtime> Importer<E> {
         let archive = self.shared.archive.clone();
         self.jobs.push(Box::pin(async move {
             let blocks = archive.run_of_certified(from, RUN_HEIGHTS, RUN_BYTES).await;
-            Done::Answer(peer, Some(ConsensusMessage::Finals { from, blocks }))
+            Done::Answer(peer, ConsensusMessage::Finals { from, blocks })
         }));
     }
 

@@ -3,7 +3,7 @@
 use crate::net::{Net, run, run_with};
 use bytes::Bytes;
 use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Piece};
-use lattice_erasure::Code;
+use lattice_erasure::{Code, Encoding};
 use lattice_net::Lane;
 use lattice_policy::Config;
 use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, decode, encode};
@@ -51,24 +51,36 @@ fn pieces_reach_everybody_although_a_third_neither_relays_nor_votes() {
 }
 
 #[test]
-fn a_group_that_is_short_of_pieces_pulls_the_block_and_few_copies_of_it() {
+fn those_who_lack_a_large_block_pull_it_in_pieces_and_false_ones_do_not_spoil_it() {
+    const VICTIMS: u16 = 6;
     run_with(small_pieces(), SIZE, 2, async |net| {
         net.advance(2, 3000).await;
-        let copies = Arc::new(Mutex::new(0));
-        let counted = copies.clone();
-        net.meddle(move |_, to, lane, message| match ConsensusMessage::decode(&message) {
-            Some(ConsensusMessage::Piece(piece)) if lane == Lane::Log && to < 6 => {
-                (piece.chunk.index == 0).then_some(message)
+        let received = Arc::new(Mutex::new([0; SIZE as usize]));
+        let counted = received.clone();
+        net.meddle(move |from, to, lane, message| {
+            match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log) {
+                Some(ConsensusMessage::Piece(_)) if to < VICTIMS => None,
+                Some(ConsensusMessage::PulledPiece { block, mut piece })
+                    if from >= SIZE - HOSTILE =>
+                {
+                    let shards = vec![vec![0; piece.chunk.data.len()].into(); 16];
+                    let junk = Encoding::from_shards(shards);
+                    (piece.root, piece.chunk) = (junk.root(), junk.chunk(piece.chunk.index.into()));
+                    Some(ConsensusMessage::PulledPiece { block, piece }.encode())
+                }
+                Some(ConsensusMessage::Block { .. } | ConsensusMessage::PulledPiece { .. }) => {
+                    counted.lock()[usize::from(to)] += message.len();
+                    Some(message)
+                }
+                _ => Some(message),
             }
-            Some(ConsensusMessage::Block { block, .. }) if lane == Lane::Log => {
-                *counted.lock() += usize::from(block.len() > 9999);
-                Some(message)
-            }
-            _ => Some(message),
         });
         net.register_a_large_chain(10, ("large", 64 << 10), 3000).await;
         net.advance(0, 3000).await;
-        assert!((1..=12).contains(&*copies.lock()), "{copies:?}");
+        let received = *received.lock();
+        let pulled = received.iter().filter(|&&bytes| bytes > 64 << 10).count();
+        assert!(pulled >= usize::from(VICTIMS) - 1, "{received:?}");
+        assert!(received.iter().all(|&bytes| bytes < 3 * (64 << 10)), "{received:?}");
     });
 }
 
