@@ -114,7 +114,7 @@ impl Default for Config {
             // Relay blocks and their entries.
             entry_leaders: 2,
             entry_push_bytes: 128 << 10,
-            direct_block_bytes: 2 << 20,
+            direct_block_bytes: 1 << 20,
             whole_block_bytes: 96 << 10,
             least_block_bytes: 256 << 10,
             pull_ms: 200,

@@ -143,6 +143,12 @@ impl Plan {
             ..Setup::new(seed, size as ValidatorIndex)
         };
         equip(rng, scale, &mut setup);
+        if seed % 3 == 1 {
+            // These runs' relay blocks are small, and would otherwise never go through relayers.
+            setup.policy.direct_block_bytes = 0;
+            setup.policy.whole_block_bytes = 1000;
+            setup.policy.least_block_bytes = 4096;
+        }
         if setup.soundness_bits < SOUNDNESS_BITS {
             // Approvals that all land in one relay block would hide how few would have done.
             let fault = Fault::Machines(thresholds.indices().collect(), Mishap::Slow { ms: 1000 });
