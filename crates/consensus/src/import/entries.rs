@@ -30,16 +30,18 @@ const GATHER_MS: u64 = 5;
 pub struct Intake {
     budgets: Budgets,
     offers: Offers,
-    /// When the next trial of the pool is due, and whether one is running.
+    /// When the next trial of the pool is due, and since when one has been running.
     trial_ms: Option<u64>,
-    trying: bool,
+    trying: Option<u64>,
+    /// A trial is followed by a rest as long, so that names cannot keep a worker busy.
+    rested_ms: u64,
 }
 
 impl Intake {
     pub fn new(size: usize) -> Self {
         let rate = (BYTES_PER_SECOND / size as u64).max(LEAST_BYTES_PER_SECOND);
         let budgets = Budgets::new(size, rate);
-        Self { budgets, offers: Offers::default(), trial_ms: None, trying: false }
+        Self { budgets, offers: Offers::default(), trial_ms: None, trying: None, rested_ms: 0 }
     }
 }
 
@@ -126,7 +128,8 @@ impl<E: Runtime> Importer<E> {
             Some(due_ms) if due_ms <= now_ms => self.flush_outbox(),
             due_ms => self.wake_at(due_ms.unwrap_or(u64::MAX)),
         }
-        match self.intake.trial_ms.filter(|_| !self.intake.trying) {
+        let trial_ms = self.intake.trial_ms.filter(|_| self.intake.trying.is_none());
+        match trial_ms.map(|due_ms| due_ms.max(self.intake.rested_ms)) {
             Some(due_ms) if due_ms <= now_ms => self.start_trial(),
             due_ms => self.wake_at(due_ms.unwrap_or(u64::MAX)),
         }
@@ -177,7 +180,7 @@ impl<E: Runtime> Importer<E> {
     fn start_trial(&mut self) {
         self.intake.trial_ms = None;
         if !self.intake.offers.is_empty() {
-            self.intake.trying = true;
+            self.intake.trying = Some(self.now_ms());
             let (pool, head, limit) = (self.pool.clone(), self.head_state(), self.fetch_limit());
             let time_ms = self.wall_ms();
             self.work(move || Done::Tried(Box::new(pool.try_out(&head, time_ms, limit))));
@@ -193,7 +196,7 @@ impl<E: Runtime> Importer<E> {
         for (sender, names) in wants {
             self.shared.send_consensus(To::One(sender), &ConsensusMessage::WantEntries(names));
         }
-        self.intake.trying = false;
+        self.intake.rested_ms = 2 * now_ms - self.intake.trying.take().unwrap_or(now_ms);
         self.intake.trial_ms.get_or_insert(now_ms + pull_ms);
     }
 }

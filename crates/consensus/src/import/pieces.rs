@@ -47,6 +47,10 @@ pub fn prove(shape: Shape, piece: &Piece) -> Option<ProvenChunk> {
 pub struct Collection(BTreeMap<([u8; 32], u32), Option<Vec<ProvenChunk>>>);
 
 impl Collection {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn had_enough(&self, piece: &Piece) -> bool {
         matches!(self.0.get(&(piece.root, piece.block_bytes)), Some(None))
     }

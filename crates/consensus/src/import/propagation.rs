@@ -48,6 +48,11 @@ impl Propagation {
         self.0.values().any(|arrival| arrival.announced == Some(digest))
     }
 
+    /// Whether this block was announced, and its leader has sent more than the announcement.
+    pub fn has_pieces(&self, digest: Digest) -> bool {
+        self.0.values().any(|one| one.announced == Some(digest) && !one.pieces.is_empty())
+    }
+
     pub fn take_unvouched(&mut self, digest: Digest) -> Option<Block> {
         self.0.values_mut().find_map(|arrival| {
             let place = arrival.unvouched.iter().position(|block| block.digest == digest)?;

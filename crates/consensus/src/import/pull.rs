@@ -117,7 +117,7 @@ impl<E: Runtime> Importer<E> {
         let timeout_ms = shared.timing.leader_timeout_ms.max(pull_ms);
         pull.rounds += 1;
         let mut wait_ms = timeout_ms.min(pull_ms << (pull.rounds / QUICK_ROUNDS).min(8));
-        if pull.is_large || self.propagation.is_announced(block) {
+        if pull.is_large || self.propagation.has_pieces(block) {
             let largest = Shape::coded(shared.validator_set.thresholds(), MAX_ENCODED_BYTES);
             requests = requests.max(largest.relayers);
             pull.wide_rounds += 1;
