@@ -2,13 +2,9 @@
 //!
 //! The stages only report a [`Failure`]. A client may act on "unknown" or "expired", so each needs a
 //! proof that holds whatever a third of the validators say, and however slow the rest are. There are
-//! two such proofs: a ruling that is older than the retention time, and enough [`Denials`].
+//! two such proofs: finality that is older than the retention time, and enough [`Denials`].
 
-use crate::{
-    Known, Missing, Stage,
-    archive::ruled_ms,
-    chunks::{life_ms, slack_ms},
-};
+use crate::{Known, Missing, Stage, archive::ruled_ms, chunks::life_ms};
 use lattice_protocol::{Params, Signers, Thresholds, ValidatorIndex};
 
 /// Tells one question from all others, also from those asked before a restart.
@@ -100,25 +96,30 @@ impl Retention<'_> {
         self.known.proof.as_ref().is_some_and(|proof| ruled_ms(proof) + age_ms < self.now_ms)
     }
 
+    /// A block that was dropped can be saved again, so the age of its ruling proves nothing.
+    fn was_final_before(&self, age_ms: u64) -> bool {
+        self.known.stage == Stage::Final && self.was_ruled_before(age_ms)
+    }
+
     fn is_over(&self) -> bool {
-        self.was_ruled_before(self.params.retention_ms)
+        self.was_final_before(self.params.retention_ms)
     }
 
     /// Refuses a block whose chunks are due for deletion everywhere, so that nobody is asked.
     pub fn check(&self) -> Result<(), Missing> {
-        if self.was_ruled_before(life_ms(self.params)) { Err(Missing::Expired) } else { Ok(()) }
+        if self.was_final_before(life_ms(self.params)) { Err(Missing::Expired) } else { Ok(()) }
     }
 
-    /// Whether the promise to keep the block may still hold.
+    /// Whether the promise to keep the block may still hold. Saving it again moves no deadline that
+    /// is a day away already, so the promise can reach right up to the holders' deadline.
     pub fn is_worth_restoring(&self) -> bool {
-        let due_to_go = |until_ms| until_ms < self.now_ms + slack_ms(self.params);
-        !self.is_over() && !self.known.kept_until_ms.is_some_and(due_to_go)
+        !self.is_over() && self.known.kept_until_ms.is_none_or(|until_ms| until_ms >= self.now_ms)
     }
 
     /// Whether the relay chain holds its saved certificate, so that enough holders will answer in
     /// the end.
     pub fn is_certainly_owed(&self) -> bool {
-        self.known.stage >= Stage::Included && !self.is_over()
+        self.known.stage >= Stage::Included && !self.was_ruled_before(self.params.retention_ms)
     }
 
     /// The answer when its rebuild has failed. That this validator's own chunk has `lapsed` proves
@@ -128,7 +129,7 @@ impl Retention<'_> {
             Failure::BadEncoding | Failure::Busy => of_block(failure),
             _ if self.is_over() => Missing::Expired,
             _ if self.is_certainly_owed() => Missing::Unavailable,
-            Failure::NotOwed if lapsed => Missing::Expired,
+            Failure::NotOwed if lapsed || self.known.proof.is_some() => Missing::Expired,
             _ => of_block(failure),
         }
     }

@@ -20,7 +20,7 @@ pub struct BlockRecord {
     pub header: SignedHeader,
     pub proof: Option<Proof>,
     pub timeline: Option<Timeline>,
-    /// For a block without a ruling: when its chunks may be deleted.
+    /// For a block that is not final: when its chunks may be deleted.
     pub kept_until_ms: Option<u64>,
 }
 
@@ -42,6 +42,10 @@ impl BlockRecord {
         asked_for
             && self.header.check(validator_set).is_ok()
             && self.proof.as_ref().is_none_or(proven)
+    }
+
+    pub(crate) fn is_final(&self) -> bool {
+        self.stage() == Stage::Final
     }
 
     fn stage(&self) -> Stage {
@@ -113,6 +117,7 @@ impl Archive {
 
     /// Keeps `record` if it holds a proof.
     pub async fn put(&self, record: BlockRecord) -> Result<(), Error> {
+        let record = BlockRecord { kept_until_ms: None, ..record };
         let Some(proof) = &record.proof else { return Ok(()) };
         let (block, until_ms) = (proof.ruling.block, ruled_ms(proof) + self.life_ms);
         let put = |key, value: Vec<u8>| self.store.put_unsynced(key, value.into(), until_ms);
@@ -143,6 +148,9 @@ impl Archive {
                 let header = chunks.read(block).await?.header;
                 let kept_until_ms = chunks.index.kept_until(block);
                 Some(BlockRecord { header, proof: None, timeline: None, kept_until_ms })
+            }
+            (Some(record), Query::Block(block)) if !record.is_final() => {
+                Some(BlockRecord { kept_until_ms: chunks.index.kept_until(block), ..record })
             }
             (record, _) => record,
         }

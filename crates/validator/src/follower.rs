@@ -83,7 +83,7 @@ impl RelayFollower {
         Ok(())
     }
 
-    /// R3: deletes only what relay time and the local clock both allow, and nothing that is
+    /// R3: deletes only what relay time and the steady clock both allow, and nothing that is
     /// pending.
     async fn prune(&mut self, state: &State) -> Result<(), Error> {
         let is_settled = |&(period, _): &(u64, u64)| period + CERTIFICATE_PERIODS <= state.period();
@@ -91,7 +91,8 @@ impl RelayFollower {
         let settled_ms = self.periods.drain(..settled).next_back().map(|(_, time_ms)| time_ms);
         let shared = &self.handle.0;
         shared.archive.put_periods(&self.periods, state.time_ms()).await?;
-        let Some(now_ms) = settled_ms.map(|ms| ms.min(shared.local_ms())) else { return Ok(()) };
+        let steady_ms = (shared.steady_ms)();
+        let Some(now_ms) = settled_ms.map(|ms| ms.min(steady_ms)) else { return Ok(()) };
         let pending: Vec<_> = state.pending().map(|pending| pending.id).collect();
         for block in &pending {
             shared.chunks.extend(block, state.time_ms()).await?;

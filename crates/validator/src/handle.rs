@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub throttle: Arc<Mutex<Throttle>>,
     pub meters: Meters,
     pub clock: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// For ending a block's retention. No jump of `clock` puts it forward.
+    pub steady_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Every ruling up to this state is in the archive, unless a snapshot skipped it.
     pub newest: Mutex<Newest>,
     pub measured: Mutex<(usize, Progress)>,
@@ -165,6 +167,17 @@ impl Handle {
         Err(Declined::Busy { retry_after_ms })
     }
 
+    /// Whether `bundle` is the one that `header` names. It takes as long as encoding the bundle.
+    pub fn is_bundle_of(&self, header: &SignedHeader, bundle: &[u8]) -> bool {
+        let fits = bundle.len() == header.body.bundle_bytes as usize
+            && crate::validation::code(self.validator_set()).root(bundle)
+                == header.body.chunk_root.0;
+        if !fits {
+            self.0.meters.dropped("wrong_bundle_screened");
+        }
+        fits
+    }
+
     /// Resolves once the block is backed twice and saved. Handing a block in again is harmless.
     pub async fn hand_in(&self, hand_in: HandIn) -> Result<Candidate, Declined> {
         self.may_hand_in(&hand_in.header)?;
@@ -261,7 +274,7 @@ impl Handle {
             Some((known, _)) => known,
             None => self.find(block).await?,
         };
-        let now_ms = self.0.local_ms().min(self.state().time_ms());
+        let now_ms = (self.0.steady_ms)().min(self.state().time_ms());
         let retention = Retention { known: &known, params: self.validator_set().params(), now_ms };
         retention.check()?;
         let header = Box::new(known.header.body.clone());

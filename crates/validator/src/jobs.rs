@@ -1,7 +1,7 @@
 //! Carries out the stages' jobs on the disk and the workers.
 
 use crate::{
-    BlockRecord, Check, CheckStep, Error, Handle, Known, Validation,
+    BlockRecord, Check, CheckStep, Error, Handle, Known, Stage, Validation,
     absence::Failure,
     archive::ruled_ms,
     chunks::{Held, life_ms},
@@ -157,7 +157,9 @@ impl JobRunner {
         let held_ms = held_ms.saturating_sub(life_ms(shared.validator_set.params()));
         let relay_ms = self.handle.state().time_ms();
         let now_ms = if shared.is_far_ahead_of_log() { relay_ms } else { shared.latest_ms() };
-        let from_ms = known.proof.as_ref().map_or(held_ms.min(now_ms), ruled_ms);
+        let ruling_ms = known.proof.as_ref().map_or(0, ruled_ms);
+        let saved_ms = if known.stage == Stage::Final { 0 } else { held_ms.min(now_ms) };
+        let from_ms = ruling_ms.max(saved_ms);
         let Known { header, proof, timeline, .. } = known;
         let record = BlockRecord { header: header.clone(), proof, timeline, kept_until_ms: None };
         if shared.archive.get(&Query::Block(block)).await.is_none() {

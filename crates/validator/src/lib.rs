@@ -35,6 +35,7 @@ mod recovery;
 mod scheduler;
 mod signer;
 mod start;
+mod steady_clock;
 mod throttle;
 mod traffic;
 mod types;

@@ -3,7 +3,7 @@
 use crate::{
     Error, Handle, Progress, Validation,
     archive::Archive,
-    chunks::{Chunks, slack_ms},
+    chunks::{Chunks, life_ms, slack_ms},
     context::{Context, Facts},
     driver::Driver,
     duties::Duties,
@@ -14,6 +14,7 @@ use crate::{
     meters::Meters,
     recovery::Recovery,
     signer::{Signer, Verdicts},
+    steady_clock::SteadyClock,
     throttle::Throttle,
     validation::code,
 };
@@ -125,6 +126,7 @@ pub async fn start<E: Runtime>(
     let (requests, requested) = mpsc::channel(REQUESTS);
     let clock = context.child("clock");
     let throttle = Arc::new(Mutex::new(Throttle::new(params, lattice_net::now_ms(&clock))));
+    let steady_ms = Box::new(steady_clock(context.child("steady_clock"), life_ms(params)));
     let handle = Handle(Arc::new(Shared {
         validator_set,
         me,
@@ -137,6 +139,7 @@ pub async fn start<E: Runtime>(
         throttle,
         meters: Meters::new(&context),
         clock: Box::new(move || lattice_net::now_ms(&clock)),
+        steady_ms,
         newest: Mutex::new(newest.clone()),
         measured: Mutex::new((0, Progress { missing: 1, ..Progress::default() })),
         finalized: broadcast::channel(FINALIZED_KEPT).0,
@@ -183,4 +186,12 @@ fn stage_context(
     };
     let is_connected = Box::new(move |peer| links.connected(peer));
     Context::new(facts, is_connected, checkers, shared.throttle.clone(), shared.meters.clone())
+}
+
+fn steady_clock(context: impl Runtime, window_ms: u64) -> impl Fn() -> u64 + Send + Sync {
+    let clock = Mutex::new(SteadyClock::new(window_ms));
+    let read = move || clock.lock().read(lattice_net::now_ms(&context), context.monotonic_ms());
+    // The clock may jump before anything asks for it.
+    read();
+    read
 }

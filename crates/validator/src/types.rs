@@ -117,8 +117,7 @@ pub struct Known {
     pub timeline: Option<Timeline>,
     /// When a holder had its chunk on disk, by that holder's clock.
     pub saved_ms: Option<u64>,
-    /// For a block that only peers know, without a ruling: the latest that any of them keeps it,
-    /// if enough have answered.
+    /// For a block that is not final: the latest that any peer keeps it, if enough have answered.
     pub kept_until_ms: Option<u64>,
     /// Proves that it is final, invalid or orphaned.
     pub proof: Option<Proof>,

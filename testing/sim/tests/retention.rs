@@ -1,11 +1,11 @@
 //! R3: a saved block lasts 24 hours, and not for ever.
 
-use lattice_adversary::Behaviour::{CorruptChunks, WithholdChunks};
+use lattice_adversary::Behaviour::{BackInvalid, CorruptChunks, WithholdChunks};
 use lattice_net::Lane;
-use lattice_protocol::{ValidatorIndex, decode, encode};
-use lattice_sim::{Fate, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
+use lattice_protocol::{RulingKind, ValidatorIndex, decode, encode};
+use lattice_sim::{Fate, Flaw, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
 use lattice_validator::{
-    Missing,
+    HandIn, Missing,
     wire::{Message, Purpose},
 };
 use parking_lot::Mutex;
@@ -247,6 +247,96 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
+    })
+    .unwrap();
+}
+
+async fn wipe_and_repair(world: &mut World, validator: ValidatorIndex) {
+    world.machine(validator).kill();
+    world.machine(validator).disk.wipe();
+    world.machine(validator).start();
+    world.expect_health(60_000).await;
+}
+
+/// Hands a block in again, and returns a time before which it was not saved again.
+async fn save_again(world: &mut World, truth: &Truth) -> u64 {
+    let (began_ms, backers) = (world.now_ms(), vec![2, 3, 4]);
+    let hand_in = |backer| {
+        let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+        let (handle, backers) = (world.handle(backer).unwrap(), backers.clone());
+        async move { handle.hand_in(HandIn { header, backers, bundle }).await }
+    };
+    let (first, second) = futures::join!(hand_in(2), hand_in(3));
+    assert!(first.is_ok() && second.is_ok(), "{first:?} {second:?}");
+    began_ms
+}
+
+/// The second saving is so soon after the first that no holder moves its deadline.
+#[test]
+fn repair_restores_a_block_that_was_saved_twice_in_the_last_minutes_of_its_second_day() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(24, 7) }, async |world| {
+        let truth = saved_only(world).await;
+        sleep_until(world, world.now_ms() + HOUR_MS * 5 / 6).await;
+        let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - HOUR_MS / 6).await;
+        wipe_and_repair(world, 5).await;
+        world.require(world.holds(5, &truth), "its chunk is back");
+        sleep_until(world, day_over_ms + HOUR_MS).await;
+        world.require(!(0..7).any(|one| world.holds(one, &truth)), "its space is freed");
+    })
+    .unwrap();
+}
+
+#[test]
+fn an_orphan_that_is_saved_again_lasts_a_day_from_then() {
+    let liars = vec![(0, vec![BackInvalid]), (1, vec![BackInvalid])];
+    simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(25, 7) }, async |world| {
+        world.run_heights(1).await;
+        // It must be included before anybody has found its ancestor invalid.
+        world.machines[2..].iter().for_each(|machine| machine.set_check_ms(5000));
+        let producer = world.producers[0].clone();
+        let parent = producer.make(producer.tip(), Some(Flaw::WrongHead));
+        // Backers refuse an invalid block's child, but not its grandchild.
+        let child = producer.make(parent.header.body.tip(), None);
+        let truth = producer.make(child.header.body.tip(), None);
+        [&parent, &child, &truth]
+            .into_iter()
+            .for_each(|block| producer.hand_in_to(block, vec![0, 1]));
+        let orphaned = Some(Some(RulingKind::Orphaned));
+        world
+            .expect("it is orphaned", 90_000, |w| w.checker().ending(truth.id()) == orphaned)
+            .await;
+        world.machines.iter().for_each(Machine::reset_check_ms);
+        sleep_until(world, world.now_ms() + 20 * HOUR_MS).await;
+        let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
+
+        sleep_until(world, day_over_ms - 12 * HOUR_MS).await;
+        world.expect_intact(2, &truth).await;
+        wipe_and_repair(world, 5).await;
+        sleep_until(world, day_over_ms - 60_000).await;
+        world.require(world.holds(5, &truth), "a restored chunk lasts as long as the others");
+        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
+        let answer = world.rebuild(2, truth.id()).await;
+        world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
+    })
+    .unwrap();
+}
+
+/// One bad time server could do this. Relay time follows the clocks after a minute.
+#[test]
+fn clocks_that_all_jump_two_days_ahead_and_stay_there_delete_nothing() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(26, 4) }, async |world| {
+        let truth = world.finalize_one(0).await;
+        world.machines.iter_mut().for_each(|machine| machine.set_skew_ms(48 * HOUR_MS as i64));
+        let has_followed = |world: &World| {
+            world.handle(0).is_some_and(|one| one.state().time_ms() > world.now_ms() + 47 * HOUR_MS)
+        };
+        world.expect("relay time follows", 180_000, has_followed).await;
+        world.run_heights(PRUNING_HEIGHTS).await;
+        world.require((0..4).all(|one| world.holds(one, &truth)), "every chunk is still there");
+        world.expect_intact(0, &truth).await;
     })
     .unwrap();
 }

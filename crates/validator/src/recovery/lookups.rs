@@ -110,7 +110,7 @@ impl Lookups {
             return;
         }
         lookup.note(ctx, from, found);
-        if lookup.is_ruled() || lookup.awaited.iter().all(|peer| lookup.answered.contains(peer)) {
+        if lookup.is_settled() || lookup.awaited.iter().all(|peer| lookup.answered.contains(peer)) {
             self.advance(ctx, nonce);
         }
     }
@@ -130,7 +130,7 @@ impl Lookups {
         let sample = ctx.policy.sample_peers;
         // Repair also needs the header's deadline, which a sample cannot vouch for.
         let is_satisfied = is_client && asked >= sample && lookup.best.is_some();
-        if left == 0 || lookup.is_ruled() || is_satisfied {
+        if left == 0 || lookup.is_settled() || is_satisfied {
             let result = lookup.result(ctx);
             return self.answer(lookup.waiter, result);
         }
@@ -168,6 +168,14 @@ impl Lookup {
         self.best.as_ref().is_some_and(|record| record.proof.is_some())
     }
 
+    /// Repair goes on after a ruling that dropped the block, to learn its holders' deadline.
+    fn is_settled(&self) -> bool {
+        match self.waiter {
+            Waiter::Client(_) => self.is_ruled(),
+            Waiter::Repair(_) => self.best.as_ref().is_some_and(BlockRecord::is_final),
+        }
+    }
+
     fn note(&mut self, ctx: &Context, from: ValidatorIndex, found: Found) {
         self.answered.insert(from);
         let record = found.record.filter(|record| record.answers(&self.query, &ctx.validator_set));
@@ -185,7 +193,7 @@ impl Lookup {
             || chain.is_some_and(|chain| chain.producers.contains(&record.header.key));
         if record.proof.is_some() {
             self.best = Some(BlockRecord { kept_until_ms: None, ..*record });
-        } else if is_believed {
+        } else if is_believed && !self.is_ruled() {
             self.best = Some(BlockRecord { timeline: None, ..*record });
         }
     }
@@ -194,7 +202,7 @@ impl Lookup {
         let (thresholds, answers) = (ctx.thresholds(), self.answered.len());
         let record = self.best.take().ok_or_else(|| self.denials.failure(thresholds, answers))?;
         // An early deadline could lose the block, so an honest holder must have had its say.
-        let is_vouched_for = record.proof.is_none() && includes_a_holder(thresholds, answers);
+        let is_vouched_for = !record.is_final() && includes_a_holder(thresholds, answers);
         Ok(BlockRecord { kept_until_ms: self.kept_until_ms.filter(|_| is_vouched_for), ..record })
     }
 }

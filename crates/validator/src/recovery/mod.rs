@@ -86,6 +86,8 @@ impl Recovery {
         record: Option<Box<BlockRecord>>,
     ) {
         let pending = || ctx.state.pending_block(&block).cloned().map(Known::pending);
+        // A block that was dropped may have been saved again since, which only its holders know.
+        let record = record.filter(|record| record.is_final());
         if let Some(known) = record.map(|record| record.known(None)).or_else(pending) {
             return self.on_known(ctx, block, known);
         }
