@@ -39,8 +39,13 @@ whose 512 places are fewer than the 1,024 polls that can ask at once. Now a chai
 for the first two, the connection is reserved, and a hand-in waits for the queue where reads do not.
 All pools are shared out by address. One budget for all chains' uploads would bound memory better,
 but 60 equal shares of 128 MiB are each smaller than a bundle. So each chain has 20 MiB, and a
-validator pays that for each chain that it backs. Reserved connections count among the 2,048, so a
-validator that backs 64 hostile chains at once could run out of them.
+validator pays that for each chain that it backs. At first 64 hostile chains could reserve all 2,048
+connections. Now half can be reserved, in equal shares for each chain.
+
+Anyone who has seen a header can send it with other bytes, and the workers charged the encoding to the chain.
+Refusing the sender's address would shut out a producer behind the same proxy. Checking every bundle first
+would add an encoding to every block's wait. So a chain's bundles are checked first, in their senders' turns,
+only for a minute after a wrong one. Headers' signatures are checked in such turns too, but no test covers that.
 
 Raising the gateway's soft limit of files would only move the attack to the hard limit. So
 connections get at most a quarter of whatever is allowed.
@@ -49,7 +54,9 @@ connections get at most a quarter of whatever is allowed.
 
 The age of the oldest pending block would let one slow chain make every validator unready. So the
 figure is the wait that more than half of the chains with pending blocks share, and two at least,
-without disputed chains. An owner of two slow chains on an otherwise idle network can still raise it.
+without disputed chains. An owner of two slow chains on an idle network could still raise it, so a drawn block
+for which either backer reports over 0.5 s now takes its chain out too. `sim/tests/http.rs` holds back the beacon on
+a running network, and sees `/readyz`, `lag_s` and the alert's rule trip and recover.
 A saved block counts from the moment when nothing of its own chain's keeps it off the log. Only its
 backers know of it, so on a large network only they show it. A block that is backed and not yet saved
 does not count. Only `/readyz` fails: if reads and hand-ins failed too, a delay would become an outage.

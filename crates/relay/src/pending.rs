@@ -88,6 +88,11 @@ impl Pending {
         }
     }
 
+    /// The backers' higher figure for a check, which one lying backer cannot lower.
+    pub fn highest_cost_ms(&self) -> u32 {
+        self.backings[0].body.cost_ms.max(self.backings[1].body.cost_ms)
+    }
+
     /// Where this validator is among the checkers, or else where it would go.
     pub(crate) fn place(&self, validator: ValidatorIndex) -> Result<usize, usize> {
         self.checkers.binary_search_by_key(&validator, |checker| checker.claim.validator)

@@ -147,6 +147,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    pub(super) fn capacity(&self) -> usize {
+        self.permits.0.capacity
+    }
+
     pub(super) fn grow(&self, by: usize) -> Result<(), Problem> {
         let (place, room) = (*self.place.lock(), &mut *self.permits.0.room.lock());
         self.permits.make_room(room, place.0, by)?;

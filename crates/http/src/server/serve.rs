@@ -61,6 +61,11 @@ impl From<IpAddr> for Caller {
 pub struct Connection(Arc<Permit>);
 
 impl Connection {
+    /// How many may be reserved at once, so that as many are left for everybody else.
+    pub fn reservable(&self) -> usize {
+        self.0.capacity() / 2
+    }
+
     /// No other connection can take this one's place while the result lives. It is for requests
     /// that have shown a right to be here, and whose number something else bounds.
     pub fn reserve(self) -> impl Send + 'static {

@@ -21,7 +21,7 @@ use lattice_protocol::{
     ValidatorIndex, decode,
 };
 use lattice_relay::{Refusal, Standing};
-use lattice_validator::{HandIn, Missing};
+use lattice_validator::{Declined, HandIn, Missing};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc};
 use tokio::{task::JoinHandle, time::timeout};
@@ -71,7 +71,9 @@ pub async fn hand_in(
     let (header, backers) = (signed_header(&headers)?, team(&api, &backers)?);
     let (block, chain, number) = (header.body.id(), &header.body.chain, header.body.number);
     tracing::debug!(target: "lattice::block", %block, %chain, number, "handed in");
+    let turn = api.header_checks.wait(Caller::current()).await;
     let work = begin(api, header, backers, connection, body);
+    drop(turn);
     let work = work.inspect_err(|problem| log_refusal(block, problem))?;
     let lines = stream::unfold(Some(work), next_line);
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
@@ -95,19 +97,53 @@ fn begin(
         return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
     }
     let (waiting, upload) = api.hand_ins.take(&header.body.chain)?;
-    let reserved = connection.reserve();
-    let block = header.body.id();
+    // Beyond its chain's equal share, the connection is like any other from its address.
+    let share = connection.reservable() / api.validator.state().chains().count().max(1);
+    let is_in_share = api.hand_ins.under_way(&header.body.chain) <= share;
+    let reserved = is_in_share.then(|| connection.reserve());
+    let (block, caller) = (header.body.id(), Caller::current());
     let work = async move {
         let _reserved = reserved;
         let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
+        waiting.hold(upload.hold(screen(&api, caller, &header, &bundle))).await???;
         drop(upload);
-        let backed = api.validator.hand_in(HandIn { header, backers, bundle });
-        let candidate = waiting.hold(backed).await?.map_err(problems::declined)?;
+        let chain = header.body.chain.clone();
+        let backed =
+            waiting.hold(api.validator.hand_in(HandIn { header, backers, bundle })).await?;
+        if matches!(backed, Err(Declined::WrongBundle)) {
+            api.hand_ins.note_wrong_bundle(&chain);
+        }
+        let candidate = backed.map_err(problems::declined)?;
         api.saved.lock().note(&api.validator.state(), candidate.clone());
         Ok(candidate)
     };
     // A task of its own, so that the backer's work goes on if the producer hangs up.
     Ok(tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))))
+}
+
+/// The workers charge a bundle to its chain, although anyone can replay a header with other bytes.
+/// So once that has happened, the chain's bundles are first encoded in their senders' turns. Doing
+/// so always would add an encoding to every block's wait.
+async fn screen(
+    api: &Arc<Api>,
+    caller: Caller,
+    header: &SignedHeader,
+    bundle: &Bytes,
+) -> Result<(), Problem> {
+    if !api.hand_ins.is_screened(&header.body.chain) {
+        return Ok(());
+    }
+    let turn = api.screening.wait(caller).await;
+    let (api, header, bundle) = (api.clone(), header.clone(), bundle.clone());
+    let work = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        if api.validator.is_bundle_of(&header, &bundle) {
+            return Ok(());
+        }
+        api.hand_ins.note_wrong_bundle(&header.body.chain);
+        Err(problems::declined(Declined::WrongBundle))
+    });
+    work.await.map_err(|error| Code::Internal.because(error))?
 }
 
 type Work = JoinHandle<Result<Candidate, Problem>>;
@@ -135,7 +171,9 @@ pub async fn admission(
     headers: HeaderMap,
 ) -> Result<StatusCode, Problem> {
     let header = signed_header(&headers)?;
+    let turn = api.header_checks.wait(Caller::current()).await;
     header.check(api.validator.validator_set()).map_err(|bad| Code::BadSignature.because(bad))?;
+    drop(turn);
     let Err(refusal) = api.state()?.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
     if refusal == Refusal::Stale {
         let rival = api.validator.final_block(&header.body.chain, header.body.number).await;

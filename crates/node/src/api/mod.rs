@@ -31,6 +31,10 @@ struct Api {
     hand_ins: places::HandIns,
     /// Anyone may send a chain update or a candidate, so checking them gets one core at most.
     checking: places::Turns,
+    /// The same for headers' signatures and for screening bundles. Each has a queue of its own, so
+    /// that an honest hand-in never waits behind the slower checks.
+    header_checks: places::Turns,
+    screening: places::Turns,
     saved: parking_lot::Mutex<waiting::Saved>,
     genesis: OnceLock<bytes::Bytes>,
 }
@@ -64,6 +68,8 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         limits: Default::default(),
         hand_ins: Default::default(),
         checking: Default::default(),
+        header_checks: Default::default(),
+        screening: Default::default(),
         saved: Default::default(),
         genesis: Default::default(),
     });

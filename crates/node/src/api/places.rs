@@ -1,5 +1,5 @@
 //! Places that anonymous requests cannot take: each chain's for its hand-ins, and each address's
-//! turn at the core that checks chain updates and candidates.
+//! turn at the checks that anyone can ask for.
 
 use lattice_http::{
     Problem,
@@ -8,29 +8,57 @@ use lattice_http::{
 use lattice_protocol::{ChainName, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
+use tokio::{
+    sync::{Mutex as Queue, OwnedMutexGuard},
+    time::Instant,
+};
 
 /// As many blocks as a chain may have pending, and a second try for each.
 const HAND_INS: usize = 2 * lattice_protocol::WINDOW as usize;
 const UPLOAD_BYTES: usize = 4 * MAX_BUNDLE_BYTES as usize;
 /// A chain's later hand-ins from the same address do not displace one before this.
 const FAIR_TIME: Duration = Duration::from_secs(10);
+/// After a bundle that was not its header's, the chain's bundles are screened for this long.
+const SCREENING_TIME: Duration = Duration::from_secs(60);
 
 /// Only chains that are registered get an entry, since the header is checked first.
 #[derive(Default)]
-pub struct HandIns(Mutex<BTreeMap<ChainName, [Permits; 2]>>);
+pub struct HandIns(Mutex<BTreeMap<ChainName, Places>>);
+
+struct Places {
+    requests: Permits,
+    bytes: Permits,
+    wrong_bundle_at: Option<Instant>,
+}
 
 impl HandIns {
     /// A permit for the request, and an empty one for its bundle. Whoever has seen a header can
     /// send it again, so a chain's permits too are shared out by address.
     pub fn take(&self, chain: &ChainName) -> Result<(Permit, Permit), Problem> {
+        let limit = |name, most| Permits::new(format!("{name} of chain {chain}"), most, FAIR_TIME);
         let mut chains = self.0.lock();
-        let [requests, bytes] = chains.entry(chain.clone()).or_insert_with(|| {
-            [("hand-ins", HAND_INS), ("upload_bytes", UPLOAD_BYTES)].map(|(name, most)| {
-                Permits::new(format!("{name} of chain {chain}"), most, FAIR_TIME)
-            })
+        let places = chains.entry(chain.clone()).or_insert_with(|| Places {
+            requests: limit("hand-ins", HAND_INS),
+            bytes: limit("upload_bytes", UPLOAD_BYTES),
+            wrong_bundle_at: None,
         });
-        Ok((requests.take(1)?, bytes.take(0)?))
+        Ok((places.requests.take(1)?, places.bytes.take(0)?))
+    }
+
+    pub fn under_way(&self, chain: &ChainName) -> usize {
+        self.0.lock().get(chain).map_or(0, |places| places.requests.taken())
+    }
+
+    pub fn note_wrong_bundle(&self, chain: &ChainName) {
+        if let Some(places) = self.0.lock().get_mut(chain) {
+            places.wrong_bundle_at = Some(Instant::now());
+        }
+    }
+
+    /// Whether someone may be replaying this chain's headers with other bytes.
+    pub fn is_screened(&self, chain: &ChainName) -> bool {
+        let at = self.0.lock().get(chain).and_then(|places| places.wrong_bundle_at);
+        at.is_some_and(|at| at.elapsed() < SCREENING_TIME)
     }
 }
 

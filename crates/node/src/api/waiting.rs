@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 
 /// A saved block whose producer has not handed it in again for this long is forgotten.
 const FORGET_MS: u64 = 120_000;
+/// The workers serve chains with longer checks last, so such a chain can make itself wait.
+const SLOW_CHECK_MS: u32 = 500;
 
 /// The blocks that were saved here and are not on the relay chain yet.
 #[derive(Default)]
@@ -77,12 +79,15 @@ impl Saved {
 
 /// The wait for finality that more than half of the chains with pending blocks share, and two at
 /// least. Chains with a disputed block are left out, since any one validator can open a dispute.
+/// So are those whose own checks are slow, or one owner could make every validator unready.
 pub fn finality_ms(state: &State) -> u64 {
     let mut chains = BTreeMap::<_, Option<u64>>::new();
     for block in state.pending() {
         let wait_ms = state.time_ms().saturating_sub(block.timeline().included_ms);
         let longest = chains.entry(&block.header.body.chain).or_insert(Some(0));
-        *longest = longest.filter(|_| block.dispute.is_none()).map(|ms| ms.max(wait_ms));
+        let is_slow = block.beacon.is_some() && block.highest_cost_ms() > SLOW_CHECK_MS;
+        *longest =
+            longest.filter(|_| block.dispute.is_none() && !is_slow).map(|ms| ms.max(wait_ms));
     }
     let mut waits: Vec<_> = chains.into_values().flatten().collect();
     waits.sort_unstable_by(|a, b| b.cmp(a));
@@ -92,6 +97,7 @@ pub fn finality_ms(state: &State) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lattice_protocol::{Backing, Signed};
     use lattice_relay::testing::{Net, chain};
 
     #[test]
@@ -111,6 +117,23 @@ mod tests {
         net.step(&[Entry::Candidate(Box::new(parent))]);
         saved.follow(&net.validator_set, &net.state);
         assert_eq!(saved.inclusion_ms(&net.state), 0);
+    }
+
+    #[test]
+    fn chains_whose_own_checks_are_slow_count_only_until_their_checkers_are_drawn() {
+        let mut net = Net::new(4, 2);
+        for index in 0..2 {
+            let mut candidate = net.candidate(net.header(&chain(index), 0));
+            // The other backer's figure is small, as a liar's would be.
+            let backing = Backing { cost_ms: 3000, ..candidate.backings[0].body.clone() };
+            let key = net.identity(backing.validator);
+            candidate.backings[0] = Signed::new(&net.validator_set, &key, backing);
+            net.step(&[Entry::Candidate(Box::new(candidate))]);
+        }
+        net.idle(40_000);
+        assert!(finality_ms(&net.state) >= 40_000);
+        (0..2).for_each(|serial| net.draw(serial));
+        assert_eq!(finality_ms(&net.state), 0);
     }
 
     #[test]

@@ -89,18 +89,40 @@ pub fn over_http(seed: u64, requests: u64) -> Result<Summary, Failure> {
 
 /// The status code with which validator 0 answers a well-formed `GET`.
 pub async fn get(world: &mut World, path: &str) -> Option<u16> {
-    let (_server, address) = serve(world, Arc::default()).ok()?;
     let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\n\r\n");
-    let client = thread::spawn(move || {
-        let (mut stream, mut line) = (TcpStream::connect(address).ok()?, *b"HTTP/1.1 000");
-        stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut line)).ok()?;
-        str::from_utf8(&line[9..]).ok()?.parse().ok()
-    });
-    while !client.is_finished() {
-        world.run_for(1).await;
-        thread::sleep(Duration::from_millis(1));
+    let line = Server::new(world).ok()?.ask(world, request.into(), 12).await?;
+    line.get(9..)?.parse().ok()
+}
+
+/// Validator 0's HTTP server, on a real socket.
+pub struct Server {
+    _runtime: tokio::runtime::Runtime,
+    pub address: SocketAddr,
+}
+
+impl Server {
+    pub fn new(world: &World) -> io::Result<Self> {
+        serve(world, Arc::default()).map(|(_runtime, address)| Self { _runtime, address })
     }
-    client.join().ok()?
+
+    /// Sends `request`, and runs the world until `most` bytes have come or the server has closed.
+    pub async fn ask(&self, world: &mut World, request: Vec<u8>, most: u64) -> Option<String> {
+        let address = self.address;
+        let client = thread::spawn(move || {
+            let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+            stream.write_all(&request).ok()?;
+            stream.take(most).read_to_string(&mut answer).ok().map(|_| answer)
+        });
+        while !client.is_finished() {
+            // Time stops once a promise is broken, so no answer would come.
+            if !world.checker().is_content() {
+                return None;
+            }
+            world.run_for(1).await;
+            thread::sleep(Duration::from_millis(1));
+        }
+        client.join().ok()?
+    }
 }
 
 async fn stock(world: &mut World, seed: u64) -> Stock {

@@ -9,7 +9,7 @@ mod http;
 mod json;
 mod peers;
 
-pub use http::{get, over_http};
+pub use http::{Server, get, over_http};
 
 use crate::{Conduct, Failure, Setup, Summary, World, simulate, storm::calm};
 use lattice_adversary::Behaviour;

@@ -1,0 +1,123 @@
+//! A validator's HTTP server, in front of a simulated network.
+
+use lattice_net::Lane;
+use lattice_protocol::{decode, encode};
+use lattice_sim::{Conduct, Fate, Setup, Truth, World, fuzz::Server, simulate};
+use lattice_validator::wire::Message;
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+
+async fn get(world: &mut World, server: &Server, path: &str) -> String {
+    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
+    server.ask(world, request.into(), u64::MAX).await.unwrap()
+}
+
+/// Whether `/readyz`, `lag_s` and the alert's rule each say that blocks wait.
+async fn warnings(world: &mut World, server: &Server) -> [bool; 3] {
+    let is_unready = get(world, server, "/readyz").await.starts_with("HTTP/1.1 503");
+    let status = get(world, server, "/v1/status").await;
+    let status: serde_json::Value =
+        serde_json::from_str(status.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert!(status["synced"] == true, "{status}");
+    assert!(status["relay_age_s"].as_f64().unwrap() < 5.0, "the relay chain moves: {status}");
+
+    let rule = ALERTS.split_once("LatticeBlocksWait").unwrap().1.split_once("expr: ").unwrap().1;
+    let (metric, limit) = rule.lines().next().unwrap().split_once(" > ").unwrap();
+    let metrics = get(world, server, "/metrics").await;
+    let series = metrics.lines().filter(|line| line.starts_with(metric));
+    let highest = series.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).max();
+    let fires = highest.unwrap() > limit.parse::<u64>().unwrap();
+    [is_unready, status["lag_s"].as_f64().unwrap() > 30.0, fires]
+}
+
+fn two_chains(seed: u64) -> Setup {
+    Setup { chains: vec![Conduct::Honest; 2], ..Setup::new(seed, 4) }
+}
+
+async fn include_one_of_each(world: &mut World) {
+    for (chain, producer) in world.producers.clone().iter().enumerate() {
+        world.include(chain, &producer.make(producer.tip(), None)).await;
+    }
+}
+
+#[test]
+fn every_warning_shows_when_blocks_wait_although_the_relay_chain_moves() {
+    simulate(&two_chains(1), async |world| {
+        world.run_heights(1).await;
+        let server = Server::new(world).unwrap();
+        // Without the beacon's shares no checker is drawn.
+        world.net().surrender(|packet| match decode(&packet.bytes) {
+            Ok(Message::Share(_)) if packet.lane == Lane::Duty => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        include_one_of_each(world).await;
+        assert_eq!(warnings(world, &server).await, [false; 3]);
+        world.run_for(35_000).await;
+        assert_eq!(warnings(world, &server).await, [true; 3]);
+        world.net().release();
+        world
+            .expect("both are final", 30_000, |world| world.checker().tally().finalized == 2)
+            .await;
+        world.run_heights(1).await;
+        assert_eq!(warnings(world, &server).await, [false; 3]);
+    })
+    .unwrap();
+}
+
+fn hand_in_head(truth: &Truth) -> Vec<u8> {
+    let (header, length) = (hex::encode(encode(&truth.header)), truth.bundle.len());
+    let head = format!(
+        "POST /v1/hand-in?backers=0,1 HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\
+         lattice-header: {header}\r\nContent-Length: {length}\r\n\r\n"
+    );
+    head.into()
+}
+
+async fn hand_in(world: &mut World, server: &Server, truth: &Truth, bundle: &[u8]) -> String {
+    server.ask(world, [&hand_in_head(truth), bundle].concat(), u64::MAX).await.unwrap()
+}
+
+#[test]
+fn hand_ins_whose_bundles_never_come_leave_connections_for_others() {
+    simulate(&Setup { chains: vec![Conduct::Honest; 64], ..Setup::new(2, 4) }, async |world| {
+        world.run_heights(1).await;
+        let (server, mut stalled) = (Server::new(world).unwrap(), Vec::new());
+        for producer in &world.producers {
+            let head = hand_in_head(&producer.make(producer.tip(), None));
+            for _ in 0..32 {
+                let (mut stream, mut status) =
+                    (TcpStream::connect(server.address).unwrap(), [0; 12]);
+                stream.write_all(&head).unwrap();
+                stream.read_exact(&mut status).unwrap();
+                assert_eq!(&status, b"HTTP/1.1 200");
+                stalled.push(stream);
+            }
+        }
+        let answer = get(world, &server, "/healthz").await;
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_header_that_is_replayed_with_other_bytes_soon_stops_reaching_its_chains_workers() {
+    simulate(&Setup::new(3, 4), async |world| {
+        world.run_heights(1).await;
+        let (server, producer) = (Server::new(world).unwrap(), world.producers[0].clone());
+        let truth = producer.make(producer.tip(), None);
+        let junk = vec![7; truth.bundle.len()];
+        for _ in 0..4 {
+            let answer = hand_in(world, &server, &truth, &junk).await;
+            assert!(answer.contains("wrong-bundle"), "{answer}");
+        }
+        assert_eq!(world.counts().get("dropped:wrong_bundle_screened"), 3, "only one got there");
+
+        producer.hand_in_to(&truth, vec![1]);
+        assert!(hand_in(world, &server, &truth, &truth.bundle).await.contains("saved"));
+    })
+    .unwrap();
+}
