@@ -30,7 +30,7 @@ check took over 500 ms goes after the others within the margin. Disputes are exe
 block would wait behind every false dispute.
 
 What remains: each chain that looked quick until now can take 500 ms of one worker before an honest
-check. Someone who replays a header with other bytes spends that chain's backing account. And time is
+check. And time is
 read from the wall clock, so on a starved machine an honest chain can look slow.
 
 ## Memory
@@ -96,7 +96,12 @@ quick chains were put first.
 | the same on ten validators with three lying backers, first version | **14.3 s** | 798 MB |
 | the same, last version (`scenarios/hostile-owners.toml`) | 1.6 s | 772 MB |
 
-The last version ran that scenario twice. We ended the first run during its audit, by a time limit
+`scenarios/every-owner-attack.toml` mixes all five kinds of owner, 31 chains in all, with strangers who opened
+504,000 connections and one lying backer. It ran once with `--checkers 2`, in a development build on a busy machine,
+before relay blocks travelled in pieces. All 30 honest blocks were final, the slowest in 0.81 s, and the largest
+validator had 1,005 MB.
+
+The last version ran `hostile-owners` twice. We ended the first run during its audit, by a time limit
 of our own, and it gave no figures. The honest validators had 0.75 cores each in the run that failed
 and 1.16 in the one that passed, so the two rows differ in load as well as in code.
 

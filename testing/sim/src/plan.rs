@@ -10,6 +10,14 @@ use rand_chacha::ChaCha8Rng;
 /// than `faulty` + 1 approvals.
 const DRAW_DECIDES_FROM: usize = 18;
 
+const HOSTILE_OWNERS: [Conduct; 5] = [
+    Conduct::OrderFlood,
+    Conduct::Hoard,
+    Conduct::SlowFuel,
+    Conduct::MemoryHog,
+    Conduct::SlowCompile,
+];
+
 /// Something that happens to one validator's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
@@ -154,6 +162,8 @@ impl Plan {
             let fault = Fault::Machines(thresholds.indices().collect(), Mishap::Slow { ms: 1000 });
             episodes.push(Episode { at_ms: 0, for_ms: storm_ms, fault });
         }
+        let owners = HOSTILE_OWNERS.into_iter().filter(|_| rng.random_bool(0.08));
+        setup.chains.extend(owners);
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
     }
 }

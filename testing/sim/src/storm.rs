@@ -68,6 +68,15 @@ pub(crate) async fn calm(world: &mut World) {
     world.expect(what, RECOVERY_MS, |world| world.checker().is_settled()).await;
     world.expect_health(RECOVERY_MS).await;
     let honest = world.checker().honest().to_vec();
+    // Only a liar's silence excuses a repair that stays in doubt.
+    if honest.len() == world.machines.len() {
+        let is_done = |world: &World| {
+            honest
+                .iter()
+                .all(|&one| world.handle(one).is_some_and(|it| it.status().repair.missing == 0))
+        };
+        world.expect("every repair is done", RECOVERY_MS, is_done).await;
+    }
     for (truth, &validator) in world.checker().saved().iter().zip(honest.iter().cycle()) {
         if world.checker().is_content() {
             world.expect_intact(validator, truth).await;

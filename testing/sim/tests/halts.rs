@@ -22,11 +22,17 @@ fn the_network_recovers_from_a_liar_who_never_finalizes() {
         world.run_for(90_000).await;
         world.require(world.checker().height() == height, "the liar stops finality");
 
+        let stalled_until_ms = world.now_ms();
         world.machines[..3].iter_mut().for_each(Machine::crash);
         world.machines.iter_mut().for_each(Machine::start);
         let caught_up = |world: &World| world.checker().height() > height + 32;
         world.expect("the notarized blocks are final", 30_000, caught_up).await;
         world.finalize_one(0).await;
+
+        // The halt needed a pile of over 1,024 blocks, so what prevents it is that the pile stops.
+        let handle = world.handle(1).unwrap();
+        let (beyond, _) = handle.consensus().block(height + 33).await.unwrap();
+        world.require(beyond.header.time_ms > stalled_until_ms, "only 32 blocks piled up");
     })
     .unwrap();
 }

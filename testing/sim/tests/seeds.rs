@@ -6,7 +6,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
-    for seed in (0..12).chain([154]) {
+    // Seed 7 has a low soundness setting, so thirteen others run under the real one.
+    for seed in (0..13).chain([154]) {
         tally += play(&Plan::new(seed)).unwrap().tally;
     }
     let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;
