@@ -34,3 +34,23 @@ The check's own impostor had its address, and a reader that was still asking the
 began when the impostors were kept up for 20 s, and the three runs before had been lucky. The judge now leaves out what
 is asked at a dead validator's address once an impostor has it. A second reader confirmed from the record that this
 explains all eight and hides no real answer, and asked for the same for event streams.
+
+## Changes since f62fe12
+
+Someone who wrote none of them compared each old test with its new form.
+
+| change | was it justified? | is the new one as strict? | what was done |
+|---|---|---|---|
+| **The ceremony's cheat carries a proof of possession** (e062dbf). | Yes, the format changed. | No assertion changed. Its bent commitment is now refused for its proof, and its second dealing still has shares that do not fit. | Nothing. |
+| **The exact fuel is 7,013** (30349e0). | Yes, entering a loop has a price. | Yes, it is still exact. | Nothing. |
+| **The scheduler's tests** (eab25c6). | Yes. | Yes. A dispute's half has the same 10% margin. A long check no longer gives way within its own chain, by design, and the test between chains now asks for an exact wait in all three shares. | Nothing. |
+| **The greeting's version test moved** (f2308f0). | Yes. | Yes, with the same two assertions. | Nothing. |
+| **Chain updates' limits** (b0cba71, 6290f15). | Yes. | Yes. The debt's test replaces "too fast" and also checks the end of the wait. Both halves of the size test assert their limit, and the oversized module is now one byte over. | Nothing. |
+| **Large relay blocks** (b0cba71, 6290f15): 64 KiB on 37 validators, not 900 kB on 16, and 3 s for each part of an upload. | Yes, no chain update is that large now. | Not by itself, since the block is smaller. But 12 validators drop it and not five, the counts are still exact, and `consensus/blocks.rs` tests pieces with a third silent. The 3 s only bound a test's set-up. | Nothing. |
+| **A certificate takes exactly its need** (b0cba71). | Yes: a lower level can be met on the way, which R6 allows. | Yes. It still asserts that one approval fewer rules nothing. | Nothing. |
+| **Seeds get hardware, and every eighth a low soundness setting** (99b574d, bed811f). | Yes, or the draw is never tested. | **No.** Those seeds excuse an invalid final block that has a true certificate, and later alarms. Fixed seed 7 became one of them. New kinds of liars also changed every plan, so seed 154 no longer replays the run for which it was chosen. | Seed 12 was added, so thirteen fixed seeds have the full check again. The old run of seed 154 cannot be restored. |
+| **Tests ask for a certain draw** (2ac8799). | Yes. | Yes. Each search is for a precondition and not for the outcome, and fails if it finds none. | Nothing. |
+| **Repair's "done" while holders are slow** (59bf841). | Yes: the old test required the bug. | Stricter. It forbids "done" at every step and across a restart, and requires it at the end. | Nothing. |
+| **Three tests of retention** (59bf841): a slow clock for a late pruner, 23 hours for a year, and one answer for two. | Yes. | Yes. The year is in `sim/answers`, with silent liars as well. | Nothing. |
+| **Health allows inventories in doubt** (59bf841). | Yes, where liars are silent. | As strict as before in its arithmetic, but **no seed required "done" any more**, which is the figure that an operator waits for. | Every seed without liars now requires it. |
+| **A planted bug moved with the record of votes** (59bf841). | Yes. | Yes, it drops the same sync and expects the same words. It was not run again for this check. | Nothing. |

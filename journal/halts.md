@@ -42,6 +42,28 @@ next proposal needs them all. And liars who finalize only repeated proposals, an
 make validators store up to 32 refused blocks for each such finalization until log time moves again.
 Both need the liars to be part of every quorum.
 
+### A second reading
+
+Someone who wrote none of this read the three changes that rest on argument, beside the source of Simplex,
+and found no fault. This was a reading, with no new attack.
+
+- **Starting Simplex anew.** Every vote and certificate of an instance leaves through one queue, which is dropped
+  with it. A vote is in the record before it is sent, so the new instance knows all that anybody can have seen.
+  Signing is closed for the forgotten views before the new instance starts. The record is written whole, so the
+  disk has either the old votes or the promise not to sign in their views.
+- **Proposing the parent again.** Simplex agrees on one sequence of digests. A voter accepts only the parent's
+  digest, or a block that names that parent and this view. So the sequence without its repeats is one hash chain,
+  and no older block can come back. Voters accept a repeat in any view, which lets a hostile leader end its view
+  without a block, as silence would.
+- **R12.** A validator enters a view only with a certificate for the one before. The finalized view cannot have
+  been skipped, and its notarization signs a digest that depends on the nonce. So no later view began before the
+  nonce existed. This also explains why no test tells the two views apart: Simplex never notarizes after it has
+  voted to skip, so even a skip of the header's view comes after the nonce. The certificate's view is the safer
+  choice because it does not rely on that.
+
+The simulator's test of a liar who never finalizes had never been seen to fail. It now also requires that only
+32 blocks piled up, and fails when that bound is switched off.
+
 ## Replayed nonces
 
 Any nonce but the current one was valid, so a liar could replay a validator's old nonces over its
@@ -66,8 +88,8 @@ half speed, so an hour's lead takes hours to go. Meanwhile the reported lag is z
 
 R3 deletes a chunk only when log time and the validator's own clock have both passed its deadline, and
 log time has stayed there for whole periods. A passing jump now never reaches log time. A lead of log
-time deletes nothing on a validator whose clock is right. What remains is that two thirds of the clocks
-are ahead for some minutes: then those validators delete chunks early by the size of the error.
+time deletes nothing on a validator whose clock is right. [A jump of most clocks that lasts](retention.md)
+is dealt with separately.
 
 ## Catch-up reads and snapshots
 

@@ -64,10 +64,22 @@ how each was reproduced and fixed. These remain, and none of them gives a wrong 
   budget for lookups.
 - Damage that zeroes or cuts off the last votes in *both* of their files, straight after a power cut,
   [cannot be seen](store.md#what-one-sync-cannot-tell). R11 then finds it if a peer saw the vote.
-- Repair skips a block without a ruling in the last hour before its holders' deadline. If it was saved a
-  second time within an hour of the first, part of that hour is still promised.
-- A block that was orphaned and later saved again is "expired" a day after its ruling, not a day after
-  the second saving. It can never be included.
+- If most validators *start* with clocks that are ahead, they delete chunks early by that much.
+  [A jump while they run deletes nothing,](retention.md) but repair then skips blocks that relay time calls too old.
+
+These are resources that [the table](../docs/resources.md) does not yet share fairly, or does not bound.
+
+- Arriving bundles take up to 20 MiB for each chain at a backer, with no total. In a network of up to ten, every
+  validator backs every chain, so 75 chains could take 1.5 GB. This is a calculation.
+- The compiler's working memory has no limit of its own. Only admission's estimate of its work holds it down.
+- Chains that each need all the memory that a chain may have evict each other's runs. Quick chains are spared,
+  but a slow and honest chain can be starved by slow and hostile ones.
+- Each chain that looked quick until now can take 500 ms of one worker before an honest check, and 2 s of the compiler.
+- With two lying backers, an owner can hide what its checks cost, and two such chains on an idle network can still
+  make validators unready. One lying backer can keep a chain's wait out of that figure.
+- A member can make another sign handshakes as fast as it can call.
+- Someone who replays a chain's headers from the producer's own address, as behind one proxy, competes with the
+  producer for that chain's 32 places.
 
 ## The second reading
 
