@@ -54,3 +54,6 @@ Someone who wrote none of them compared each old test with its new form.
 | **Three tests of retention** (59bf841): a slow clock for a late pruner, 23 hours for a year, and one answer for two. | Yes. | Yes. The year is in `sim/answers`, with silent liars as well. | Nothing. |
 | **Health allows inventories in doubt** (59bf841). | Yes, where liars are silent. | As strict as before in its arithmetic, but **no seed required "done" any more**, which is the figure that an operator waits for. | Every seed without liars now requires it. |
 | **A planted bug moved with the record of votes** (59bf841). | Yes. | Yes, it drops the same sync and expects the same words. It was not run again for this check. | Nothing. |
+| **A thin link's first upload ends at 390 to 440 ms** (9e4ac0d). | Yes, two copies now share the link and not three. | Yes, the window is as narrow. | Nothing. |
+| **The memory hogs' share** (9e4ac0d), after it failed on its seed. | In part. It failed on 7 of 24 seeds before the change too, which is [a weakness of the system](review.md#still-open). | **No.** It tried seeds until one passed. | Six seeds now all run, and must reach the old figure on average (45c0d60). That is stricter for the honest chain, and still weaker for any one run of the hogs. |
+| **Tests of leaders and deadlines** (9b835d1). | Yes, the mechanism was replaced. | The 1.2 s deadline, the bound of 10 s and the certificate's assertions are kept. **Retries may take 13 tries to reach 100 validators, not 10,** which we have only from its author's account. | Nothing. |

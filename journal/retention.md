@@ -35,3 +35,6 @@ chunks early. With four clocks two days ahead, a final block was gone for good w
 
 After a real correction forward, a validator keeps up to two days of chunks for one day. A validator that
 *starts* with a wrong clock still cannot tell that from a long outage.
+
+Our first version never believed a jump if the clock was read often, and so would never have pruned again.
+Its unit test found that.

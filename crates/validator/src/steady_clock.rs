@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 pub struct SteadyClock {
     window_ms: u64,
-    /// The monotonic time of a reading, and the wall clock less that time. A reading is dropped once
-    /// a later one is no higher, so the first is the lowest of the window.
+    /// Until which monotonic time a reading stood, and the wall clock less the monotonic clock. One
+    /// is dropped once a later one is no higher, so the first is the lowest of the window.
     offsets: VecDeque<(u64, i64)>,
 }
 
@@ -21,12 +21,14 @@ impl SteadyClock {
     /// The earliest that the time can be, if any reading within the window was right.
     pub fn read(&mut self, wall_ms: u64, monotonic_ms: u64) -> u64 {
         let offset = wall_ms as i64 - monotonic_ms as i64;
+        // The last reading stands until now, since a jump may have come only just now.
+        if let Some((until_ms, _)) = self.offsets.back_mut() {
+            *until_ms = monotonic_ms;
+        }
         while self.offsets.pop_back_if(|(_, earlier)| *earlier >= offset).is_some() {}
         self.offsets.push_back((monotonic_ms, offset));
-        // A reading stands for the whole time until the next, since the jump may have come last.
-        while self.offsets.get(1).is_some_and(|(at_ms, _)| at_ms + self.window_ms < monotonic_ms) {
-            self.offsets.pop_front();
-        }
+        let is_old = |(until_ms, _): &mut (u64, i64)| *until_ms + self.window_ms < monotonic_ms;
+        while self.offsets.pop_front_if(is_old).is_some() {}
         monotonic_ms.saturating_add_signed(self.offsets[0].1)
     }
 }
