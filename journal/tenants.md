@@ -97,9 +97,9 @@ quick chains were put first.
 | the same, last version (`scenarios/hostile-owners.toml`) | 1.6 s | 772 MB |
 
 `scenarios/every-owner-attack.toml` mixes all five kinds of owner, 31 chains in all, with strangers who opened
-504,000 connections and one lying backer. It ran once with `--checkers 2`, in a development build on a busy machine,
-before relay blocks travelled in pieces. All 30 honest blocks were final, the slowest in 0.81 s, and the largest
-validator had 1,005 MB.
+504,000 connections and one lying backer. It ran twice with `--checkers 2`, in development builds on a busy machine.
+All 30 honest blocks were final each time. The slowest took 0.81 s and the largest validator had 1,005 MB. After
+relay blocks, leaders and fetching had been rewritten, and at about twice the load, the figures were 2.93 s and 951 MB.
 
 The last version ran `hostile-owners` twice. We ended the first run during its audit, by a time limit
 of our own, and it gave no figures. The honest validators had 0.75 cores each in the run that failed
