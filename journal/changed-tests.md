@@ -57,3 +57,7 @@ Someone who wrote none of them compared each old test with its new form.
 | **A thin link's first upload ends at 390 to 440 ms** (9e4ac0d). | Yes, two copies now share the link and not three. | Yes, the window is as narrow. | Nothing. |
 | **The memory hogs' share** (9e4ac0d), after it failed on its seed. | In part. It failed on 7 of 24 seeds before the change too, which is [a weakness of the system](review.md#still-open). | **No.** It tried seeds until one passed. | Six seeds now all run, and must reach the old figure on average (45c0d60). That is stricter for the honest chain, and still weaker for any one run of the hogs. |
 | **Tests of leaders and deadlines** (9b835d1). | Yes, the mechanism was replaced. | The 1.2 s deadline, the bound of 10 s and the certificate's assertions are kept. **Retries may take 13 tries to reach 100 validators, not 10,** which we have only from its author's account. | Nothing. |
+| **The backing test's outsider** (13c6b26), after it failed under a new genesis hash. | Yes: its "outsider" was in the last period's group, which may back. | Yes, no assertion changed. | Nothing. |
+
+The checker's own changes, which only add checks and load, have had no second reader: seed 12, "done" in seeds
+without liars, hostile owners in random plans, and the bound in the test of a liar who never finalizes.

@@ -71,7 +71,8 @@ These are resources that [the table](../docs/resources.md) does not yet share fa
 
 - Arriving bundles take up to 20 MiB for each chain at a backer, with no total. In a network of up to ten, every
   validator backs every chain, so 75 chains could take 1.5 GB. This is a calculation.
-- The compiler's working memory has no limit of its own. Only admission's estimate of its work holds it down.
+- The compiler's working memory has no limit of its own. Only admission's estimate of its work holds it down, to
+  [221 MiB for the shapes that we tried](tenants.md#compiling).
 - Chains that each need all the memory that a chain may have evict each other's runs. Quick chains are spared,
   but a slow and honest chain can be starved by slow and hostile ones.
 - Each chain that looked quick until now can take 500 ms of one worker before an honest check, and 2 s of the compiler.

@@ -76,6 +76,11 @@ most 10.5 MB. This is still an estimate fitted to shapes that we thought of, and
 working memory is not bounded by a rule. The payments module costs 1.4 units a byte, so ordinary code
 meets the limit at about 1.4 MB, well before the 4 MiB that a module may have.
 
+That example also prints the process's peak memory. With the 39 shapes compiled one after another it was
+221 MiB, in one run with glibc told to give memory back early (`MALLOC_TRIM_THRESHOLD_` and
+`MALLOC_MMAP_THRESHOLD_` at 131072). Most of it stayed taken between compiles. An earlier run with three
+compiles at once and the default settings peaked at 704 MiB, which includes making the modules from text.
+
 Compiling has one thread of its own. It cannot be paused, so an honest chain's new module can wait 2 s
 for each hostile chain that has used less of that thread.
 

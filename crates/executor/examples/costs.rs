@@ -1,4 +1,4 @@
-//! How well the compile estimate tracks time, for ordinary and for hostile modules:
+//! How well the compile estimate tracks time and memory, for ordinary and for hostile modules:
 //! `cargo run --release -p lattice-executor --example costs`.
 
 use std::time::Instant;
@@ -165,27 +165,34 @@ fn compile_the_rest(executor: &Executor) {
     }
 }
 
+/// The whole process's highest resident memory. Only Linux has it.
+fn peak_mib() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib >> 10)
+}
+
 /// Compiles the largest module of one shape that is admitted.
 fn report(executor: &Executor, name: &str, module: impl Fn(usize) -> Vec<u8>) {
     let copies = largest(&module);
     let wasm = module(copies);
     let admitting = ms(|| admit(&wasm, LIMITS));
     let mut code_bytes = 0;
+    // This resets the process's peak.
+    let _ = std::fs::write("/proc/self/clear_refs", "5");
     let compiling = ms(|| code_bytes = executor.compile(&wasm, LIMITS).unwrap().bytes());
     println!(
         "{name:>20}: {copies:5} copies, {:7} bytes: admitted in {admitting:5.1} ms, compiled in \
-         {compiling:6.0} ms to {code_bytes:8} bytes",
-        wasm.len()
+         {compiling:6.0} ms to {code_bytes:8} bytes, with a peak of {:4} MiB",
+        wasm.len(),
+        peak_mib().unwrap_or(0)
     );
 }
 
 fn main() {
     let executor = Executor::new();
     time_the_toy(&executor);
-    std::thread::scope(|scope| {
-        for shapes in [compile_the_worst, compile_the_widest, compile_the_rest] {
-            let executor = &executor;
-            scope.spawn(move || shapes(executor));
-        }
-    });
+    compile_the_worst(&executor);
+    compile_the_widest(&executor);
+    compile_the_rest(&executor);
 }
