@@ -68,12 +68,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: A fifth of its peers are gone. The log stops when a third are."
 
-      - alert: LatticeQuiet
-        expr: avg_over_time(lattice_quiet[15m]) > 0.3
-        labels: {severity: warn}
-        annotations:
-          summary: "{{ $labels.instance }}: Its checks are often too late. Run `lattice doctor`."
-
       - alert: LatticeChecksPileUp
         expr: lattice_queued{queue="workers"} > 64
         for: 5m

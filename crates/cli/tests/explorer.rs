@@ -71,7 +71,8 @@ fn it_shows_blocks_moving_and_an_attack_failing() {
     assert_eq!((count(page, "#lanes .lane"), count(page, "#validators i")), (3, 7));
     let first = click(page, ".mark.final");
     reads(page, "#block code", &first);
-    for words in ["by validators", "signed for their chunks", "checkers claimed", "never be undone"]
+    for words in
+        ["by validators", "signed for their chunks", "drew its checkers", "never be undone"]
     {
         reads(page, "#block", words);
     }

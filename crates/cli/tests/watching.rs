@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Network, eventually, get};
-use lattice_node::doctor::{Metrics, QUIET, SYMPTOMS};
+use lattice_node::doctor::{Metrics, SYMPTOMS};
 use serde_json::Value;
 
 const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
@@ -18,7 +18,7 @@ fn every_metric_that_is_named_anywhere_exists() {
     let mut names: Vec<_> =
         words.filter(|word| word.starts_with("lattice_") || word.starts_with("runtime_")).collect();
     assert!(names.len() > 40);
-    names.extend(SYMPTOMS.map(|symptom| symptom.0).into_iter().chain([QUIET]));
+    names.extend(SYMPTOMS.map(|symptom| symptom.0));
 
     let network = Network::found();
     let _running = network.start_all();

@@ -253,7 +253,6 @@ pub struct ValidatorInfo {
     pub api: String,
     /// A guess.
     pub live: bool,
-    pub quiet: bool,
     pub disabled: bool,
 }
 

@@ -14,7 +14,7 @@ function steps({ timeline: line, stage, saved_ms }) {
   const votes = `${line.votes_valid} votes for it, ${line.votes_invalid} against`;
   const timed = [
     ["included", "included", line.included_ms, `at relay height ${count(line.height)}`],
-    ["drawn", "checking", line.drawn_ms, `${line.claims} checkers claimed, ${line.quiet} went quiet`],
+    ["drawn", "checking", line.drawn_ms, "the beacon drew its checkers"],
     ["approved", "approved", line.approved_ms, `by ${line.approvals}, at level ${line.level}`],
     ["disputed", "disputed", line.disputed_ms, votes],
     [stage, stage, line.ended_ms, ENDS[stage] ?? ""],

@@ -34,7 +34,6 @@ function newLane(name) {
 
 function describe(chain, block) {
   const name = `${chain.name} #${block.number}: ${block.stage}`;
-  if (block.stage === "checking") return `${name}, ${block.approvals} of ${block.need} approvals`;
   return block.wait_ms === null ? name : `${name} after ${seconds(block.wait_ms)}`;
 }
 
@@ -46,8 +45,6 @@ function place(mark, block, peers) {
   mark.style.left = `${start + GAP + rank * pitch}%`;
   mark.style.width = `${pitch - Math.min(GAP, pitch / 4)}%`;
   mark.style.setProperty("--fade", block.stage === "final" ? Math.max(0.25, 0.95 - rank * 0.09) : 1);
-  const done = block.stage === "checking" ? Math.min(1, block.approvals / block.need) : 1;
-  mark.style.setProperty("--done", `${100 * done}%`);
 }
 
 function drawLane(lane, chain, chosen) {

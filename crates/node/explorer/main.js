@@ -39,7 +39,7 @@ function drawFigures(view) {
     ["Relay height", count(view.height)],
     ["Final in the last minute", count(blocks)],
     ["Longest since inclusion", blocks ? seconds(Math.max(...recent.map((w) => w.max_ms))) : "–"],
-    ["Checkers for each", blocks ? (sum((wait) => wait.claims) / blocks).toFixed(1) : "–"],
+    ["Approvals for each", blocks ? (sum((wait) => wait.approvals) / blocks).toFixed(1) : "–"],
     ["Under way", count(pending.length)],
     ["Open disputes", count(open), open ? "open" : ""],
   ];

@@ -4,7 +4,6 @@ import { byId, fill, html } from "./dom.js";
 
 const MEANINGS = {
   live: "seems to be taking part",
-  quiet: "lately claimed a check and gave no answer",
   down: "has not been heard from",
   disabled: "signed on the losing side of a dispute",
 };

@@ -1,11 +1,12 @@
-//! An optional record of the votes and entries that reach a validator, for audits.
+//! An optional record of the votes, approvals and entries that reach a validator, for audits.
 //!
 //! It changes nothing that the validator does. Each item is a borsh `(sender, lane, message)`.
 
 use bytes::Bytes;
 use lattice_consensus::wire::{ConsensusMessage, EngineMessage};
 use lattice_net::{Inbox, Lane, Network};
-use lattice_protocol::{ValidatorIndex, encode};
+use lattice_protocol::{ValidatorIndex, decode, encode};
+use lattice_validator::wire::Message;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
@@ -34,11 +35,10 @@ impl Tape {
     pub(crate) fn attach(&self, network: Network) -> io::Result<Network> {
         let file = Arc::new(File::options().create(true).append(true).open(&self.file)?);
         let [engine, consensus, duty, bulk] = network.inboxes;
-        let engine = self.tap(engine, Lane::Engine, file.clone());
-        Ok(Network {
-            inboxes: [engine, self.tap(consensus, Lane::Log, file), duty, bulk],
-            ..network
-        })
+        let tap = |inbox, lane| self.tap(inbox, lane, file.clone());
+        let inboxes =
+            [tap(engine, Lane::Engine), tap(consensus, Lane::Log), tap(duty, Lane::Duty), bulk];
+        Ok(Network { inboxes, ..network })
     }
 
     fn tap(&self, mut inbox: Inbox, lane: Lane, file: Arc<File>) -> Inbox {
@@ -73,6 +73,7 @@ fn signed(lane: Lane, message: &[u8]) -> bool {
             Lane::Engine => {
                 matches!(EngineMessage::decode(message), Some(EngineMessage::Vote { .. }))
             }
+            Lane::Duty => matches!(decode(message), Ok(Message::Approvals(_))),
             _ => matches!(ConsensusMessage::decode(message), Some(ConsensusMessage::Entries(_))),
         }
 }

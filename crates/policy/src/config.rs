@@ -62,6 +62,27 @@ pub struct Config {
     pub least_window_bytes: usize,
 
     // Approval.
+    /// In a small network a call costs more than a check, so at least this many check at once.
+    pub first_checkers_least: usize,
+    /// How many collectors a team has. All three are liars once in 27 times.
+    pub collectors: usize,
+    /// How long a team has before the next one joins. It is also the time in which the ceiling
+    /// reaches its margin, and the time between calls while most approvals are missing.
+    pub team_ms: u64,
+    /// In standard deviations of the number that a bare quorum draws.
+    pub ceiling_margin: f64,
+    /// How much later the ceiling reaches the level that is as good as certain to suffice.
+    pub ceiling_rise_ms: u64,
+    /// The longest wait for the second half of the assignments.
+    pub gather_most_ms: u64,
+    /// How many more are called than a certificate needs.
+    pub spare_checkers: usize,
+    /// The shortest wait for the second half of the approvals.
+    pub no_show_least_ms: u64,
+    /// Replacements are called with this margin, in standard deviations of how many will answer.
+    pub answer_margin: f64,
+    /// A check waits in the queue this much longer for each validator that has a lower ticket.
+    pub ticket_delay_ms: u64,
 
     // Disputes.
     /// The share of the validators that checks a disputed block at once. With the block's approvers,
@@ -134,6 +155,16 @@ impl Default for Config {
             least_window_bytes: 8 << 20,
 
             // Approval.
+            first_checkers_least: 12,
+            collectors: 3,
+            team_ms: 2000,
+            ceiling_margin: 3.0,
+            ceiling_rise_ms: 18_000,
+            gather_most_ms: 200,
+            spare_checkers: 2,
+            no_show_least_ms: 500,
+            answer_margin: 1.0,
+            ticket_delay_ms: 25,
 
             // Disputes.
             first_participants_percent: 44,

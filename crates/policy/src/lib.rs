@@ -4,7 +4,9 @@
 //! them: a bad value in [`Config`] costs time, and validators need not even agree on it. Nothing
 //! here does I/O or reads a clock.
 
+pub mod assignment;
 mod backoff;
+pub mod collector;
 mod config;
 mod deadline;
 pub mod hedge;

@@ -1,8 +1,8 @@
 //! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approval, Backing, Beacon, Book, Claim, Digest, Nonce, SavedCertificate, Signed,
-    SignedChainUpdate, SignedHeader, Votes,
+    Approvals, Backing, Beacon, Book, Digest, Nonce, SavedCertificate, Signed, SignedChainUpdate,
+    SignedHeader, Votes,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,10 @@ pub enum Entry {
     Book(Box<Signed<Book>>),
     Beacon(Beacon),
     Votes(Signed<Votes>),
-    Claim(Box<Claim>),
-    Approval(Approval),
+    /// Approvals that approve a block (R6).
+    Certificate(Approvals),
+    /// Approvals of a block that a dispute is finding invalid (R9).
+    Evidence(Approvals),
     Candidate(Box<Candidate>),
     Nonce(Signed<Nonce>),
 }

@@ -55,6 +55,9 @@ pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
-pub use ticket::{Approval, BOOK_PAGES, BOOK_TICKETS, Book, Claim, Preimage, Serial, Tickets};
+pub use ticket::{
+    Approval, Approvals, Assignment, BOOK_PAGES, BOOK_TICKETS, Book, Draw, PAGE_TICKETS, PageNode,
+    Preimage, Serial, Tickets,
+};
 pub use timeline::Timeline;
 pub use validator_set::ValidatorSet;

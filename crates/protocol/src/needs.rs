@@ -26,15 +26,6 @@ impl Needs {
 
     /// The lowest level at which approvals with these tranches make a certificate, if any.
     pub fn certified(&self, tranches: impl IntoIterator<Item = Level>) -> Option<Level> {
-        self.exceeded(tranches, 0)
-    }
-
-    /// The same, if any `spare` of them were left out.
-    pub fn exceeded(
-        &self,
-        tranches: impl IntoIterator<Item = Level>,
-        spare: usize,
-    ) -> Option<Level> {
         let mut counts = [0; TRANCHES as usize];
         for tranche in tranches {
             counts[usize::from(tranche.clamp(1, TRANCHES)) - 1] += 1;
@@ -42,7 +33,7 @@ impl Needs {
         let mut approvals = 0;
         (1..=TRANCHES).zip(counts).find_map(|(level, count)| {
             approvals += count;
-            (approvals >= self.at(level) + spare).then_some(level)
+            (approvals >= self.at(level)).then_some(level)
         })
     }
 }

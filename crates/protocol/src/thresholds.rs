@@ -94,6 +94,12 @@ impl Signers {
         new
     }
 
+    pub fn remove(&mut self, validator: ValidatorIndex) {
+        if let Some(byte) = self.0.get_mut(usize::from(validator / 8)) {
+            *byte &= !(1 << (validator % 8));
+        }
+    }
+
     pub fn contains(&self, validator: ValidatorIndex) -> bool {
         self.0.get(usize::from(validator / 8)).is_some_and(|byte| byte >> (validator % 8) & 1 == 1)
     }

@@ -31,9 +31,9 @@ pub struct Timeline {
     pub disputed_ms: Option<u64>,
     /// When it became final, invalid or orphaned.
     pub ended_ms: Option<u64>,
+    /// The level of its approval certificate, or zero without one.
     pub level: Level,
-    pub claims: u16,
-    pub quiet: u16,
+    /// Those on the relay chain: the certificate's, and any that are evidence in a dispute.
     pub approvals: u16,
     /// Dispute votes for it and against it.
     pub votes_valid: u16,

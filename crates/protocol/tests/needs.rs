@@ -70,10 +70,11 @@ fn with_low_soundness_real_tickets_forge_as_often_as_the_formula_says() {
             shares.add(v, &BeaconShare::new(&validator_set, keys, serial).unwrap());
         }
         let beacon = shares.recover(&validator_set).unwrap();
-        let claims: Vec<_> = attackers.iter().map(|tickets| tickets.claim(serial)).collect();
+        let revealed: Vec<_> = attackers.iter().map(|tickets| tickets.assignment(serial)).collect();
         for block in (0..blocks_each).map(|salt: u64| BlockId(Digest::of("block", &salt).0)) {
+            let draw = Draw { serial, block, beacon };
             let tranches =
-                claims.iter().map(|claim| claim.tranche(&validator_set, &block, &beacon));
+                revealed.iter().map(|assignment| assignment.tranche(&validator_set, &draw));
             forged += u32::from(needs.certified(tranches).is_some());
         }
     }

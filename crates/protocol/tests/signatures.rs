@@ -98,21 +98,30 @@ fn any_quorum_gives_the_same_beacon_and_fewer_give_none() {
 }
 
 #[test]
-fn a_claim_opens_only_its_own_book_at_its_own_serial() {
+fn an_assignment_opens_only_its_own_book_at_its_own_serial() {
     let (validator_set, keys) = network(4, 5);
-    let tickets = Tickets::new(validator_set.clone(), &keys[1], 1);
-    let (book, claim) = (tickets.book(2), tickets.claim(2 * BOOK_TICKETS + 77));
-    assert!(claim.opens(&validator_set, &book));
-    assert!(!claim.opens(&validator_set, &tickets.book(1)));
-    assert!(!claim.opens(&network(4, 6).0, &book));
-    assert!(!Claim { serial: claim.serial + 1, ..claim.clone() }.opens(&validator_set, &book));
-    assert!(!Claim { secret: Preimage::ZERO, ..claim.clone() }.opens(&validator_set, &book));
-    let copied = Book { validator: 2, ..book };
-    assert!(!Claim { validator: 2, ..claim.clone() }.opens(&validator_set, &copied));
+    let (tickets, serial) =
+        (Tickets::new(validator_set.clone(), &keys[1], 1), 2 * BOOK_TICKETS + 77);
+    let (book, own) = (tickets.book(2), tickets.assignment(serial));
+    assert!((serial..serial + 40).all(|one| tickets.assignment(one).opens(
+        &validator_set,
+        one,
+        &book
+    )));
+    assert!(!own.opens(&validator_set, serial, &tickets.book(1)));
+    assert!(!own.opens(&network(4, 6).0, serial, &book));
+    assert!(!own.opens(&validator_set, serial + 1, &book));
+    assert!(!Assignment { secret: Preimage::ZERO, ..own.clone() }.opens(
+        &validator_set,
+        serial,
+        &book
+    ));
+    let copied = Book { validator: 2, ..book.clone() };
+    assert!(!Assignment { validator: 2, ..own.clone() }.opens(&validator_set, serial, &copied));
 
-    assert_eq!(tickets.approval(claim.serial).lock(&validator_set), claim.lock);
-    let guess = Approval { validator: 1, serial: claim.serial, secret: claim.secret };
-    assert_ne!(guess.lock(&validator_set), claim.lock);
+    assert_eq!(tickets.approval(serial).assignment(&validator_set, serial), own);
+    let guess = Approval { validator: 1, secret: own.secret, path: own.path };
+    assert!(!guess.assignment(&validator_set, serial).opens(&validator_set, serial, &book));
 }
 
 #[test]

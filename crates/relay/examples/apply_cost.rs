@@ -56,13 +56,9 @@ fn main() {
     measure(&mut net, "candidates", &candidates);
     let beacon = Entry::Beacon(net.beacon(net.state.height()));
     measure(&mut net, "beacon", &[beacon]);
-    let drawn = |serial| net.drawn(serial).into_iter().map(move |v| (v, serial));
-    let drawn: Vec<_> = (0..60).flat_map(drawn).collect();
-    let claims: Vec<_> = drawn.iter().map(|&(v, serial)| net.claim(v, serial)).collect();
-    measure(&mut net, "claims", &claims);
     measure(&mut net, "empty, 60 blocks waiting", &[]);
     let snapshot_bytes = encode(&net.state).len();
-    let approvals: Vec<_> = drawn.iter().map(|&(v, serial)| net.approval(v, serial)).collect();
-    measure(&mut net, "approvals", &approvals);
-    println!("\nA snapshot with all those claims has {snapshot_bytes} bytes.");
+    let certificates: Vec<_> = (0..60).map(|serial| net.certificate(serial)).collect();
+    measure(&mut net, "certificates", &certificates);
+    println!("\nA snapshot with 60 blocks waiting has {snapshot_bytes} bytes.");
 }

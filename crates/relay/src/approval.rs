@@ -1,10 +1,11 @@
-//! The draw (R5), and the claims and approvals that make a certificate (R6).
+//! The draw (R5), and the certificate that approves a block (R6).
+//!
+//! Who checks, and when more join, is not decided here: the relay chain sees only finished
+//! certificates. Loose approvals reach it only as evidence against a block that looks invalid.
 
-use crate::{
-    Pending, Rejection, State, draft::Draft, escalation::Step, event::about, pending::Checker,
-};
+use crate::{Pending, Rejection, State, draft::Draft, event::about};
 use lattice_protocol::{
-    Approval, BadSignature, Beacon, Book, Claim, Level, Serial, ValidatorIndex, ValidatorSet,
+    Approvals, Assignment, BadSignature, Beacon, Draw, Level, Serial, ValidatorIndex, ValidatorSet,
 };
 
 impl State {
@@ -16,6 +17,25 @@ impl State {
         heights
     }
 
+    /// How long ago this block's beacon reached the relay chain, without the chain's stalls. It is
+    /// the same for every validator, and survives restarts.
+    pub fn age_ms(&self, block: &Pending) -> u64 {
+        block.drawn_at.map_or(0, |drawn| self.now.steady_ms - drawn.steady_ms)
+    }
+
+    /// The tranche of this assignment, if it is genuine and its owner had a ticket for the block.
+    pub fn tranche(
+        &self,
+        validator_set: &ValidatorSet,
+        draw: &Draw,
+        assignment: &Assignment,
+    ) -> Option<Level> {
+        let book = self.books.ticket(assignment.validator, draw.serial)?;
+        assignment
+            .opens(validator_set, draw.serial, &book.body)
+            .then(|| assignment.tranche(validator_set, draw))
+    }
+
     pub(crate) fn vet_beacon(&self, beacon: &Beacon) -> Result<(), Rejection> {
         if beacon.height > self.height() {
             return Err(Rejection::Awaits("its height"));
@@ -24,61 +44,60 @@ impl State {
         self.pending().any(|block| awaits(block)).then_some(()).ok_or(Rejection::Obsolete)
     }
 
-    /// The block with this serial, if it can use this validator's ticket, and the ticket's book.
-    pub(crate) fn ticket_for(
+    /// The block that these approvals are for, if it still lacks its approval.
+    fn vet_approvals(
         &self,
-        validator: ValidatorIndex,
-        serial: Serial,
-    ) -> Result<(&Pending, &Book), Rejection> {
-        if self.is_disabled(validator) {
-            return Err(Rejection::Disabled(validator));
+        validator_set: &ValidatorSet,
+        all: &Approvals,
+    ) -> Result<&Pending, Rejection> {
+        let Approvals { serial, approvals } = all;
+        // No level needs more, and no more can be liars.
+        if !(1..=validator_set.thresholds().faulty() + 1).contains(&approvals.len())
+            || !approvals.is_sorted_by(|a, b| a.validator < b.validator)
+        {
+            return Err(Rejection::OutOfRange("the list of approvers"));
         }
-        if serial >= self.next_serial {
+        if *serial >= self.next_serial {
             return Err(Rejection::Awaits("its block"));
         }
-        let block = self.pending_at(serial).filter(|block| !block.approved);
-        let block = block.ok_or(Rejection::Obsolete)?;
-        let book = self.books.ticket(validator, serial).ok_or(Rejection::NoTicket(validator))?;
-        Ok((block, &book.body))
+        self.pending_at(*serial)
+            .filter(|block| !block.approved)
+            .map(|b| &**b)
+            .ok_or(Rejection::Obsolete)
     }
 
-    /// The claim's place among the checkers, its tranche, and the book that it must open.
-    pub(crate) fn vet_claim(
+    pub(crate) fn vet_certificate(
         &self,
         validator_set: &ValidatorSet,
-        claim: &Claim,
-    ) -> Result<(usize, Level, &Book), Rejection> {
-        let (block, book) = self.ticket_for(claim.validator, claim.serial)?;
-        let place = block.place(claim.validator).err().ok_or(Rejection::Duplicate)?;
-        let beacon = block.beacon.as_ref().ok_or(Rejection::Awaits("the beacon"))?;
-        let tranche = claim.tranche(validator_set, &block.id, beacon);
-        if tranche > block.level.max(block.reserve) {
-            return Err(Rejection::Awaits("its tranche to open"));
+        certificate: &Approvals,
+    ) -> Result<Draw, Rejection> {
+        let block = self.vet_approvals(validator_set, certificate)?;
+        if block.certificate.is_some() {
+            return Err(Rejection::Duplicate);
         }
-        if tranche > block.level && !self.wants_reserves(validator_set, block) {
-            return Err(Rejection::Obsolete);
+        for approval in &certificate.approvals {
+            if self.is_disabled(approval.validator) {
+                return Err(Rejection::Disabled(approval.validator));
+            }
+            if !self.has_ticket(approval.validator, block.serial) {
+                return Err(Rejection::NoTicket(approval.validator));
+            }
         }
-        Ok((place, tranche, book))
+        block.draw().ok_or(Rejection::Awaits("the beacon"))
     }
 
-    /// The checker whose approval it is, and that checker's place.
-    pub(crate) fn vet_approval(&self, approval: &Approval) -> Result<(usize, &Checker), Rejection> {
-        let (block, _) = self.ticket_for(approval.validator, approval.serial)?;
-        let place = block.place(approval.validator).map_err(|_| Rejection::Awaits("its claim"))?;
-        let checker = &block.checkers[place];
-        checker.approval.map_or(Ok((place, checker)), |_| Err(Rejection::Duplicate))
-    }
-
-    /// R6: the level of the block's certificate. Approvals by the disabled do not count, even those
-    /// from before.
-    pub(crate) fn certificate(
+    /// Every validator must verify and store evidence, so false disputes must not attract any.
+    pub(crate) fn vet_evidence(
         &self,
         validator_set: &ValidatorSet,
-        block: &Pending,
-    ) -> Option<Level> {
-        let counts = |c: &&Checker| c.approval.is_some() && !self.is_disabled(c.claim.validator);
-        let tranches = block.checkers.iter().filter(counts).map(|checker| checker.tranche);
-        validator_set.needs().certified(tranches)
+        all: &Approvals,
+    ) -> Result<(), Rejection> {
+        let block = self.vet_approvals(validator_set, all)?;
+        let is_new = |one: ValidatorIndex| !block.has_approved(one) && !self.is_disabled(one);
+        if !all.approvals.iter().any(|approval| is_new(approval.validator)) {
+            return Err(Rejection::Duplicate);
+        }
+        block.looks_invalid().then_some(()).ok_or(Rejection::Awaits("votes against the block"))
     }
 }
 
@@ -95,60 +114,59 @@ impl Draft<'_> {
         for serial in self.state.serials(|block| block.height == beacon.height) {
             let block = self.state.edit_pending(serial);
             block.beacon = Some(*beacon);
+            block.drawn_at = Some(now);
             block.drawn_ms = Some(time_ms);
-            block.step = Step::new(0, now);
             self.events.push(about!(block, Drawn));
         }
         Ok(())
     }
 
-    pub fn claim(&mut self, claim: &Claim) -> Result<(), Rejection> {
-        let (place, tranche, book) = self.state.vet_claim(self.validator_set, claim)?;
-        if !claim.opens(self.validator_set, book) {
-            return Err(BadSignature("claim").into());
+    /// R6. Its level is its highest tranche, and it has no approval more than that level needs.
+    pub fn certificate(&mut self, certificate: &Approvals) -> Result<(), Rejection> {
+        const FORGED: BadSignature = BadSignature("approval certificate");
+        let draw = self.state.vet_certificate(self.validator_set, certificate)?;
+        let mut level = 0;
+        for approval in &certificate.approvals {
+            let assignment = approval.assignment(self.validator_set, draw.serial);
+            level = level
+                .max(self.state.tranche(self.validator_set, &draw, &assignment).ok_or(FORGED)?);
         }
-        let (claim, claimed_at) = (claim.clone(), self.state.now);
-        let block = self.hear(claim.serial);
-        let checker = Checker { claim, tranche, claimed_at, approval: None, quiet: false };
-        block.checkers.insert(place, checker);
-        if tranche > block.level {
-            let level = tranche;
-            block.level = level;
-            let raised = about!(block, Raised, level);
-            self.events.push(raised);
+        if certificate.approvals.len() != self.validator_set.needs().at(level) {
+            return Err(FORGED.into());
         }
+        let signers = certificate.approvals.iter().map(|approval| approval.validator).collect();
+        let block = self.state.edit_pending(draw.serial);
+        block.certificate = Some((level, signers));
+        block.keep(certificate);
         Ok(())
     }
 
-    pub fn approve(&mut self, approval: &Approval) -> Result<(), Rejection> {
-        let (place, checker) = self.state.vet_approval(approval)?;
-        if approval.lock(self.validator_set) != checker.claim.lock {
-            return Err(BadSignature("approval").into());
+    /// R9: approvals that will be punished if the dispute finds the block invalid.
+    pub fn evidence(&mut self, all: &Approvals) -> Result<(), Rejection> {
+        self.state.vet_evidence(self.validator_set, all)?;
+        for approval in &all.approvals {
+            let book = self.state.books.ticket(approval.validator, all.serial);
+            let assignment = approval.assignment(self.validator_set, all.serial);
+            if !book
+                .is_some_and(|book| assignment.opens(self.validator_set, all.serial, &book.body))
+            {
+                return Err(BadSignature("approval").into());
+            }
         }
-        let (in_time, claimed_at) = (!checker.quiet, checker.claimed_at);
-        if in_time {
-            self.state.credit_answer(approval.validator);
-        }
-        self.state.time_answer(claimed_at);
-        self.hear(approval.serial).checkers[place].approval = Some(approval.secret);
+        self.state.edit_pending(all.serial).keep(all);
         Ok(())
     }
 
-    fn hear(&mut self, serial: Serial) -> &mut Pending {
-        let height = self.state.height();
-        let block = self.state.edit_pending(serial);
-        block.heard_height = height;
-        block
-    }
-
-    /// Approves every block that has a certificate.
-    pub fn certify(&mut self) {
-        let state = &self.state;
-        let certified = |block: &Pending| state.certificate(self.validator_set, block).is_some();
-        for serial in state.serials(|block| block.is_being_checked() && certified(block)) {
-            self.state.measure_turnout(self.validator_set, serial);
-            self.state.note_the_quiet(self.validator_set, serial);
-            self.mark_approved(serial);
+    /// Approves the blocks whose certificates came in this relay block, unless it has also disabled
+    /// one of their signers.
+    pub fn approve(&mut self) {
+        for serial in self.state.serials(|block| !block.approved && block.certificate.is_some()) {
+            let signers = self.state.pending[&serial].certificate.iter().flat_map(|c| c.1.iter());
+            if signers.into_iter().any(|signer| self.state.is_disabled(signer)) {
+                self.state.edit_pending(serial).certificate = None;
+            } else {
+                self.mark_approved(serial);
+            }
         }
     }
 

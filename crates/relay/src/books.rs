@@ -65,12 +65,13 @@ impl State {
         self.books.ticket(validator, serial).is_some()
     }
 
-    /// The numbers of the books that this validator should send now. The next one falls due in the
-    /// first half of the current one, in order of index, so that they do not all come at once.
+    /// The numbers of the books that this validator should send now. A late book is a lost ticket,
+    /// so they are filed two ahead. The farthest falls due in order of index, so that they do not
+    /// all come at once.
     pub fn books_due(&self, validator: ValidatorIndex) -> Vec<u64> {
         let current = Book::covering(self.next_serial);
-        let turn = u64::from(validator) * (BOOK_TICKETS / 2) / self.books.validators;
-        let last = current + u64::from(self.next_serial % BOOK_TICKETS > turn);
+        let turn = u64::from(validator) * BOOK_TICKETS / self.books.validators;
+        let last = current + AHEAD - u64::from(self.next_serial % BOOK_TICKETS <= turn);
         (current..=last).filter(|&number| self.books.filed(validator, number).is_none()).collect()
     }
 

@@ -101,8 +101,8 @@ impl<'a> Draft<'a> {
             Entry::Book(book) => self.book(book),
             Entry::Beacon(beacon) => self.draw(beacon),
             Entry::Votes(votes) => self.vote(votes),
-            Entry::Claim(claim) => self.claim(claim),
-            Entry::Approval(approval) => self.approve(approval),
+            Entry::Certificate(certificate) => self.certificate(certificate),
+            Entry::Evidence(approvals) => self.evidence(approvals),
             Entry::Candidate(candidate) => self.include(candidate),
             Entry::Nonce(nonce) => self.nonce(nonce),
         }?;
@@ -113,9 +113,7 @@ impl<'a> Draft<'a> {
     /// Decisions wait for the end of the block, so an accusation anywhere in it stops finality.
     pub fn finish(mut self) -> Applied {
         self.end_disputes();
-        self.certify();
-        self.open_first_levels();
-        self.escalate();
+        self.approve();
         self.finalize();
         self.state.forget_old_books();
         let period_heights = self.validator_set.params().period_heights;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Level, Ruling, Serial, SignedHeader, Timeline, ValidatorIndex,
+    BlockId, ChainName, Digest, Ruling, Serial, SignedHeader, Timeline, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,14 +44,6 @@ pub enum Event {
         id: BlockId,
         number: u64,
         serial: Serial,
-    },
-    /// More tranches were opened.
-    Raised {
-        chain: ChainName,
-        id: BlockId,
-        number: u64,
-        serial: Serial,
-        level: Level,
     },
     Approved {
         chain: ChainName,

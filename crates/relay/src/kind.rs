@@ -12,9 +12,9 @@ pub enum Kind {
     Nonce,
     Beacon,
     Votes,
+    Evidence,
     Book,
-    Claim,
-    Approval,
+    Certificate,
     Candidate,
     ChainUpdate,
 }
@@ -38,8 +38,8 @@ impl Kind {
             Entry::Beacon(_) => Self::Beacon,
             Entry::Votes(_) => Self::Votes,
             Entry::Book(_) => Self::Book,
-            Entry::Claim(_) => Self::Claim,
-            Entry::Approval(_) => Self::Approval,
+            Entry::Evidence(_) => Self::Evidence,
+            Entry::Certificate(_) => Self::Certificate,
             Entry::Candidate(_) => Self::Candidate,
             Entry::ChainUpdate(_) => Self::ChainUpdate,
         }
@@ -52,8 +52,8 @@ impl Kind {
             Self::Beacon => terms(1, (1, 2), 64),
             Self::Votes => terms(1, (20, 30), 64),
             Self::Book => terms(1, (10, 10), 4),
-            Self::Claim => terms(0, (20, 0), 256),
-            Self::Approval => terms(0, (10, 0), 256),
+            Self::Evidence => terms(0, (3, 0), 16),
+            Self::Certificate => terms(0, (30, 0), 128),
             // Enough for the most inclusions, so that a burst of blocks takes one round.
             Self::Candidate => terms(4, (25, 50), 64),
             // Room for one of each owner and one of the registrar, so that owners cannot fill it.
@@ -96,8 +96,7 @@ impl Name {
             Entry::Beacon(beacon) => beacon.height,
             Entry::Votes(votes) => Digest::of("name", &votes.signature).number(),
             Entry::Book(book) => owned(book.body.number, book.body.validator),
-            Entry::Claim(claim) => owned(claim.serial, claim.validator),
-            Entry::Approval(one) => owned(one.serial, one.validator),
+            Entry::Evidence(all) | Entry::Certificate(all) => all.serial,
             // A key's holder can sign these two in endless ways, which must not make new names.
             Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),
             Entry::ChainUpdate(chain_update) => chain_update.body.place().number(),

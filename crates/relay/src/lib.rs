@@ -11,8 +11,7 @@
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
 //! | inclusion (R4) | `inclusion` |
-//! | the draw (R5), claims and approvals (R6) | `approval` |
-//! | adding checkers | `escalation`, `turnout` |
+//! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
 //! | finality (R8) | `finality` |
 
@@ -25,7 +24,6 @@ mod chain_updates;
 mod clock;
 mod disputes;
 mod draft;
-mod escalation;
 mod event;
 mod finality;
 #[cfg(feature = "testing")]
@@ -40,19 +38,16 @@ mod offence;
 mod pending;
 mod pool;
 mod rejection;
-mod reserve;
 mod shared;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod turnout;
 
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};
 pub use draft::Applied;
-pub use escalation::Tuning;
 pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
 pub use kind::{KINDS, Kind, Name, entry_bytes};

@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    Approval, Backing, BadSignature, BlockId, Book, Claim, Proof, ProofError, RulingKind, Serial,
-    Signed, ValidatorIndex, ValidatorSet, Verdict, Votes,
+    Approval, Backing, BadSignature, BlockId, Book, Proof, ProofError, RulingKind, Serial, Signed,
+    ValidatorIndex, ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,9 @@ use serde::{Deserialize, Serialize};
 pub enum Evidence {
     Backing(Signed<Backing>),
     Votes(Signed<Votes>),
-    /// The signed book commits to the claim, and the claim to the approval.
+    /// The signed book commits to the approval.
     Approval {
         book: Box<Signed<Book>>,
-        claim: Box<Claim>,
         approval: Approval,
     },
 }
@@ -82,13 +81,11 @@ impl Offence {
                 votes.check(validator_set)?;
                 (votes.body.validator, votes.body.verdicts.contains(&(self.serial, verdict)))
             }
-            Evidence::Approval { book, claim, approval } => {
+            Evidence::Approval { book, approval } => {
                 book.check(validator_set)?;
-                let approved = claim.opens(validator_set, &book.body)
-                    && claim.serial == self.serial
-                    && approval.lock(validator_set) == claim.lock
-                    && (approval.validator, approval.serial) == (claim.validator, claim.serial);
-                (claim.validator, approved && verdict == Verdict::Valid)
+                let assignment = approval.assignment(validator_set, self.serial);
+                let approved = assignment.opens(validator_set, self.serial, &book.body);
+                (approval.validator, approved && verdict == Verdict::Valid)
             }
         };
         (said && signer == self.validator).then_some(()).ok_or(OffenceError::NotOnLosingSide)
@@ -107,12 +104,9 @@ impl State {
         if outcome == Verdict::Invalid {
             let backings = block.backings.iter().cloned().map(Evidence::Backing);
             losers.extend(block.backers.into_iter().zip(backings));
-            losers.extend(block.checkers.iter().filter_map(|checker| {
-                let validator = checker.claim.validator;
-                let approval = Approval { validator, serial, secret: checker.approval? };
+            losers.extend(block.approvals.iter().filter_map(|(&validator, approval)| {
                 let book = Box::new(self.books.ticket(validator, serial)?.clone());
-                let claim = Box::new(checker.claim.clone());
-                Some((validator, Evidence::Approval { book, claim, approval }))
+                Some((validator, Evidence::Approval { book, approval: approval.clone() }))
             }));
         }
         losers.extend(voters.iter().filter_map(|validator| {
@@ -131,7 +125,6 @@ impl Draft<'_> {
                 let (block, serial, height) = (block.id, block.serial, state.height());
                 let offence = Offence { validator, block, serial, height, evidence };
                 state.offences.edit().push(Shared::new(offence));
-                state.forget_note(validator);
                 state.ballots.forget(validator);
                 self.events.push(Event::Disabled { validator });
             }

@@ -1,13 +1,12 @@
 //! Everything that the validators agree on after a relay block.
 
 use crate::{
-    Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing, Tuning,
+    Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing,
     ballots::Ballots,
     books::Books,
     clock::Moment,
     groups::Groups,
     shared::{Commit, Shared, commit_whole, write},
-    turnout::Turnout,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
@@ -21,11 +20,9 @@ pub struct State {
     pub(crate) now: Moment,
     pub(crate) time_ms: u64,
     pub(crate) next_serial: Serial,
-    pub(crate) tuning: Tuning,
     pub(crate) groups: Groups,
     pub(crate) leaders: LeaderSeeds,
     pub(crate) disabled: Signers,
-    pub(crate) turnout: Shared<Turnout>,
     #[borsh(
         serialize_with = "crate::modules::write_chains",
         deserialize_with = "crate::modules::read_chains"
@@ -50,11 +47,9 @@ impl Commit for State {
             now,
             time_ms,
             next_serial,
-            tuning,
             groups,
             leaders,
             disabled,
-            turnout,
             chains,
             books,
             pending,
@@ -63,10 +58,10 @@ impl Commit for State {
             offences,
             nonces,
         } = self;
-        write(out, &(now, time_ms, next_serial, tuning, groups, disabled));
+        write(out, &(now, time_ms, next_serial, groups, disabled));
         write(out, leaders);
-        let parts: [&dyn Commit; 8] =
-            [turnout, chains, books, pending, ballots, ended_disputes, offences, nonces];
+        let parts: [&dyn Commit; 7] =
+            [chains, books, pending, ballots, ended_disputes, offences, nonces];
         parts.iter().for_each(|part| part.commit(out));
     }
 }
@@ -74,20 +69,13 @@ impl Commit for State {
 impl State {
     /// The state at height zero. Fails if one of the genesis's chains could not be registered.
     pub fn genesis(validator_set: &ValidatorSet) -> Result<Self, Rejection> {
-        Self::genesis_tuned(validator_set, Tuning::default())
-    }
-
-    /// The same with other escalation constants, for experiments. The root covers them.
-    pub fn genesis_tuned(validator_set: &ValidatorSet, tuning: Tuning) -> Result<Self, Rejection> {
         let mut state = Self {
             now: Moment::default(),
             time_ms: 0,
             next_serial: 0,
-            tuning,
             groups: Groups::new(validator_set),
             leaders: LeaderSeeds::genesis(validator_set),
             disabled: Signers::default(),
-            turnout: Shared::default(),
             chains: Shared::default(),
             books: Books::new(validator_set),
             pending: Shared::default(),
@@ -169,8 +157,8 @@ impl State {
             Entry::Book(book) => self.vet_book(validator_set, &book.body),
             Entry::Beacon(beacon) => self.vet_beacon(beacon),
             Entry::Votes(votes) => self.vet_votes(validator_set, &votes.body),
-            Entry::Claim(claim) => self.vet_claim(validator_set, claim).map(drop),
-            Entry::Approval(approval) => self.vet_approval(approval).map(drop),
+            Entry::Certificate(all) => self.vet_certificate(validator_set, all).map(drop),
+            Entry::Evidence(all) => self.vet_evidence(validator_set, all),
             Entry::Candidate(candidate) => self.vet_candidate(validator_set, candidate).map(drop),
             Entry::Nonce(nonce) => self.vet_nonce(validator_set, &nonce.body),
         }

@@ -2,11 +2,11 @@
 
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
-    AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares, BlockId,
-    Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header, KeySigned,
-    Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate, Seed, Serial,
-    Signed, SignedHeader, SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys, ValidatorSet,
-    Verdict, Votes, deal, finalize_as, merkle::Tree,
+    Approvals, AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares,
+    BlockId, Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header,
+    KeySigned, Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate,
+    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, Verdict, Votes, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -164,12 +164,12 @@ impl Net {
         shares.recover(&self.validator_set).expect("a quorum of good shares")
     }
 
-    pub fn claim(&self, validator: ValidatorIndex, serial: Serial) -> Entry {
-        Entry::Claim(Box::new(self.tickets[usize::from(validator)].claim(serial)))
-    }
-
-    pub fn approval(&self, validator: ValidatorIndex, serial: Serial) -> Entry {
-        Entry::Approval(self.tickets[usize::from(validator)].approval(serial))
+    /// The approvals of `validators`, whatever their tranches.
+    pub fn approvals(&self, serial: Serial, validators: &[ValidatorIndex]) -> Approvals {
+        let approval = |&validator: &_| self.tickets[usize::from(validator)].approval(serial);
+        let mut approvals: Vec<_> = validators.iter().map(approval).collect();
+        approvals.sort_by_key(|approval| approval.validator);
+        Approvals { serial, approvals }
     }
 
     pub fn votes(&self, validator: ValidatorIndex, verdicts: &[(Serial, Verdict)]) -> Entry {
@@ -210,23 +210,30 @@ impl Net {
     /// Everyone's tranche for a pending block.
     pub fn tranches(&self, serial: Serial) -> Vec<Level> {
         let block = self.block(serial);
-        let beacon = block.beacon.unwrap_or_else(|| self.beacon(block.height));
-        let tranche =
-            |t: &Tickets| t.claim(serial).tranche(&self.validator_set, &block.id, &beacon);
-        self.tickets.iter().map(tranche).collect()
+        let draw = block.draw().unwrap_or_else(|| block.draw_by(self.beacon(block.height)));
+        self.tickets.iter().map(|tickets| tickets.tranche(&draw)).collect()
     }
 
-    /// Those in a pending block's open tranches who may claim, and have not.
-    pub fn drawn(&self, serial: Serial) -> Vec<ValidatorIndex> {
-        let (block, tranches) = (self.block(serial), self.tranches(serial));
-        let able = |v| self.state.has_ticket(v, serial) && !self.state.is_disabled(v);
-        let open = |v| tranches[usize::from(v)] <= block.level && !block.has_claimed(v);
-        self.everyone().filter(|&v| able(v) && open(v)).collect()
+    /// The fewest of `willing` whose approvals make a certificate, lowest ticket first.
+    pub fn approvers(
+        &self,
+        serial: Serial,
+        willing: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Option<Vec<ValidatorIndex>> {
+        let tranches = self.tranches(serial);
+        let able = |&v: &_| self.state.has_ticket(v, serial) && !self.state.is_disabled(v);
+        let mut able: Vec<_> = willing.into_iter().filter(able).collect();
+        able.sort_by_key(|&v| tranches[usize::from(v)]);
+        let need = |v: ValidatorIndex| self.validator_set.needs().at(tranches[usize::from(v)]);
+        let count = (1..=able.len()).find(|&count| count >= need(able[count - 1]))?;
+        Some(able[..count].to_vec())
     }
 
-    /// A claim and an approval from each of `validators`.
-    pub fn checks(&self, serial: Serial, validators: &[ValidatorIndex]) -> Vec<Entry> {
-        validators.iter().flat_map(|&v| [self.claim(v, serial), self.approval(v, serial)]).collect()
+    /// The certificate that a collector would make if everybody answered.
+    #[track_caller]
+    pub fn certificate(&self, serial: Serial) -> Entry {
+        let approvers = self.approvers(serial, self.everyone()).expect("enough tickets");
+        Entry::Certificate(self.approvals(serial, &approvers))
     }
 
     /// Includes the chain's next block, in a relay block of its own.
@@ -259,16 +266,10 @@ impl Net {
         }
     }
 
-    /// Lets everyone who is drawn answer, until the block is approved.
+    /// Puts a pending block's beacon and then its certificate on the relay chain.
     #[track_caller]
-    pub fn approve(&mut self, serial: Serial) {
+    pub fn approve(&mut self, serial: Serial) -> Applied {
         self.draw(serial);
-        for _ in 0..1000 {
-            if self.state.pending_at(serial).is_none_or(|block| block.approved) {
-                return;
-            }
-            self.step(&self.checks(serial, &self.drawn(serial)));
-        }
-        panic!("block {serial} was never approved");
+        self.step(&[self.certificate(serial)])
     }
 }

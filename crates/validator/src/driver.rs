@@ -8,7 +8,11 @@ use crate::{
     jobs::{Done, JobRunner},
 };
 use commonware_runtime::Clock;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
 use lattice_net::{Inbox, Links};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
@@ -41,6 +45,10 @@ impl Driver {
         let mut local_ms = lattice_net::now_ms(&clock);
         loop {
             let (mut request, mut done, mut ticked, mut relay_moved) = (None, None, false, false);
+            // Most timers can wait for the tick, but every checker waits for a collector's.
+            let due_ms = Some(self.duties.due_in_ms()).filter(|&ms| ms < TICK_MS);
+            let due =
+                OptionFuture::from(due_ms.map(|ms| clock.sleep(Duration::from_millis(ms.max(1)))));
             // The order is fixed, so that a simulated run replays.
             tokio::select! {
                 biased;
@@ -50,6 +58,7 @@ impl Driver {
                 Some(next) = self.requests.recv() => request = Some(next),
                 1.. = self.duty_inbox.recv_many(&mut duty, BATCH) => {}
                 1.. = self.bulk_inbox.recv_many(&mut bulk, BATCH) => {}
+                Some(()) = due => {}
             }
             let earlier_ms = std::mem::replace(&mut local_ms, lattice_net::now_ms(&clock));
             let step_ms = local_ms.saturating_sub(earlier_ms);
@@ -82,7 +91,7 @@ impl Driver {
     }
 
     fn carry_out(&mut self, running: &mut Running) {
-        self.duties.dispatch();
+        self.duties.settle();
         for effect in self.duties.ctx.effects.drain(..) {
             match effect {
                 Effect::Send(to, lane, bytes) => self.links.send(to, lane, bytes),

@@ -2,11 +2,18 @@
 
 use crate::{
     HandIn, Progress, Stage,
-    approval::{checking::Checker, draw::Draw, voting::Voter},
+    approval::{
+        assignments::Assignments,
+        checking::Checker,
+        collecting::{Collecting, Revealed},
+        draw::Beacons,
+        priority,
+    },
     availability::{holding::Holder, serving::PeerServer},
     backing::{self, Backer},
     compiler::Compiler,
     context::{Context, Job},
+    disputes::voting::Voter,
     jobs::Done,
     recovery::{Recovery, lookups, rebuilds},
     scheduler::Owner,
@@ -18,6 +25,9 @@ use lattice_protocol::{BlockId, Header, Serial, SignedHeader, ValidatorIndex, de
 use lattice_relay::State;
 use std::{net::IpAddr, sync::Arc};
 use tokio::sync::oneshot;
+
+/// Nearly everything that is owed comes from an event. This is for repeats and broken connections.
+const RECONCILE_MS: u64 = 1000;
 
 /// What the [`Handle`](crate::Handle) asks of the stages.
 pub enum Request {
@@ -38,12 +48,16 @@ pub struct Duties {
     pub ctx: Context,
     backer: Backer,
     holder: Holder,
-    draw: Draw,
+    beacons: Beacons,
+    assignments: Assignments,
+    collecting: Collecting,
     voter: Voter,
     checker: Checker,
     server: PeerServer,
     recovery: Recovery,
     compiler: Compiler,
+    /// When to work out again what is owed. Events bring it forward to now.
+    reconcile_at: u64,
 }
 
 impl Duties {
@@ -52,7 +66,10 @@ impl Duties {
             ctx,
             backer: Backer::default(),
             holder: Holder::default(),
-            draw: Draw::default(),
+            beacons: Beacons::default(),
+            assignments: Assignments::default(),
+            collecting: Collecting::default(),
+            reconcile_at: 0,
             voter: Voter::default(),
             checker: Checker::default(),
             server: PeerServer::default(),
@@ -84,18 +101,32 @@ impl Duties {
         if ctx.synced() && !was_synced {
             self.recovery.repair.on_synced(ctx);
         }
-        self.draw.reconcile(ctx);
-        self.reconcile();
+        self.beacons.reconcile(ctx);
+        self.reconcile_at = 0;
         self.compiler.look_ahead(&mut self.ctx);
     }
 
-    fn reconcile(&mut self) {
-        let owed = self.voter.reconcile(&mut self.ctx, &self.draw);
-        self.checker.reconcile(&mut self.ctx, owed);
+    /// Acts on all that the last events have changed, so that a batch of them is looked at once.
+    pub fn settle(&mut self) {
+        let ctx = &mut self.ctx;
+        if ctx.now >= self.reconcile_at {
+            self.assignments.reconcile(ctx, &self.beacons);
+            self.collecting.reconcile(ctx, &self.beacons);
+            self.reconcile_at = self.voter.reconcile(ctx).min(ctx.now + RECONCILE_MS);
+            let owed = priority::owed(ctx, &self.assignments, &self.voter);
+            self.checker.reconcile(ctx, owed);
+        }
+        self.collecting.act(ctx);
+        self.dispatch();
+    }
+
+    /// How soon [`Self::settle`] has something to do, if nothing happens before.
+    pub fn due_in_ms(&self) -> u64 {
+        self.collecting.due_ms().saturating_sub(self.ctx.now)
     }
 
     /// Gives the idle workers their next slices, and tells the stages which checks were evicted.
-    pub fn dispatch(&mut self) {
+    fn dispatch(&mut self) {
         let ctx = &mut self.ctx;
         while let Some((owner, check)) = ctx.scheduler.next_slice() {
             ctx.job(Job::Slice(owner, check));
@@ -114,12 +145,9 @@ impl Duties {
         ctx.throttle.lock().on_tick(&ctx.state, local_ms, ctx.loop_lag_ms);
         ctx.scheduler.on_tick(ctx.now);
         self.backer.on_tick(ctx);
-        self.draw.reconcile(ctx);
+        self.beacons.reconcile(ctx);
         self.checker.on_tick(ctx);
         self.recovery.on_tick(ctx);
-        if self.voter.is_due(ctx.now) {
-            self.reconcile();
-        }
     }
 
     pub fn on_bytes(&mut self, from: ValidatorIndex, bytes: &Bytes) {
@@ -150,10 +178,23 @@ impl Duties {
                 self.backer.on_availability_vote(ctx, from, availability_vote)
             }
             Message::Backing(backing) => self.backer.on_backing(ctx, from, backing),
-            Message::Share(share) => self.draw.on_share(ctx, from, share),
+            Message::Share(share) => self.beacons.on_share(ctx, from, share),
             Message::Beacon(beacon) => {
-                if self.draw.on_beacon(ctx, from, beacon) {
-                    self.reconcile();
+                if self.beacons.on_beacon(ctx, from, beacon) {
+                    self.reconcile_at = 0;
+                }
+            }
+            Message::Assignments(all) => {
+                let tickets = all.into_iter().map(|(at, one)| (at, Revealed::Assignment(one)));
+                self.collecting.on_tickets(ctx, from, tickets);
+            }
+            Message::Approvals(all) => {
+                let tickets = all.into_iter().map(|(at, one)| (at, Revealed::Approval(one)));
+                self.collecting.on_tickets(ctx, from, tickets);
+            }
+            Message::Calls(serials) => {
+                if self.assignments.on_calls(ctx, from, &serials) {
+                    self.reconcile_at = 0;
                 }
             }
             Message::Want { block, purpose, whole } => {
@@ -220,14 +261,13 @@ impl Duties {
             Done::Recorded(recorded) => {
                 self.backer.on_recorded(ctx, &recorded);
                 self.checker.on_recorded(&recorded.block());
-                self.voter.on_recorded(recorded);
-                self.reconcile();
+                self.reconcile_at = 0;
             }
             Done::Held { block, period, held } => self.holder.on_held(ctx, period, block, held),
             Done::Certified(block, result) => self.backer.on_certified(ctx, block, result),
             Done::Recovered(height, result) => {
-                if self.draw.on_recovered(ctx, height, result) {
-                    self.reconcile();
+                if self.beacons.on_recovered(ctx, height, result) {
+                    self.reconcile_at = 0;
                 }
             }
             Done::ChunkRead(block, chunk) => {

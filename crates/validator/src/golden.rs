@@ -15,9 +15,7 @@ use lattice_store::{Config, SegmentStore};
 /// The archive's record of a block that becomes final.
 fn final_record(net: &mut Net) -> BlockRecord {
     let serial = net.include(&chain(0));
-    net.draw(serial);
-    let mut steps = (0..1000).map(|_| net.step(&net.checks(serial, &net.drawn(serial))));
-    let applied = steps.find(|applied| !applied.ruled.is_empty()).unwrap();
+    let applied = net.approve(serial);
     let (ruled, proof) = (applied.ruled[0].clone(), Some(net.proof(&applied, 0)));
     BlockRecord { header: ruled.header, proof, timeline: Some(ruled.timeline), kept_until_ms: None }
 }

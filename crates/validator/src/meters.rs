@@ -45,7 +45,6 @@ pub struct Meters {
     pending: Gauge,
     disputes: Gauge,
     disabled: Gauge,
-    quiet: Gauge,
     invalid: Counter,
     wait: Histogram,
     done: CounterFamily<Label>,
@@ -73,7 +72,6 @@ impl Meters {
             pending: context.gauge("pending", "Included blocks that have not ended"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),
-            quiet: context.gauge("quiet", "1 while this validator's claims are not relied on"),
             invalid: context.counter("invalid", "Blocks that a dispute found invalid"),
             wait: context.histogram("wait_seconds", "From inclusion to finality", WAIT_BUCKETS_S),
             done: context.family("done", "Duties done, by stage"),
@@ -91,7 +89,6 @@ impl Meters {
         self.pending.set(state.pending().count() as i64);
         self.disputes.set(state.pending().filter(|block| block.is_disputed()).count() as i64);
         self.disabled.set(state.is_disabled(me).into());
-        self.quiet.set(state.is_quiet(me).into());
         for ruled in ruled {
             let wait_ms = state.time_ms().saturating_sub(ruled.timeline.included_ms);
             match ruled.ruling.kind {

@@ -6,8 +6,9 @@
 use crate::{Error, chunks::Held, index::Index};
 use bytes::Bytes;
 use lattice_protocol::{
-    Approval, AvailabilityVote, Backing, BeaconShare, BlockId, Book, Claim, Digest, Serial, Signed,
-    SigningKey, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+    Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Book, Digest, Draw,
+    Level, Serial, Signed, SigningKey, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    Verdict, Votes,
 };
 use lattice_relay::Pending;
 use lattice_store::{Key, SegmentStore};
@@ -157,14 +158,18 @@ impl Signer {
         AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), period)
     }
 
-    // Books, claims and shares are functions of the keys alone, so they cannot contradict.
+    // Books, assignments and shares are functions of the keys alone, so they cannot contradict.
 
     pub fn book(&self, number: u64) -> Signed<Book> {
         Signed::new(&self.validator_set, &self.identity, self.tickets.book(number))
     }
 
-    pub fn claim(&self, serial: Serial) -> Claim {
-        self.tickets.claim(serial)
+    pub fn tranche(&self, draw: &Draw) -> Level {
+        self.tickets.tranche(draw)
+    }
+
+    pub fn assignment(&self, serial: Serial) -> Assignment {
+        self.tickets.assignment(serial)
     }
 
     /// R5: `finalized` is the newest height that this validator has seen finalized.

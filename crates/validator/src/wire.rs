@@ -6,8 +6,8 @@ use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_net::Lane;
 use lattice_protocol::{
-    AvailabilityVote, Backing, Beacon, BeaconShare, BlockId, ChainName, Signed, SignedHeader,
-    ValidatorIndex,
+    Approval, Assignment, AvailabilityVote, Backing, Beacon, BeaconShare, BlockId, ChainName,
+    Serial, Signed, SignedHeader, ValidatorIndex,
 };
 
 /// Why a chunk is wanted. Each purpose has its own budget at both ends.
@@ -62,6 +62,11 @@ pub enum Message {
     Backing(Signed<Backing>),
     Share(BeaconShare),
     Beacon(Beacon),
+    /// The sender's own, for a collector.
+    Assignments(Vec<(Serial, Assignment)>),
+    Approvals(Vec<(Serial, Approval)>),
+    /// A collector asks the receiver to check these blocks.
+    Calls(Vec<Serial>),
     /// Asks for the receiver's chunk, or for a small bundle whole.
     Want {
         block: BlockId,

@@ -16,8 +16,13 @@ use tokio::sync::mpsc;
 const WAITING: usize = 16;
 
 pub fn wrap(context: impl Runtime, outbound: Arc<Outbound>, lane: Lane, mut inbox: Inbox) -> Inbox {
-    let listens =
-        [Behaviour::Censor, Behaviour::DoubleVote, Behaviour::Garbage, Behaviour::NeverFinalize];
+    let listens = [
+        Behaviour::Censor,
+        Behaviour::DoubleVote,
+        Behaviour::Garbage,
+        Behaviour::NeverFinalize,
+        Behaviour::OverCall,
+    ];
     if !listens.into_iter().any(|behaviour| outbound.liar_state.will(behaviour)) {
         return inbox;
     }
@@ -48,6 +53,12 @@ fn hear(outbound: &Outbound, from: ValidatorIndex, lane: Lane, message: Bytes) -
     // Its validator would add its own vote to the others', and publish the certificate.
     if lane == Lane::Engine && liar_state.does(Behaviour::NeverFinalize) && is_finalize(&message) {
         return None;
+    }
+    if lane == Lane::Duty
+        && liar_state.does(Behaviour::OverCall)
+        && let Ok(Message::Assignments(all)) = decode(&message)
+    {
+        outbound.over_call(from, &all);
     }
     if !liar_state.is_ally(from) {
         return if liar_state.does(Behaviour::Censor) {
@@ -84,7 +95,11 @@ fn censor(lane: Lane, message: Bytes) -> Option<Bytes> {
         },
         Lane::Duty => matches!(
             decode(&message).ok()?,
-            Message::Share(_) | Message::Beacon(_) | Message::Backing(_)
+            Message::Share(_)
+                | Message::Beacon(_)
+                | Message::Backing(_)
+                | Message::Assignments(_)
+                | Message::Approvals(_)
         ),
         Lane::Bulk => false,
     };

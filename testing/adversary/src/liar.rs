@@ -142,7 +142,7 @@ impl Liar {
 
         let (started, handle) = oneshot::channel();
         *self.started.lock() = Some(started);
-        let tactics = tactics::pursue(liar_state.clone(), handle);
+        let tactics = tactics::pursue(outbound.clone(), handle);
         context.child("tactics").spawn(|_| tactics);
 
         let (links, mut rng) = (outbound.clone(), ChaCha8Rng::from_rng(&mut context));

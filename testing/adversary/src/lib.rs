@@ -5,6 +5,7 @@
 //! the same keys. Liars collude without talking: each works out its part from the [`Plot`] and the
 //! relay chain.
 
+mod approval;
 pub mod costly;
 mod double;
 mod garbage;

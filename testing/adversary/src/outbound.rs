@@ -11,21 +11,17 @@ use lattice_protocol::{
 };
 use lattice_validator::wire::Message;
 use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 /// Each is a tick or two inside the honest validators' leader timeout.
 const SLOW_CHUNK_MS: u64 = 800;
 const SLOW_BUNDLE_MS: u64 = 250;
-const LATE_APPROVAL_MS: u64 = 1600;
 /// About what it takes to find one forgery among hundreds of signatures.
 const FORGERY_GAP_MS: u64 = 30;
 /// Negates a signature. The result is a point of the group too, so only a pairing can tell.
 const SIGN_BIT: u8 = 0x20;
 
-/// Delayed messages, and approvals whose time is noted. Further ones are dropped.
+/// Delayed messages. Further ones are dropped.
 const MOST_DELAYED: usize = 4096;
 
 pub struct Outbound {
@@ -35,8 +31,6 @@ pub struct Outbound {
     pub mutator: OnceLock<Mutator>,
     double: OnceLock<Option<Double>>,
     delayed: Mutex<Vec<(u64, To, Lane, Bytes)>>,
-    /// When each late approval may leave.
-    approvals_due: Mutex<BTreeMap<Serial, u64>>,
     /// The newest view in which it sent its own block in pieces.
     led: Mutex<u64>,
 }
@@ -77,7 +71,6 @@ impl Outbound {
             mutator: Default::default(),
             double: Default::default(),
             delayed: Default::default(),
-            approvals_due: Default::default(),
             led: Default::default(),
         }
     }
@@ -94,7 +87,7 @@ impl Outbound {
         due.into_iter().for_each(|(_, to, lane, message)| self.links.send(to, lane, message));
     }
 
-    fn send_at(&self, due_ms: u64, to: To, lane: Lane, message: Bytes) {
+    pub fn send_at(&self, due_ms: u64, to: To, lane: Lane, message: Bytes) {
         let mut delayed = self.delayed.lock();
         if delayed.len() < MOST_DELAYED {
             delayed.push((due_ms, to, lane, message));
@@ -181,7 +174,7 @@ impl Outbound {
     fn send_consensus(&self, to: To, message: Bytes) {
         match ConsensusMessage::decode(&message) {
             Some(ConsensusMessage::Entries(mut entries)) => {
-                entries.retain(|entry| self.lets_out(&to, entry));
+                entries.retain(|entry| self.lets_out(entry));
                 if !entries.is_empty() {
                     self.links.send(to, Lane::Log, ConsensusMessage::Entries(entries).encode());
                 }
@@ -212,7 +205,7 @@ impl Outbound {
     }
 
     /// Whether an entry leaves now.
-    fn lets_out(&self, to: &To, entry: &Entry) -> bool {
+    fn lets_out(&self, entry: &Entry) -> bool {
         let liar_state = &self.liar_state;
         let allied = |serial| {
             let state = liar_state.state.lock();
@@ -222,23 +215,6 @@ impl Outbound {
                 .is_some_and(|b| liar_state.is_allied(b))
         };
         match entry {
-            Entry::Approval(one)
-                if allied(one.serial) && liar_state.does(Behaviour::ApproveBlindly) =>
-            {
-                true
-            }
-            Entry::Approval(_) if liar_state.does(Behaviour::NoShow) => false,
-            Entry::Approval(approval) if liar_state.does(Behaviour::LateApproval) => {
-                let mut due = self.approvals_due.lock();
-                if due.len() == MOST_DELAYED {
-                    due.pop_first();
-                }
-                let due_ms =
-                    *due.entry(approval.serial).or_insert(liar_state.now_ms() + LATE_APPROVAL_MS);
-                let message = ConsensusMessage::Entries(vec![entry.clone()]).encode();
-                self.send_at(due_ms, to.clone(), Lane::Log, message);
-                false
-            }
             Entry::Votes(votes) => self.lets_vote(votes, allied),
             _ => true,
         }
@@ -254,6 +230,11 @@ impl Outbound {
     }
 
     fn send_duty(&self, to: To, lane: Lane, bytes: Bytes) {
+        if lane == Lane::Duty
+            && let Ok(Message::Approvals(all)) = decode(&bytes)
+        {
+            return self.send_approvals(to, all);
+        }
         let does = |behaviour| self.liar_state.does(behaviour);
         let meddles = [
             Behaviour::WithholdChunks,

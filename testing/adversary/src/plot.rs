@@ -18,9 +18,9 @@ pub enum Behaviour {
     SlowChunks,
     /// Approves and defends its allies' invalid blocks, with every ticket that it has.
     ApproveBlindly,
-    /// Claims, and never answers.
+    /// Reveals its tickets, and never answers.
     NoShow,
-    /// Claims, and answers just before it would go quiet.
+    /// Reveals its tickets, and answers just before it would count as a no-show.
     LateApproval,
     /// Accuses a valid block that none of its allies accuses.
     FalseDispute,
@@ -34,6 +34,8 @@ pub enum Behaviour {
     Garbage,
     /// Takes turns with its allies to spoil every aggregate with one bad signature.
     TrickleForgeries,
+    /// As a collector, calls everybody who shows it a ticket.
+    OverCall,
     /// Votes to notarize relay blocks, and never to finalize them.
     NeverFinalize,
     /// Sends the nonces that it has seen on the relay chain to everybody, again and again.
@@ -45,7 +47,7 @@ pub enum Behaviour {
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::BackInvalid,
         Self::BadEncoding,
         Self::WithholdChunks,
@@ -60,6 +62,7 @@ impl Behaviour {
         Self::Silent,
         Self::Garbage,
         Self::TrickleForgeries,
+        Self::OverCall,
         Self::NeverFinalize,
         Self::ReplayNonces,
         Self::JunkEntries,

@@ -1,7 +1,9 @@
 //! What a liar puts on the relay chain of its own accord.
 
-use crate::{Behaviour, liar::LiarState, producer::has_wrong_head};
-use lattice_protocol::{Entry, Serial, Tickets, Verdict};
+use crate::{
+    Behaviour, approval::team, liar::LiarState, outbound::Outbound, producer::has_wrong_head,
+};
+use lattice_protocol::{Serial, Tickets, Verdict};
 use lattice_relay::{Pending, State};
 use lattice_validator::Handle;
 use std::{collections::BTreeSet, sync::Arc};
@@ -11,14 +13,16 @@ use tokio::sync::{broadcast::error::RecvError, oneshot};
 /// count.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Move {
-    Approve,
+    /// To this team of collectors.
+    Approve(u64),
     Defend,
     Accuse,
     VoteBothWays,
 }
 
 /// Acts on each relay block as soon as it is final.
-pub async fn pursue(liar_state: Arc<LiarState>, handle: oneshot::Receiver<Handle>) {
+pub async fn pursue(outbound: Arc<Outbound>, handle: oneshot::Receiver<Handle>) {
+    let liar_state = outbound.liar_state.clone();
     let Ok(handle) = handle.await else { return };
     let tickets = Tickets::new(liar_state.validator_set.clone(), &liar_state.keys, liar_state.me);
     let mut finalized = handle.subscribe();
@@ -34,10 +38,19 @@ pub async fn pursue(liar_state: Arc<LiarState>, handle: oneshot::Receiver<Handle
         }
         made.retain(|(serial, _)| state.pending_at(*serial).is_some());
         for block in state.pending() {
-            for next in [Move::Approve, Move::Defend, Move::Accuse, Move::VoteBothWays] {
-                if is_due(&liar_state, &state, block, next) && made.insert((block.serial, next)) {
-                    let entries = entries(&liar_state, &tickets, block, next);
-                    entries.into_iter().for_each(|entry| handle.consensus().submit(entry));
+            let approve = Move::Approve(team(&state, block));
+            for next in [approve, Move::Defend, Move::Accuse, Move::VoteBothWays] {
+                if !is_due(&liar_state, &state, block, next) || !made.insert((block.serial, next)) {
+                    continue;
+                }
+                let vote = |verdict| handle.consensus().submit(liar_state.vote(block, verdict));
+                match next {
+                    Move::Approve(_) => outbound.approve_blindly(&tickets, &state, block),
+                    Move::Defend => vote(Verdict::Valid),
+                    Move::Accuse => vote(Verdict::Invalid),
+                    Move::VoteBothWays => {
+                        [Verdict::Valid, Verdict::Invalid].into_iter().for_each(vote)
+                    }
                 }
             }
         }
@@ -47,8 +60,7 @@ pub async fn pursue(liar_state: Arc<LiarState>, handle: oneshot::Receiver<Handle
 fn is_due(liar_state: &LiarState, state: &State, block: &Pending, next: Move) -> bool {
     let defends = liar_state.does(Behaviour::ApproveBlindly) && liar_state.is_allied(block);
     match next {
-        // Without waiting for the beacon: the entries lie ready for when its tranche opens.
-        Move::Approve => defends,
+        Move::Approve(_) => defends && block.is_being_checked(),
         // Defending a doomed block costs its standing, so not over a valid one that an ally accused.
         Move::Defend => {
             defends && block.dispute.as_ref().is_some_and(|one| !liar_state.is_ally(one.accuser))
@@ -64,19 +76,5 @@ fn is_due(liar_state: &LiarState, state: &State, block: &Pending, next: Move) ->
                 && state.may_accuse(liar_state.me)
         }
         Move::VoteBothWays => liar_state.does(Behaviour::DoubleVote) && block.is_disputed(),
-    }
-}
-
-fn entries(liar_state: &LiarState, tickets: &Tickets, block: &Pending, next: Move) -> Vec<Entry> {
-    match next {
-        Move::Approve => vec![
-            Entry::Claim(Box::new(tickets.claim(block.serial))),
-            Entry::Approval(tickets.approval(block.serial)),
-        ],
-        Move::Defend => vec![liar_state.vote(block, Verdict::Valid)],
-        Move::Accuse => vec![liar_state.vote(block, Verdict::Invalid)],
-        Move::VoteBothWays => {
-            vec![liar_state.vote(block, Verdict::Valid), liar_state.vote(block, Verdict::Invalid)]
-        }
     }
 }

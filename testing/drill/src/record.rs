@@ -170,7 +170,7 @@ pub struct Included {
     pub backers: Vec<ValidatorIndex>,
     /// Signers of its saved certificate, or 0 if that does not hold.
     pub holders: usize,
-    pub claimants: Vec<ValidatorIndex>,
+    pub approvers: Vec<ValidatorIndex>,
     /// The tranche of each genuine approval.
     pub approvals: Vec<Level>,
     pub dispute: Option<DisputeFacts>,

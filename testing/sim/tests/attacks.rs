@@ -7,7 +7,8 @@ use lattice_protocol::{Entry, RelayBlock, RulingKind, ValidatorIndex, decode};
 use lattice_relay::Pending;
 use lattice_sim::{Fate, Flaw, Packet, Setup, Truth, World, simulate};
 use lattice_validator::wire::Message;
-use std::sync::Arc;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
 
 const COLLUDING: [Behaviour; 3] = [BackInvalid, BadEncoding, ApproveBlindly];
 
@@ -48,22 +49,25 @@ fn silence_the_honest(validators: ValidatorIndex, for_ms: u64) {
     let third = validators / 3;
     simulate(&with_liars(validators, &COLLUDING), async |world| {
         hold_back(world, move |entry| match entry {
-            Entry::Claim(claim) => claim.validator >= third,
             Entry::Votes(votes) => votes.body.validator >= third,
             _ => false,
+        });
+        let approvers = Arc::new(Mutex::new(BTreeSet::new()));
+        let heard = approvers.clone();
+        world.net().tap(move |from, lane, bytes| {
+            if lane == Lane::Duty && matches!(decode(bytes), Ok(Message::Approvals(_))) {
+                heard.lock().insert(from);
+            }
         });
         let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
         world.include(0, &truth).await;
         let (included_ms, height) = (world.now_ms(), world.checker().height());
         world.run_for(for_ms).await;
-        let approvals = pending(world, &truth).map_or(0, |block| block.approvers().count());
+        let approvals = approvers.lock().len();
         let (ms, heights) = (world.now_ms() - included_ms, world.checker().height() - height);
         println!("{validators} validators: {ms} ms and {heights} heights after its inclusion");
-        let level = pending(world, &truth).map(|block| block.level);
-        println!("  the invalid block has {approvals} approvals, at level {level:?}");
-
-        let all_in = if level == Some(100) { usize::from(third) } else { 1 };
-        world.require(approvals >= all_in && heights >= 5, "the liars have had their chance");
+        world
+            .require(approvals == usize::from(third) && heights >= 5, "every liar has approved it");
         world.require(world.checker().tally().disputes == 0, "no accusation got through");
         world.net().release();
         expect_thrown_out(world, &truth).await;

@@ -1,13 +1,11 @@
-//! The patches under `experiments/` quote lines of the code, and must follow when those change.
+//! The patches under `experiments/planted-bugs` quote lines of the code, and must follow when those change.
 
 use std::{fs, path::Path};
 
 #[test]
 fn every_planted_bug_still_finds_its_line() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let folders = ["planted-bugs", "announced-checkers", "escalation", "crowd"];
-    let folders = folders.map(|folder| root.join("experiments").join(folder));
-    let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let files = fs::read_dir(root.join("experiments/planted-bugs")).unwrap();
     let patches = files.map(|file| file.unwrap().path());
     let mut quoted = 0;
     for patch in patches.filter(|path| path.extension().is_some_and(|end| end == "patch")) {

@@ -61,8 +61,8 @@ fn describe(status: &BlockStatus) -> anyhow::Result<String> {
     for (label, at) in steps.into_iter().filter_map(|(label, at)| Some((label, at?))) {
         writeln!(text, "  {label:<9} +{} ms", at.saturating_sub(timeline.included_ms))?;
     }
-    let (approvals, claims, level) = (timeline.approvals, timeline.claims, timeline.level);
-    writeln!(text, "  checks    {approvals} approvals of {claims} claims, at level {level}")?;
+    let (approvals, level) = (timeline.approvals, timeline.level);
+    writeln!(text, "  checks    {approvals} approvals, at level {level}")?;
     Ok(text)
 }
 

@@ -91,9 +91,7 @@ impl Validators {
         let candidate = Box::new(net.candidate(draft.header.body.clone()));
         net.step(&[Entry::Candidate(candidate.clone())]);
         let serial = net.state.next_serial() - 1;
-        net.draw(serial);
-        let mut steps = (0..100).map(|_| net.step(&net.checks(serial, &net.drawn(serial))));
-        let ruled = steps.find(|applied| !applied.ruled.is_empty()).unwrap();
+        let ruled = net.approve(serial);
         let info = ChainInfo {
             name: chain(0),
             finalized: draft.tip(),

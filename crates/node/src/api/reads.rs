@@ -111,11 +111,7 @@ fn status_of(validator_set: &ValidatorSet, known: Known) -> BlockStatus {
         (Stage::Included, Some(timeline)) if timeline.drawn_ms.is_none() => {
             status.waiting_for = Some(format!("the beacon of height {}", timeline.height));
         }
-        (Stage::Included, Some(timeline)) => {
-            let (have, level) = (timeline.approvals, timeline.level);
-            let need = validator_set.needs().at(level);
-            status.waiting_for = Some(format!("approvals: {have} of {need} at level {level}"));
-        }
+        (Stage::Included, Some(_)) => status.waiting_for = Some("its checkers' approvals".into()),
         (Stage::Disputed, Some(timeline)) => {
             let (valid, invalid) = (timeline.votes_valid, timeline.votes_invalid);
             let need = validator_set.thresholds().two_thirds();

@@ -51,7 +51,6 @@ pub async fn validators(State(api): State<Arc<Api>>) -> Result<Response, Problem
         identity: member.identity,
         api: member.api.clone(),
         live: index == validator.index() || validator.consensus().seems_live(index),
-        quiet: state.is_quiet(index),
         disabled: state.is_disabled(index),
     });
     large(&api, json(&all.collect::<Vec<_>>()))

@@ -7,7 +7,7 @@ mod peers;
 mod votes;
 
 pub use metrics::Metrics;
-pub use votes::{QUIET, SYMPTOMS};
+pub use votes::SYMPTOMS;
 
 use crate::{Config, Identity, read_genesis};
 use lattice_http::wire::{ChainInfo, NodeStatus};

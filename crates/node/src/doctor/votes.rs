@@ -34,9 +34,6 @@ pub const SYMPTOMS: [(&str, &str, &str); 5] = [
     ("lattice_chunks_shelf_damaged_total", "chunks failed their checksums", "check the disk"),
 ];
 
-/// 1 while the relay chain does not rely on this validator's claims.
-pub const QUIET: &str = "lattice_quiet";
-
 pub async fn examine(url: &str, validator_set: &ValidatorSet, http: &Http) -> Vec<Finding> {
     let metrics = async || {
         Some(Metrics::parse(&String::from_utf8_lossy(&http.bytes(url, "/metrics").await?)))
@@ -60,7 +57,7 @@ pub async fn examine(url: &str, validator_set: &ValidatorSet, http: &Http) -> Ve
             findings.push(Finding::new("votes", Grade::of(lately > 0.0, false), found, advice));
         }
     }
-    findings.push(duties(&status, &own, after.get(QUIET) == Some(1.0)));
+    findings.push(duties(&status, &own));
     findings
 }
 
@@ -105,7 +102,7 @@ fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStat
     Finding::new("votes", grade, found, advice)
 }
 
-fn duties(status: &NodeStatus, own: &ValidatorStatus, quiet: bool) -> Finding {
+fn duties(status: &NodeStatus, own: &ValidatorStatus) -> Finding {
     let ValidatorStatus { alarms, checks_begun, checks_waiting, chunks_missing, .. } = own;
     let counts = format!(
         "{checks_begun} checks begun, {checks_waiting} waiting; {chunks_missing} chunks to restore"
@@ -114,8 +111,6 @@ fn duties(status: &NodeStatus, own: &ValidatorStatus, quiet: bool) -> Finding {
         (Grade::Fail, format!("it found {alarms} final blocks invalid"), "see docs/operating.md")
     } else if status.disabled.contains(&own.index) {
         (Grade::Fail, "it is disabled, for losing a dispute (R9)".into(), "see /v1/offences")
-    } else if quiet {
-        (Grade::Warn, format!("its verdicts came too late lately; {counts}"), "look at `cpu`")
     } else {
         (Grade::of(*chunks_missing > 0, false), counts, "it restores them by itself")
     };

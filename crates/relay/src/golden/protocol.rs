@@ -64,15 +64,11 @@ fn finality(golden: &mut Golden, net: &mut Net) {
     golden.text("beacon seed", beacon.seed());
     step(golden, net, "beacon", &[Entry::Beacon(beacon)]);
     golden.value("tranches", &net.tranches(serial));
-    golden.value("claim", &net.claim(0, serial));
-    golden.value("approval", &net.approval(0, serial));
-    for _ in 0..1000 {
-        let applied = net.step(&net.checks(serial, &net.drawn(serial)));
-        if !applied.ruled.is_empty() {
-            return proof(golden, net, "finality proof", &applied);
-        }
-    }
-    panic!("the block never became final");
+    golden.value("assignment", &net.tickets[0].assignment(serial));
+    golden.value("approval", &net.tickets[0].approval(serial));
+    let certificate = net.certificate(serial);
+    let applied = step(golden, net, "approval certificate", &[certificate]);
+    proof(golden, net, "finality proof", &applied);
 }
 
 fn dispute(golden: &mut Golden, net: &mut Net) {

@@ -1,7 +1,7 @@
 //! The relay block that a leader makes of its pool.
 //!
 //! Each kind of entry first gets its guaranteed share, so that a flood of one kind cannot keep out
-//! another. What is left goes to the kinds in their chain update.
+//! another. What is left goes to the kinds in their order.
 
 use super::{Pool, Pooled, candidate};
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     entry_bytes,
 };
 use lattice_protocol::{
-    Book, Candidate, Claim, Entry, SavedCertificate, Signers, ValidatorIndex, Verdict,
+    Book, Candidate, Entry, SavedCertificate, Signers, ValidatorIndex, Verdict,
 };
 use std::{
     cmp::Reverse,
@@ -39,7 +39,6 @@ struct Builder<'a> {
     limit: Load,
     entries: Vec<&'a Entry>,
     trial: Trial,
-    reserves: Vec<&'a Claim>,
     /// Finding a forgery can take a pairing, so each sender gets to cost a block only one.
     forgers: Signers,
 }
@@ -67,7 +66,6 @@ impl<'a> Builder<'a> {
             limit,
             entries: Vec::new(),
             trial: Trial::default(),
-            reserves: Vec::new(),
             forgers: Signers::default(),
         };
         let all = (0..KINDS).flat_map(|kind| pool.waiting(kind));
@@ -86,7 +84,7 @@ impl<'a> Builder<'a> {
 
     /// Tries one entry, and says whether later passes can leave it alone.
     fn settles(&mut self, pass: Pass, (from, name, entry): Pooled<'a>) -> bool {
-        let (kind, validator_set) = (name.kind as usize, &self.pool.validator_set);
+        let kind = name.kind as usize;
         if (pass == Pass::Spare) != can_wait(self.parent, entry)
             || pass == Pass::Shares && name.kind.has_had_share(self.trial.used[kind], self.limit)
         {
@@ -94,16 +92,6 @@ impl<'a> Builder<'a> {
         }
         let surplus = matches!(entry, Entry::Votes(votes) if self.draft.is_surplus(&votes.body));
         if surplus || self.pool.is_banned(self.parent, from, kind) || self.forgers.contains(from) {
-            return true;
-        }
-        if let Entry::Claim(claim) = entry
-            && self.draft.state.is_reserve(validator_set, claim)
-        {
-            if self.draft.state.is_forged(validator_set, claim) {
-                self.catch(from, name.kind);
-            } else {
-                self.reserves.push(claim);
-            }
             return true;
         }
         match self.draft.push(entry) {
@@ -136,14 +124,8 @@ impl Pool {
 
     /// Like [`Self::build`], for a `limit` that may be below [`Load::MAX`].
     pub fn build_within(&self, state: &State, time_ms: u64, limit: Load) -> (Vec<Entry>, Applied) {
-        let Builder { mut draft, entries, reserves, .. } =
-            Builder::fill(self, state, time_ms, limit);
-        let mut entries: Vec<_> = entries.into_iter().cloned().collect();
-        for claim in draft.state.call_reserves(&self.validator_set, reserves) {
-            let entry = Entry::Claim(Box::new(claim.clone()));
-            entries.extend(draft.push(&entry).is_ok().then_some(entry));
-        }
-        (entries, draft.finish())
+        let Builder { draft, entries, .. } = Builder::fill(self, state, time_ms, limit);
+        (entries.into_iter().cloned().collect(), draft.finish())
     }
 
     /// Fills a block that is never proposed. Forgers are found, and good signatures remembered.

@@ -178,15 +178,14 @@ impl Pool {
         }
     }
 
-    /// Whether a block on top of `state` would do something. Timers and token buckets move only
-    /// with the relay chain, so waiting for either is work too.
+    /// Whether a block on top of `state` would do something. Token buckets fill only with the
+    /// relay chain, so waiting for one is work too.
     pub fn has_work(&self, state: &State) -> bool {
         let has_use = |kind, from, entry| {
             !self.is_banned(state, from, kind)
                 && matches!(state.vet(&self.validator_set, entry), Ok(()) | Err(Rejection::TooFast))
         };
-        state.awaits_a_timer()
-            || (0..KINDS).any(|kind| self.waiting(kind).any(|(from, _, e)| has_use(kind, from, e)))
+        (0..KINDS).any(|kind| self.waiting(kind).any(|(from, _, e)| has_use(kind, from, e)))
     }
 
     fn waiting(&self, kind: usize) -> impl Iterator<Item = Pooled<'_>> {

@@ -1,6 +1,6 @@
 //! R5, R6 and R8.
 
-use crate::{convict, rejection, rulings};
+use crate::{certificate, convict, rejection, rulings};
 use lattice_protocol::{RulingKind::Final, *};
 use lattice_relay::{
     Rejection, Standing,
@@ -8,12 +8,12 @@ use lattice_relay::{
 };
 
 #[test]
-fn one_relay_block_carries_beacon_claims_and_approvals_and_finalizes() {
+fn one_relay_block_carries_beacon_and_certificate_and_finalizes() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     let (block, beacon) = (net.block(0), Entry::Beacon(net.beacon(2)));
     assert_eq!(net.state.awaited_beacons(), [2]);
-    let applied = net.step(&[vec![beacon], net.checks(0, &block.backers)].concat());
+    let applied = net.step(&[beacon, certificate(&net, 0, &block.backers)]);
     assert_eq!(net.proof(&applied, 0).verify(&net.validator_set), Ok(block.id));
     assert_eq!(net.state.chain(&chain(0)).unwrap().finalized, block.header.body.tip());
     assert_eq!((net.state.pending().count(), net.state.awaited_beacons().len()), (0, 0));
@@ -29,70 +29,106 @@ fn only_the_beacon_of_the_including_height_draws_a_block() {
     assert_eq!(rejection(&net, Entry::Beacon(net.beacon(3))), Rejection::Obsolete);
     let relabelled = Entry::Beacon(Beacon { height: 2, ..net.beacon(3) });
     assert_eq!(rejection(&net, relabelled), BadSignature("beacon").into());
-    assert_eq!(rejection(&net, net.claim(0, 0)), Rejection::Awaits("the beacon"));
+    assert_eq!(rejection(&net, net.certificate(0)), Rejection::Awaits("the beacon"));
     net.draw(0);
     assert_eq!(rejection(&net, Entry::Beacon(net.beacon(2))), Rejection::Obsolete);
 }
 
+const FORGED: Rejection = Rejection::Signature(BadSignature("approval certificate"));
+
 #[test]
-fn a_certificate_takes_exactly_its_need_from_open_tranches() {
+fn a_certificate_has_exactly_what_its_highest_tranche_needs() {
     let mut net = Net::new(150, 1);
-    net.include_drawn(&chain(0), |net| {
-        net.drawn(0).len() >= net.validator_set.needs().at(net.block(0).level)
-    });
-    let (tranches, mut drawn) = (net.tranches(0), net.drawn(0));
-    let outsider = net.everyone().find(|v| !drawn.contains(v)).unwrap();
-    assert_eq!(net.state.standing(&net.validator_set, &net.claim(outsider, 0)), Standing::Early);
-    assert!(net.try_step(&[net.claim(outsider, 0)]).is_err());
-    // Highest ticket first, but in some draws a lower level is still met on the way.
-    drawn.sort_by_key(|&v| std::cmp::Reverse(tranches[usize::from(v)]));
-    let level = |v: &ValidatorIndex| tranches[usize::from(*v)];
-    let suffices = |some: &[ValidatorIndex]| {
-        let up_to = |top| some.iter().filter(|v| level(v) <= top).count();
-        some.iter().map(level).any(|top| up_to(top) >= net.validator_set.needs().at(top))
-    };
-    let need = (1..=drawn.len()).find(|&count| suffices(&drawn[..count])).unwrap();
-    assert!(net.step(&net.checks(0, &drawn[..need - 1])).ruled.is_empty());
-    assert!(net.try_step(&net.checks(0, &drawn[..1])).is_err(), "nobody counts twice");
-    assert_eq!(rulings(&net.step(&net.checks(0, &drawn[need - 1..need]))), [(0, Final)]);
+    net.include(&chain(0));
+    net.draw(0);
+    let (tranches, signers) = (net.tranches(0), net.approvers(0, net.everyone()).unwrap());
+    let highest = net.everyone().max_by_key(|&v| tranches[usize::from(v)]).unwrap();
+    assert!(signers.len() <= 50, "the draw must matter");
+    let with = |last: &[ValidatorIndex]| certificate(&net, 0, &[&signers[1..], last].concat());
+    assert_eq!(rejection(&net, with(&[])), FORGED);
+    assert_eq!(rejection(&net, with(&[highest])), FORGED);
+    let twice = rejection(&net, with(&signers[1..2]));
+    assert_eq!(twice, Rejection::OutOfRange("the list of approvers"));
+    let whole = with(&signers[..1]);
+    assert_eq!(net.try_step(&[whole.clone(), whole.clone()]).unwrap_err(), Rejection::Duplicate);
+    assert_eq!(rulings(&net.step(&[whole])), [(0, Final)]);
 }
 
 #[test]
-fn nobody_can_claim_or_approve_for_another() {
+fn one_more_than_a_third_always_suffices() {
+    let mut net = Net::new(150, 1);
+    net.include(&chain(0));
+    net.draw(0);
+    let (tranches, mut all) = (net.tranches(0), Vec::from_iter(net.everyone()));
+    all.sort_by_key(|&v| std::cmp::Reverse(tranches[usize::from(v)]));
+    assert_eq!(rejection(&net, certificate(&net, 0, &all[..50])), FORGED);
+    assert_eq!(rulings(&net.step(&[certificate(&net, 0, &all[..51])])), [(0, Final)]);
+}
+
+#[test]
+fn nobody_can_approve_for_another() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     net.draw(0);
-    let [own, other] = [0, 1].map(|v| net.tickets[v].claim(0));
+    let [own, other] = [0, 1].map(|v| net.tickets[v].approval(0));
     let forgeries = [
-        Claim { validator: 0, ..other.clone() },
-        Claim { secret: other.secret, ..own.clone() },
-        Claim { lock: other.lock, ..own.clone() },
-        Claim { serial: 0, ..net.tickets[0].claim(1) },
+        Approval { validator: 0, ..other.clone() },
+        Approval { secret: other.secret, ..own.clone() },
+        Approval { path: other.path, ..own.clone() },
+        // A collector knows the assignment, but that does not give the approval away.
+        Approval { secret: net.tickets[0].assignment(0).secret, ..own.clone() },
+        net.tickets[0].approval(1),
+        net.tickets[0].approval(PAGE_TICKETS),
     ];
-    for claim in forgeries {
-        assert_eq!(rejection(&net, Entry::Claim(Box::new(claim))), BadSignature("claim").into());
-    }
-    assert_eq!(rejection(&net, net.approval(0, 0)), Rejection::Awaits("its claim"));
-    net.step(&[net.claim(0, 0)]);
-    for secret in [own.secret, net.tickets[0].approval(1).secret, net.tickets[1].approval(0).secret]
-    {
-        let forged = Entry::Approval(Approval { validator: 0, serial: 0, secret });
-        assert_eq!(rejection(&net, forged), BadSignature("approval").into());
+    let mut disputed = net.clone();
+    disputed.step(&[net.votes(2, &[(0, Verdict::Invalid)])]);
+    for forged in forgeries {
+        let all = Approvals { serial: 0, approvals: vec![forged, other.clone()] };
+        assert_eq!(rejection(&net, Entry::Certificate(all.clone())), FORGED);
+        assert_eq!(rejection(&disputed, Entry::Evidence(all)), BadSignature("approval").into());
     }
 }
 
 #[test]
-fn approvals_by_the_disabled_do_not_count() {
+fn approvals_by_the_disabled_do_not_count_even_from_the_same_relay_block() {
     let mut net = Net::new(10, 2);
     let (bad, other) = (net.include(&chain(0)), net.include(&chain(1)));
-    let [first, second] = net.block(bad).backers;
-    let honest: Vec<_> = net.everyone().filter(|v| ![first, second].contains(v)).collect();
+    let backers = net.block(bad).backers;
+    let honest: Vec<_> = net.everyone().filter(|v| !backers.contains(v)).collect();
     net.draw(other);
-    net.step(&net.checks(other, &[first]));
-    convict(&mut net, bad);
-    assert_eq!(rejection(&net, net.claim(second, other)), Rejection::Disabled(second));
-    assert!(net.step(&net.checks(other, &honest[..3])).ruled.is_empty());
-    assert_eq!(rulings(&net.step(&net.checks(other, &honest[3..4]))), [(other, Final)]);
+    let tainted = certificate(&net, other, &[&honest[..3], &backers[..1]].concat());
+    let mut entries = crate::votes(&net, honest.clone(), bad, Verdict::Invalid);
+    entries.push(tainted.clone());
+    assert_eq!(rulings(&net.step(&entries)), [(bad, RulingKind::Invalid)]);
+    assert_eq!(rejection(&net, tainted), Rejection::Disabled(backers[0]));
+    assert_eq!(rulings(&net.step(&[certificate(&net, other, &honest[..4])])), [(other, Final)]);
+}
+
+#[test]
+fn loose_approvals_are_taken_only_as_evidence_and_approve_nothing() {
+    let mut net = Net::new(7, 1);
+    net.include(&chain(0));
+    net.draw(0);
+    let evidence = Entry::Evidence(net.approvals(0, &[0, 1, 2]));
+    assert_eq!(net.state.standing(&net.validator_set, &evidence), Standing::Early);
+    net.step(&[net.votes(3, &[(0, Verdict::Invalid)]), evidence.clone()]);
+    assert!(net.block(0).has_approved(0) && !net.block(0).approved);
+    assert_eq!(rejection(&net, evidence), Rejection::Duplicate);
+    convict(&mut net, 0);
+    assert!((0..3).all(|approver| net.state.is_disabled(approver)));
+}
+
+#[test]
+fn a_blocks_age_leaves_out_a_stall() {
+    let mut net = Net::new(4, 1);
+    net.include(&chain(0));
+    net.idle(5000);
+    net.draw(0);
+    net.idle(1000);
+    assert_eq!(net.state.age_ms(&net.block(0)), 1000);
+    net.state =
+        net.state.apply(&net.validator_set, net.state.time_ms() + 600_000, &[]).unwrap().state;
+    assert!(net.state.age_ms(&net.block(0)) <= 3000);
 }
 
 #[test]
@@ -102,10 +138,10 @@ fn a_block_waits_for_its_parent_and_for_no_other_chain_and_no_timeout_finalizes(
     net.approve(child);
     net.approve(other);
     net.draw(parent);
-    net.step(&net.checks(parent, &[0, 1]));
+    assert_eq!(rejection(&net, certificate(&net, parent, &[0, 1])), FORGED);
     net.idle(600_000);
     assert_eq!(Vec::from_iter(net.state.pending().map(|block| block.serial)), [parent, child]);
-    assert_eq!(rulings(&net.step(&net.checks(parent, &[2]))), [(parent, Final), (child, Final)]);
+    assert_eq!(rulings(&net.approve(parent)), [(parent, Final), (child, Final)]);
 }
 
 #[test]
@@ -119,13 +155,13 @@ fn books_come_ahead_of_need_and_the_state_stays_small() {
         net.step(&Vec::from_iter((1..40).map(next)));
         net.draw(first);
         let serials = first..net.state.next_serial();
-        let checks = serials.flat_map(|serial| net.checks(serial, &[0, 1, 2, 3]));
+        let checks = serials.map(|serial| net.certificate(serial));
         net.step(&Vec::from_iter(checks.chain(net.books_due())));
         net.idle(3000);
         sizes.push(encode(&net.state).len());
     }
     assert!(!net.state.has_ticket(0, BOOK_TICKETS), "no pending block needs that book");
-    assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 600), "{sizes:?}");
+    assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 900), "{sizes:?}");
     net.approve(stalled);
     assert!(!net.state.has_ticket(0, stalled));
 }

@@ -23,9 +23,9 @@ fn an_invalid_block_costs_its_backers_approvers_and_defenders_but_not_the_silent
     let rest: Vec<_> = net.everyone().filter(|v| !backers.contains(v)).collect();
     let (approver, defender, honest) = (rest[0], rest[1], &rest[2..]);
     net.draw(bad);
-    net.step(&[net.checks(bad, &[approver]), vec![net.claim(honest[0], bad)]].concat());
     net.approve(child);
     net.step(&votes(&net, honest[..7].to_vec(), bad, Invalid));
+    net.step(&[Entry::Evidence(net.approvals(bad, &[approver]))]);
     net.step(&votes(&net, [defender], bad, Valid));
     assert!(net.block(bad).is_disputed() && disabled(&net).is_empty());
 
@@ -53,23 +53,19 @@ fn an_invalid_block_costs_its_backers_approvers_and_defenders_but_not_the_silent
 }
 
 #[test]
-fn a_claim_or_a_signature_on_something_else_frames_nobody() {
+fn an_assignment_or_a_signature_on_something_else_frames_nobody() {
     let mut net = Net::new(7, 1);
     net.include(&chain(0));
     let block = net.block(0).id;
     let applied = convict(&mut net, 0);
     let (Entry::Book(book), tickets) = (net.book(3, 0), &net.tickets[3]) else { unreachable!() };
     let Entry::Votes(honest) = net.votes(3, &[(0, Invalid), (1, Valid)]) else { unreachable!() };
-    let approval = |serial, approval| Evidence::Approval {
-        book: book.clone(),
-        claim: Box::new(tickets.claim(serial)),
-        approval,
-    };
-    let guessed = Approval { validator: 3, serial: 0, secret: tickets.claim(0).secret };
+    let approval = |approval| Evidence::Approval { book: book.clone(), approval };
+    let guessed = Approval { secret: tickets.assignment(0).secret, ..tickets.approval(0) };
     let frames = [
-        approval(0, guessed),
-        approval(0, tickets.approval(1)),
-        approval(1, tickets.approval(1)),
+        approval(guessed),
+        approval(tickets.approval(1)),
+        approval(Approval { path: tickets.approval(0).path, ..tickets.approval(1) }),
         Evidence::Votes(honest),
         Evidence::Backing(net.backing(3, BlockId::ZERO)),
     ];
@@ -85,7 +81,8 @@ fn a_false_dispute_delays_a_certified_block_and_costs_its_supporters() {
     let mut net = Net::new(7, 1);
     net.include(&chain(0));
     net.draw(0);
-    let entries = [net.checks(0, &[2, 3, 4]), votes(&net, [0, 1], 0, Invalid)].concat();
+    let entries =
+        [vec![crate::certificate(&net, 0, &[2, 3, 4])], votes(&net, [0, 1], 0, Invalid)].concat();
     assert!(net.step(&entries).ruled.is_empty() && net.block(0).approved);
     net.idle(300_000);
     net.step(&votes(&net, 2..6, 0, Valid));
@@ -150,7 +147,7 @@ fn a_flood_is_one_dispute_for_each_accuser_and_the_real_one_comes_first() {
     }
     assert_eq!(net.state.dispute_queue(), [0, 3, 4], "each chain's lowest");
     // Certificates come for all but the two invalid blocks, 2 and 4.
-    [0, 1, 3].into_iter().for_each(|serial| net.approve(serial));
+    [0, 1, 3].into_iter().for_each(|serial| drop(net.approve(serial)));
     assert_eq!(net.state.dispute_queue(), [2, 4, 0, 3]);
 }
 

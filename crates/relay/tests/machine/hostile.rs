@@ -39,11 +39,13 @@ impl World {
         entries.extend(net.state.awaited_beacons().iter().map(|&h| Entry::Beacon(net.beacon(h))));
         for block in net.state.pending() {
             let (serial, valid) = (block.serial, !self.invalid.contains(&block.id));
-            let drawn = if block.is_being_checked() { net.drawn(serial) } else { Vec::new() };
-            for v in net.everyone().filter(|&v| !self.is_malicious(v)) {
-                entries.extend(drawn.contains(&v).then(|| net.claim(v, serial)));
-                entries.extend((valid && block.has_claimed(v)).then(|| net.approval(v, serial)));
-                if !block.has_voted(v) && (block.is_disputed() || !valid && block.has_claimed(v)) {
+            let honest = || net.everyone().filter(|&v| !self.is_malicious(v));
+            let approvers =
+                (valid && block.is_being_checked()).then(|| net.approvers(serial, honest()));
+            entries.extend(approvers.flatten().map(|all| crate::certificate(net, serial, &all)));
+            for v in honest() {
+                if !block.has_voted(v) && (block.is_disputed() || !valid && block.beacon.is_some())
+                {
                     let verdict = if valid { Verdict::Valid } else { Verdict::Invalid };
                     entries.push(net.votes(v, &[(serial, verdict)]));
                 }
@@ -71,9 +73,10 @@ impl World {
         for block in net.state.pending() {
             let (serial, ally) = (block.serial, *allies.choose(rng).unwrap());
             if self.invalid.contains(&block.id) {
-                entries.extend(net.checks(serial, &allies));
+                entries.push(crate::certificate(net, serial, &allies));
+                entries.push(Entry::Evidence(net.approvals(serial, &allies)));
             }
-            entries.push(net.claim(ally, serial));
+            entries.push(crate::certificate(net, serial, &[ally]));
             let verdict = *[Verdict::Valid, Verdict::Invalid].choose(rng).unwrap();
             entries.extend(rng.random_bool(0.02).then(|| net.votes(ally, &[(serial, verdict)])));
         }
@@ -203,9 +206,9 @@ fn the_root_covers_every_byte_of_a_snapshot() {
     let chain_update =
         ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules: rules(1), from_number: 9 };
     let nonce = Nonce { validator: 0, number: 1, nonce: Digest::ZERO };
-    net.step(&net.checks(disputed, &[honest]));
     net.step(&[
         net.votes(honest, &[(disputed, Verdict::Invalid)]),
+        net.certificate(disputed),
         net.chain_update(&net.producer, chain_update),
         Entry::Nonce(Signed::new(&net.validator_set, &net.identity(0), nonce)),
     ]);

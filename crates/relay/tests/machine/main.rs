@@ -3,11 +3,9 @@
 mod approval;
 mod chain_updates;
 mod disputes;
-mod escalation;
 mod hostile;
 mod inclusion;
 mod pool;
-mod reserve;
 mod tenants;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
@@ -15,6 +13,10 @@ use lattice_relay::{Applied, Rejection, testing::Net};
 
 fn entry(candidate: Candidate) -> Entry {
     Entry::Candidate(Box::new(candidate))
+}
+
+fn certificate(net: &Net, serial: Serial, signers: &[ValidatorIndex]) -> Entry {
+    Entry::Certificate(net.approvals(serial, signers))
 }
 
 fn rulings(applied: &Applied) -> Vec<(Serial, RulingKind)> {

@@ -26,9 +26,8 @@ fn entries_that_come_in_any_order_go_into_one_block() {
     (1..3).for_each(|from| pool.add(&net.state, from, entry(net.candidate(parent.clone()))));
     assert!(pool.has_work(&net.state));
     assert_eq!(lead(&mut net, &mut pool).0.len(), 2);
-    for (v, serial) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        pool.add(&net.state, v, net.approval(v, serial));
-        pool.add(&net.state, v, net.claim(v, serial));
+    for (collector, serial) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        pool.add(&net.state, collector, crate::certificate(&net, serial, &[collector, 2]));
     }
     pool.add(&net.state, 3, Entry::Beacon(net.beacon(2)));
     let applied = lead(&mut net, &mut pool).1;
@@ -55,14 +54,13 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     let mut pool = Pool::new(net.validator_set.clone());
-    let claim = net.tickets[0].claim(0);
+    let approvals = net.approvals(0, &[1]).approvals;
     for serial in 1..20_000 {
-        let secret = Preimage::ZERO;
         let votes = Votes { validator: 1, verdicts: vec![(serial, Verdict::Invalid)] };
         let signature = Signature(std::array::from_fn(|i| (serial >> (i % 8 * 8)) as u8));
         let junk = [
-            Entry::Claim(Box::new(Claim { serial, ..claim.clone() })),
-            Entry::Approval(Approval { validator: 1, serial, secret }),
+            Entry::Certificate(Approvals { serial, approvals: approvals.clone() }),
+            Entry::Evidence(Approvals { serial, approvals: approvals.clone() }),
             Entry::Beacon(Beacon { height: serial + 1000, signature: BlsSignature::ZERO }),
             Entry::Votes(Signed { body: votes, signature }),
         ];
@@ -71,10 +69,10 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
             pool.add(&net.state, serial as ValidatorIndex + 3, entry);
         }
     }
-    assert_eq!(pool.len(), 256 + 256 + 64 + 64);
+    assert_eq!(pool.len(), 128 + 16 + 64 + 64);
     assert!(!pool.has_work(&net.state));
     pool.add(&net.state, 0, Entry::Beacon(net.beacon(2)));
-    net.checks(0, &[0, 1]).into_iter().for_each(|entry| pool.add(&net.state, 0, entry));
+    pool.add(&net.state, 0, net.certificate(0));
     assert_eq!(lead(&mut net, &mut pool).1.ruled.len(), 1);
     net.idle(64 * 250);
     pool.prune(&net.state);
@@ -131,17 +129,6 @@ fn a_nonce_goes_on_the_log_once() {
     assert_eq!(lead(&mut net, &mut pool).0, std::slice::from_ref(&signed));
     assert_eq!(net.state.nonce(2), Some(Digest([9; 32])));
     assert_eq!(crate::rejection(&net, signed), Rejection::Duplicate);
-}
-
-#[test]
-fn a_block_whose_answers_have_stopped_keeps_the_log_ticking() {
-    let mut net = Net::new(4, 1);
-    let pool = Pool::new(net.validator_set.clone());
-    net.include(&chain(0));
-    net.draw(0);
-    assert!(!pool.has_work(&net.state));
-    net.step(&[]);
-    assert!(pool.has_work(&net.state));
 }
 
 #[test]

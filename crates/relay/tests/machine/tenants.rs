@@ -117,7 +117,7 @@ fn a_suspension_stops_new_blocks_and_loses_none_that_was_saved() {
     refused(&net, suspend(&net, &net.producer, true), "registrar");
     net.step(&[suspend(&net, &net.registrar, true)]);
     net.step(&[saved]);
-    [pending, pending + 1].into_iter().for_each(|serial| net.approve(serial));
+    [pending, pending + 1].into_iter().for_each(|serial| drop(net.approve(serial)));
     assert_eq!(of(&net, 0).finalized.number, 2);
     let admit = |net: &Net, index| net.state.admit(&net.sign(net.header(&chain(index), 0)));
     assert_eq!([admit(&net, 0), admit(&net, 1)], [Err(Refusal::Suspended), Ok(())]);

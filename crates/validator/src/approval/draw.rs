@@ -12,7 +12,10 @@ use crate::{
     wire::Message,
 };
 use lattice_net::To;
-use lattice_protocol::{Beacon, BeaconShare, BeaconShares, Digest, Entry, Sifted, ValidatorIndex};
+use lattice_protocol::{
+    Beacon, BeaconShare, BeaconShares, Digest, Draw, Entry, Sifted, ValidatorIndex,
+};
+use lattice_relay::Pending;
 use std::collections::BTreeMap;
 
 /// Peers may have seen this many more heights finalized than we have.
@@ -38,14 +41,16 @@ struct Own {
 }
 
 #[derive(Default)]
-pub struct Draw {
+pub struct Beacons {
     heights: BTreeMap<u64, Height>,
     books_sent: BTreeMap<u64, u64>,
 }
 
-impl Draw {
-    pub fn beacon(&self, height: u64) -> Option<Beacon> {
-        self.heights.get(&height)?.beacon
+impl Beacons {
+    /// A block's draw, if its beacon is on the relay chain or has been heard.
+    pub fn draw(&self, block: &Pending) -> Option<Draw> {
+        let heard = || self.heights.get(&block.height)?.beacon;
+        block.beacon.or_else(heard).map(|beacon| block.draw_by(beacon))
     }
 
     /// Call on every new state, and now and then.

@@ -58,8 +58,8 @@ impl Model {
             self.offer(self.strain_ms);
             let net = &mut self.net;
             let drawn = net.state.pending().filter(|block| block.beacon.is_some());
-            let checks = |serial| net.checks(serial, &net.drawn(serial));
-            let mut entries: Vec<_> = drawn.take(capacity).flat_map(|b| checks(b.serial)).collect();
+            let mut entries: Vec<_> =
+                drawn.take(capacity).map(|b| net.certificate(b.serial)).collect();
             let beacons = net.state.awaited_beacons();
             entries.extend(beacons.into_iter().map(|height| Entry::Beacon(net.beacon(height))));
             entries.extend(net.books_due());

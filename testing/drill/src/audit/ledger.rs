@@ -5,9 +5,9 @@
 
 use crate::record::{DisputeFacts, Included, RelayFacts};
 use lattice_protocol::{
-    Approval, Beacon, Book, Candidate, ChainName, ChainUpdate, Claim, Digest, Entry,
-    FinalityCertificate, Level, PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip,
-    ValidatorIndex, ValidatorSet, Verdict, Votes, encode,
+    Approval, Beacon, Book, Candidate, ChainName, ChainUpdate, Draw, Entry, FinalityCertificate,
+    Level, PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip, ValidatorIndex,
+    ValidatorSet, Verdict, Votes, encode,
 };
 use lattice_relay::{Rejection, Ruled, State};
 use std::{
@@ -33,7 +33,6 @@ pub struct Ledger {
 #[derive(Default)]
 struct Tally {
     height: u64,
-    claims: BTreeMap<ValidatorIndex, (Level, Digest)>,
     approvers: BTreeSet<ValidatorIndex>,
     /// R7 counts votes alone, and neither backings nor approvals.
     valid: BTreeSet<ValidatorIndex>,
@@ -150,8 +149,12 @@ impl Ledger {
             Entry::Votes(votes) if votes.check(validator_set).is_ok() => {
                 self.vote(header, &votes.body)
             }
-            Entry::Claim(claim) => _ = self.claim(claim),
-            Entry::Approval(approval) => _ = self.approve(approval),
+            Entry::Certificate(all) => {
+                all.approvals.iter().for_each(|approval| _ = self.approve(all.serial, approval));
+            }
+            Entry::Evidence(all) => {
+                all.approvals.iter().for_each(|approval| _ = self.tranche(all.serial, approval));
+            }
             Entry::Candidate(candidate) => self.include(header, candidate),
             _ => {}
         }
@@ -189,7 +192,7 @@ impl Ledger {
             signed: registered && header.check(validator_set).is_ok(),
             backers,
             holders: if saved.check(validator_set, &id).is_ok() { saved.signers.len() } else { 0 },
-            claimants: Vec::new(),
+            approvers: Vec::new(),
             approvals: Vec::new(),
             dispute: None,
             included_ms: relay.time_ms,
@@ -200,26 +203,25 @@ impl Ledger {
         });
     }
 
-    fn claim(&mut self, claim: &Claim) -> Option<()> {
-        let tally = self.pending.get_mut(&claim.serial)?;
-        let block = &mut self.facts.blocks[claim.serial as usize];
-        let (book, good_from) = self.books.get(&(claim.validator, Book::covering(claim.serial)))?;
-        let beacon = self.beacons.get(&tally.height)?;
-        let new = !tally.claims.contains_key(&claim.validator);
-        (new && *good_from <= claim.serial && claim.opens(&self.validator_set, book)).then(|| {
-            let tranche = claim.tranche(&self.validator_set, &block.header.id(), beacon);
-            tally.claims.insert(claim.validator, (tranche, claim.lock));
-            block.claimants.push(claim.validator);
-        })
+    /// The tranche of a genuine approval, which puts its signer on the block's side (R9).
+    fn tranche(&mut self, serial: Serial, approval: &Approval) -> Option<Level> {
+        let allowed = self.in_good_standing(approval.validator);
+        let tally = self.pending.get_mut(&serial)?;
+        let (book, good_from) = self.books.get(&(approval.validator, Book::covering(serial)))?;
+        let assignment = approval.assignment(&self.validator_set, serial);
+        let genuine = *good_from <= serial && assignment.opens(&self.validator_set, serial, book);
+        (allowed && genuine).then(|| tally.approvers.insert(approval.validator))?;
+        let block = self.facts.blocks[serial as usize].header.id();
+        let draw = Draw { serial, block, beacon: *self.beacons.get(&tally.height)? };
+        Some(assignment.tranche(&self.validator_set, &draw))
     }
 
-    fn approve(&mut self, approval: &Approval) -> Option<()> {
-        let allowed = self.in_good_standing(approval.validator);
-        let tally = self.pending.get_mut(&approval.serial)?;
-        let &(tranche, lock) = tally.claims.get(&approval.validator)?;
-        let genuine = allowed && approval.lock(&self.validator_set) == lock;
-        (genuine && tally.approvers.insert(approval.validator)).then(|| {
-            self.facts.blocks[approval.serial as usize].approvals.push(tranche);
+    fn approve(&mut self, serial: Serial, approval: &Approval) -> Option<()> {
+        let tranche = self.tranche(serial, approval)?;
+        let block = &mut self.facts.blocks[serial as usize];
+        (!block.approvers.contains(&approval.validator)).then(|| {
+            block.approvers.push(approval.validator);
+            block.approvals.push(tranche);
         })
     }
 

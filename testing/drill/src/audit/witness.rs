@@ -3,7 +3,10 @@
 use crate::record::Testimony;
 use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
-use lattice_protocol::{Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict};
+use lattice_protocol::{
+    Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict, decode,
+};
+use lattice_validator::wire::Message;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A question to which a validator may give only one answer.
@@ -55,6 +58,13 @@ impl Witness {
         {
             self.vote(sender, about);
         }
+        if lane == Lane::Duty
+            && let Ok(Message::Approvals(all)) = decode(message)
+        {
+            for (serial, _) in all.iter().filter(|(_, approval)| approval.validator == sender) {
+                self.verdict(sender, *serial, Verdict::Valid);
+            }
+        }
         if lane == Lane::Log
             && let Some(ConsensusMessage::Entries(entries)) = ConsensusMessage::decode(message)
         {
@@ -88,8 +98,10 @@ impl Witness {
     /// An entry counts against a validator only if that is known to be its author.
     fn entry(&mut self, entry: &Entry, is_author: impl Fn(ValidatorIndex) -> bool) {
         match entry {
-            Entry::Approval(approval) if is_author(approval.validator) => {
-                self.verdict(approval.validator, approval.serial, Verdict::Valid);
+            Entry::Certificate(all) | Entry::Evidence(all) => {
+                for approval in all.approvals.iter().filter(|one| is_author(one.validator)) {
+                    self.verdict(approval.validator, all.serial, Verdict::Valid);
+                }
             }
             Entry::Votes(votes)
                 if is_author(votes.body.validator) || votes.check(&self.validator_set).is_ok() =>

@@ -38,8 +38,8 @@ pub struct Report {
     pub recover_s: Option<Figure>,
     pub fetch_s: Percentiles,
     pub checks_per_block: Distribution,
-    /// The checks whose claims reached the relay chain in time.
-    pub claims_per_block: Distribution,
+    /// The honest checks whose approvals are in the certificate.
+    pub approvals_per_block: Distribution,
     pub disputes: Disputes,
     pub punished: Punished,
     pub witnessed: Witnessed,

@@ -39,7 +39,7 @@ impl Report {
             recover_s: recovery(evidence, &all),
             fetch_s: percentiles(fetches.map(|fetch| seconds(fetch.took_ms))),
             checks_per_block: per_block(evidence, |block| checks(evidence, block)),
-            claims_per_block: per_block(evidence, |block| claims(evidence, block)),
+            approvals_per_block: per_block(evidence, |block| approvals(evidence, block)),
             disputes: disputes(evidence),
             punished: Punished { malicious, honest },
             witnessed: witnessed(evidence),
@@ -217,15 +217,15 @@ fn recovery(evidence: &Evidence, all: &[Wait]) -> Option<Figure> {
     undone.filter(|&at_ms| at_ms != NEVER).filter_map(after).reduce(f64::max).map(Figure)
 }
 
-fn claims(evidence: &Evidence, block: &Included) -> usize {
-    block.claimants.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count()
+fn approvals(evidence: &Evidence, block: &Included) -> usize {
+    block.approvers.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count()
 }
 
-/// A validator that is killed takes its last few checks with it, but its claims stay on the relay
+/// A validator that is killed takes its last few checks with it, but its approvals stay on the relay
 /// chain.
 fn checks(evidence: &Evidence, block: &Included) -> usize {
     let counts = evidence.records.iter().filter_map(|r| r.checks.get(block.serial as usize));
-    counts.map(|&count| usize::from(count)).sum::<usize>().max(claims(evidence, block))
+    counts.map(|&count| usize::from(count)).sum::<usize>().max(approvals(evidence, block))
 }
 
 /// The mean is over the blocks included from the first fault or attack on.

@@ -89,8 +89,8 @@ impl Report {
     fn audit_rows(&self) -> Vec<(&'static str, String)> {
         let Self { blocks, disputes, punished, cores, rss_mb, mbit_s_out: out, .. } = self;
         let checks = format!(
-            "{:.1} a block, at most {:.0}; {:.1} claims a block on the log",
-            self.checks_per_block.mean, self.checks_per_block.max, self.claims_per_block.mean
+            "{:.1} a block, at most {:.0}; {:.1} honest approvals in its certificate",
+            self.checks_per_block.mean, self.checks_per_block.max, self.approvals_per_block.mean
         );
         let invalid = format!(
             "{} included, {} final, the last ended after {} s; {} orphaned",

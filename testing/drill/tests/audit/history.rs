@@ -115,9 +115,7 @@ pub fn record() -> HostRecord {
     let (honest, liars): (Vec<_>, Vec<_>) = (0..10).partition(|&v| plan.is_honest(v));
     let mut log = Log::new();
     let approved = log.include(&honest);
-    while log.net.state.pending_at(approved).is_some() {
-        log.step(log.net.checks(approved, &log.net.drawn(approved)));
-    }
+    log.step(vec![log.net.certificate(approved)]);
     let accused = log.include(&honest);
     log.vote(&liars[2..], accused, Verdict::Invalid);
     log.vote(&honest, accused, Verdict::Valid);

@@ -11,6 +11,7 @@ use lattice_drill::{
     report,
 };
 use lattice_protocol::{Digest, RulingKind, Verdict};
+use lattice_validator::wire::Message;
 use std::sync::LazyLock;
 
 static SOUND: LazyLock<HostRecord> = LazyLock::new(history::record);
@@ -245,17 +246,13 @@ fn the_witness_notices_contradictions_and_nothing_else() {
         pair.into_iter()
             .for_each(|(kind, payload)| witness.vote(signer, About { view: 9, kind, payload }));
     }
-    let mut overhear = |sender, entry| {
-        witness.overhear(
-            sender,
-            lattice_net::Lane::Log,
-            &ConsensusMessage::Entries(vec![entry]).encode(),
-        );
-    };
     for (validator, sender) in [(4, 4), (5, 6)] {
         // Anybody can make up an approval in another's name.
-        overhear(sender, net.approval(validator, 0));
-        overhear(sender, net.votes(validator, &[(0, Verdict::Invalid)]));
+        let approvals =
+            Message::Approvals(vec![(0, net.tickets[usize::from(validator)].approval(0))]);
+        witness.overhear(sender, lattice_net::Lane::Duty, &lattice_protocol::encode(&approvals));
+        let votes = ConsensusMessage::Entries(vec![net.votes(validator, &[(0, Verdict::Invalid)])]);
+        witness.overhear(sender, lattice_net::Lane::Log, &votes.encode());
     }
     let caught: Vec<_> = witness.testimony().contradictions.iter().map(|c| c.0).collect();
     assert_eq!(caught, [1, 2, 4]);

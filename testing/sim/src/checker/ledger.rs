@@ -3,7 +3,7 @@
 
 use super::Violation;
 use lattice_protocol::{
-    Approval, Beacon, BlockId, Book, Candidate, ChainName, Claim, Digest, Entry, Header, Level,
+    Approvals, Assignment, Beacon, BlockId, Book, Candidate, ChainName, Draw, Entry, Header, Level,
     Ruling, RulingKind, Serial, Tip, ValidatorIndex, ValidatorSet, Verdict,
 };
 use std::{
@@ -14,9 +14,9 @@ use std::{
 /// What the relay chain says about one included block.
 pub struct Included {
     pub header: Header,
+    serial: Serial,
     height: u64,
-    claims: BTreeMap<ValidatorIndex, Claim>,
-    approvers: BTreeSet<ValidatorIndex>,
+    approvers: BTreeMap<ValidatorIndex, Assignment>,
     /// A double voter is here twice, so these counts are upper bounds.
     votes: BTreeSet<(ValidatorIndex, Verdict)>,
     pub accuser: Option<ValidatorIndex>,
@@ -81,8 +81,7 @@ impl Ledger {
             Entry::Beacon(beacon) if beacon.check(&validator_set).is_ok() => {
                 self.beacons.insert(beacon.height, *beacon);
             }
-            Entry::Claim(claim) => self.claim(claim),
-            Entry::Approval(approval) => self.approve(approval),
+            Entry::Certificate(approvals) => self.approve(approvals),
             Entry::Votes(votes) if votes.check(&validator_set).is_ok() => {
                 for &(serial, verdict) in &votes.body.verdicts {
                     self.vote(votes.body.validator, serial, verdict);
@@ -157,9 +156,9 @@ impl Ledger {
         ];
         self.blocks.push(Included {
             header: header.body.clone(),
+            serial: self.blocks.len() as Serial,
             height,
-            claims: BTreeMap::new(),
-            approvers: BTreeSet::new(),
+            approvers: BTreeMap::new(),
             votes: BTreeSet::new(),
             accuser: None,
             upheld: false,
@@ -169,22 +168,17 @@ impl Ledger {
         flaw.map_or(Ok(()), |flaw| Err(Violation::BadInclusion(id, flaw.1)))
     }
 
-    fn claim(&mut self, claim: &Claim) {
-        let book = self.books.get(&(claim.validator, Book::covering(claim.serial)));
-        let genuine = book.is_some_and(|(book, from)| {
-            *from <= claim.serial && claim.opens(&self.validator_set, book)
-        });
-        if let Some(block) = self.blocks.get_mut(claim.serial as usize).filter(|_| genuine) {
-            block.claims.insert(claim.validator, claim.clone());
-        }
-    }
-
-    fn approve(&mut self, approval: &Approval) {
-        let Some(block) = self.blocks.get_mut(approval.serial as usize) else { return };
-        let lock = block.claims.get(&approval.validator).map(|claim| claim.lock);
-        let opened: Digest = approval.lock(&self.validator_set);
-        if lock == Some(opened) && !self.disabled.contains(&approval.validator) {
-            block.approvers.insert(approval.validator);
+    fn approve(&mut self, &Approvals { serial, ref approvals }: &Approvals) {
+        let Some(block) = self.blocks.get_mut(serial as usize) else { return };
+        for approval in approvals {
+            let assignment = approval.assignment(&self.validator_set, serial);
+            let book = self.books.get(&(approval.validator, Book::covering(serial)));
+            let genuine = book.is_some_and(|(book, from)| {
+                *from <= serial && assignment.opens(&self.validator_set, serial, book)
+            });
+            if genuine && !self.disabled.contains(&approval.validator) {
+                block.approvers.insert(approval.validator, assignment);
+            }
         }
     }
 
@@ -216,8 +210,9 @@ impl Ledger {
             return Ok(());
         }
         let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
-        let tranche = |one| block.claims[one].tranche(&self.validator_set, &header.id(), beacon);
-        let tranches: Vec<_> = block.approvers.iter().map(tranche).collect();
+        let draw = Draw { serial: block.serial, block: header.id(), beacon: *beacon };
+        let tranche = |one: &Assignment| one.tranche(&self.validator_set, &draw);
+        let tranches: Vec<_> = block.approvers.values().map(tranche).collect();
         let reached = |(level, &need)| tranches.iter().filter(|&&t| t <= level).count() >= need;
         (1..=100)
             .zip(&self.needs)

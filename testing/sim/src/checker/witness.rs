@@ -90,7 +90,7 @@ impl Witness {
                 })
             }
             Lane::Duty if honest => {
-                decode(message).map_or(Ok(()), |m| self.hear_duty(from, m, truths))
+                decode(message).map_or(Ok(()), |m| self.hear_duty(from, m, truths, ledger))
             }
             _ => Ok(()),
         }
@@ -129,7 +129,10 @@ impl Witness {
     /// Notes and returns `signer`'s own verdicts in an entry.
     pub fn hear_entry(&mut self, signer: ValidatorIndex, entry: &Entry) -> Vec<(Serial, Verdict)> {
         let verdicts = match entry {
-            Entry::Approval(one) if one.validator == signer => vec![(one.serial, Verdict::Valid)],
+            Entry::Certificate(all) | Entry::Evidence(all) => {
+                let own = all.approvals.iter().filter(|one| one.validator == signer);
+                own.map(|_| (all.serial, Verdict::Valid)).collect()
+            }
             Entry::Votes(votes) if votes.body.validator == signer => votes.body.verdicts.clone(),
             _ => Vec::new(),
         };
@@ -142,8 +145,15 @@ impl Witness {
         from: ValidatorIndex,
         message: Message,
         truths: &BTreeMap<BlockId, Arc<Truth>>,
+        ledger: &Ledger,
     ) -> Result<(), Violation> {
         match message {
+            Message::Approvals(all) => all.iter().try_for_each(|&(serial, _)| {
+                self.verdicts.extend([(serial, from, Verdict::Valid)]);
+                let block = ledger.blocks.get(serial as usize);
+                block
+                    .map_or(Ok(()), |block| self.on_record(from, block.header.id(), Verdict::Valid))
+            }),
             Message::Backing(backing) if backing.body.validator == from => {
                 let block = backing.body.block;
                 let valid = truths.get(&block).is_some_and(|one| one.verdict() == Verdict::Valid);

@@ -18,7 +18,7 @@ pub struct Waits {
     blocks: usize,
     median_ms: u64,
     max_ms: u64,
-    claims: u64,
+    approvals: u64,
 }
 
 #[derive(Default)]
@@ -44,15 +44,15 @@ impl History {
             let (id, number) = (header.body.id(), header.body.number);
             let blocks = self.ended.entry(header.body.chain.clone()).or_default();
             blocks.retain(|block| block.id != id);
-            blocks.push_front(Block { id, number, stage, checks: None, wait_ms: Some(wait_ms) });
+            blocks.push_front(Block { id, number, stage, wait_ms: Some(wait_ms) });
             blocks.truncate(BLOCKS_PER_CHAIN);
             if stage == ExplorerStep::Final {
-                self.count(ended_ms / SLICE_MS * SLICE_MS, wait_ms, timeline.claims.into());
+                self.count(ended_ms / SLICE_MS * SLICE_MS, wait_ms, timeline.approvals.into());
             }
         }
     }
 
-    fn count(&mut self, at_ms: u64, wait_ms: u64, claims: u64) {
+    fn count(&mut self, at_ms: u64, wait_ms: u64, approvals: u64) {
         let same = self.slices.pop_back_if(|slice| slice.at_ms == at_ms);
         if same.is_none() {
             self.latest.clear();
@@ -65,7 +65,7 @@ impl History {
             blocks,
             median_ms: self.latest[blocks / 2],
             max_ms: self.latest[blocks - 1],
-            claims: claims + same.map_or(0, |slice| slice.claims),
+            approvals: approvals + same.map_or(0, |slice| slice.approvals),
         });
     }
 

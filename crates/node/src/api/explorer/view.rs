@@ -1,7 +1,7 @@
 //! Everything on the explorer's page but one block's timeline.
 
 use super::history::{History, Waits};
-use lattice_protocol::{BlockId, ChainName, Digest, ValidatorIndex, ValidatorSet, Verdict};
+use lattice_protocol::{BlockId, ChainName, Digest, ValidatorIndex, Verdict};
 use lattice_relay::{Pending, State};
 use lattice_validator::Handle;
 use serde::Serialize;
@@ -23,34 +23,23 @@ pub enum ExplorerStep {
 }
 
 #[derive(Clone, Copy, Serialize)]
-pub struct Checks {
-    approvals: usize,
-    need: usize,
-}
-
-#[derive(Clone, Copy, Serialize)]
 pub struct Block {
     pub id: BlockId,
     pub number: u64,
     pub stage: ExplorerStep,
-    /// Until it has ended.
-    #[serde(flatten)]
-    pub checks: Option<Checks>,
     /// Once it has ended.
     pub wait_ms: Option<u64>,
 }
 
 impl Block {
-    fn pending(validator_set: &ValidatorSet, block: &Pending) -> Self {
+    fn pending(block: &Pending) -> Self {
         let stage = match block {
             _ if block.is_disputed() => ExplorerStep::Disputed,
             Pending { approved: true, .. } => ExplorerStep::Approved,
             Pending { beacon: Some(_), .. } => ExplorerStep::Checking,
             _ => ExplorerStep::Included,
         };
-        let (approvals, need) = (block.approvers().count(), validator_set.needs().at(block.level));
-        let checks = Some(Checks { approvals, need });
-        Self { id: block.id, number: block.header.body.number, stage, checks, wait_ms: None }
+        Self { id: block.id, number: block.header.body.number, stage, wait_ms: None }
     }
 }
 
@@ -114,7 +103,6 @@ impl View {
         let standing = |index| match index {
             _ if state.is_disabled(index) => "disabled",
             _ if index != validator.index() && !validator.consensus().seems_live(index) => "down",
-            _ if state.is_quiet(index) => "quiet",
             _ => "live",
         };
         Self {
@@ -126,18 +114,18 @@ impl View {
             synced: status.synced,
             two_thirds: validator_set.thresholds().two_thirds(),
             validators: validator_set.thresholds().indices().map(standing).collect(),
-            chains: chains(validator_set, &state, history),
+            chains: chains(&state, history),
             waits: history.waits(),
             disputes: disputes(&state),
         }
     }
 }
 
-fn chains(validator_set: &ValidatorSet, state: &State, history: &History) -> Vec<Chain> {
+fn chains(state: &State, history: &History) -> Vec<Chain> {
     let mut pending: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for block in state.pending() {
         let blocks = pending.entry(&block.header.body.chain).or_default();
-        blocks.insert(0, Block::pending(validator_set, block));
+        blocks.insert(0, Block::pending(block));
     }
     let lanes = state.chains().map(|chain| {
         let mut blocks = pending.remove(&chain.name).unwrap_or_default();

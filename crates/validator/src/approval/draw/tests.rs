@@ -4,12 +4,12 @@ use lattice_consensus::Mode;
 use lattice_relay::testing::{Net, chain};
 
 /// A network whose newest relay block, at the height given, has included a block.
-fn included() -> (Harness, Draw, u64) {
+fn included() -> (Harness, Beacons, u64) {
     let mut h = Harness::new(13);
     h.net.include(&chain(0));
     h.follow();
     let height = h.ctx.state.height();
-    (h, Draw::default(), height)
+    (h, Beacons::default(), height)
 }
 
 fn share(h: &Harness, from: ValidatorIndex, height: u64) -> BeaconShare {
@@ -17,14 +17,14 @@ fn share(h: &Harness, from: ValidatorIndex, height: u64) -> BeaconShare {
 }
 
 /// Those to whom this validator now sends a share.
-fn collectors(h: &mut Harness, draw: &mut Draw) -> Vec<ValidatorIndex> {
+fn collectors(h: &mut Harness, draw: &mut Beacons) -> Vec<ValidatorIndex> {
     draw.reconcile(&mut h.ctx);
     let shares = h.sent().into_iter().filter(|(_, sent)| matches!(sent, Message::Share(_)));
     shares.flat_map(|(to, _)| to).collect()
 }
 
 /// Plays the worker. Whether that made the beacon known.
-fn recover(h: &mut Harness, draw: &mut Draw) -> bool {
+fn recover(h: &mut Harness, draw: &mut Beacons) -> bool {
     let [Job::Recover(height, shares)] = &h.jobs()[..] else { panic!("no recovery") };
     let result = shares.clone().recover(&h.net.validator_set);
     draw.on_recovered(&mut h.ctx, *height, result)
@@ -32,7 +32,7 @@ fn recover(h: &mut Harness, draw: &mut Draw) -> bool {
 
 #[test]
 fn no_share_leaves_before_its_height_is_final_or_while_the_validator_is_fenced() {
-    let (mut h, mut draw) = (Harness::new(13), Draw::default());
+    let (mut h, mut draw) = (Harness::new(13), Beacons::default());
     let early = share(&h, 1, h.ctx.state.height() + 1);
     draw.on_share(&mut h.ctx, 1, early);
     assert!(collectors(&mut h, &mut draw).is_empty());
@@ -97,13 +97,13 @@ fn a_false_beacon_is_not_believed_and_its_sender_is_not_heard_again_soon() {
     assert!(!draw.on_beacon(&mut h.ctx, 1, wrong));
     assert!(!draw.on_beacon(&mut h.ctx, 1, right));
     assert!(draw.on_beacon(&mut h.ctx, 2, right));
-    assert_eq!(draw.beacon(height), Some(right));
+    assert_eq!(draw.heights[&height].beacon, Some(right));
 }
 
 #[test]
 fn a_book_that_does_not_land_is_sent_again() {
     let (mut h, mut draw) =
-        (Harness::of(Net::at_genesis(4, 1, Default::default()), 0), Draw::default());
+        (Harness::of(Net::at_genesis(4, 1, Default::default()), 0), Beacons::default());
     let mut books = |h: &mut Harness| {
         draw.reconcile(&mut h.ctx);
         h.submitted()

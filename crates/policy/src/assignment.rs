@@ -1,0 +1,134 @@
+//! Which validators check a block at once, which reveal their tickets, and to whom.
+//!
+//! ```text
+//! tranche  1 ─────── first ─────────── ceiling ─────────────── 100
+//!           check at once │ tell the collectors, │ stay secret
+//!                         │ and check if called  │
+//! ```
+//!
+//! The ceiling rises with the block's age. It bounds what a hostile collector can make others do,
+//! and in the end it reaches everybody, whose approvals always suffice (R6).
+
+use crate::Config;
+use lattice_protocol::{
+    Digest, Draw, Level, Needs, PAGE_TICKETS, TRANCHES, Thresholds, ValidatorIndex,
+};
+
+/// A margin, in standard deviations, that fails once in a thousand million blocks.
+const CERTAIN: f64 = 6.0;
+/// How many are drawn for each team. The first few who are up serve.
+const CANDIDATES: usize = 8;
+
+/// The levels of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Levels {
+    /// Those up to here make a certificate about every other time, if all answer.
+    pub first: Level,
+    /// The same if only a bare quorum answers.
+    pub quorum: Level,
+    /// Here a bare quorum nearly always makes one.
+    sure: Level,
+    /// And here it is as good as certain, even if all who are missing hold tickets.
+    certain: Level,
+}
+
+impl Levels {
+    /// For a block for which this many validators have a ticket.
+    pub fn new(config: &Config, thresholds: Thresholds, needs: &Needs, tickets: usize) -> Self {
+        let quorum = thresholds.quorum().min(tickets);
+        let fewest = tickets.saturating_sub(thresholds.size() - thresholds.quorum());
+        let least = (usize::from(TRANCHES) * config.first_checkers_least).div_ceil(tickets.max(1));
+        let first = sufficient(needs, tickets, 0.0).max(least.min(TRANCHES.into()) as Level);
+        Self {
+            first,
+            quorum: sufficient(needs, quorum, 0.0).max(first),
+            sure: sufficient(needs, quorum, config.ceiling_margin).max(first),
+            certain: sufficient(needs, fewest, CERTAIN),
+        }
+    }
+
+    /// The highest tranche that reveals its tickets at this age. It rises quickly to the level that
+    /// nearly always suffices, and then slowly, so that a slow network is not given ever more work.
+    pub fn ceiling(&self, config: &Config, age_ms: u64) -> Level {
+        let [quorum, sure, certain] = [self.quorum, self.sure, self.certain].map(u64::from);
+        let level = match age_ms.checked_sub(config.team_ms) {
+            None => quorum + (sure - quorum) * age_ms / config.team_ms,
+            Some(late_ms) => {
+                let rise = certain.saturating_sub(sure).max(1);
+                sure + rise.saturating_mul(late_ms) / config.ceiling_rise_ms
+            }
+        };
+        level.min(TRANCHES.into()) as Level
+    }
+}
+
+/// The lowest level at which `answerers` draw a certificate with `margin` standard deviations to spare.
+fn sufficient(needs: &Needs, answerers: usize, margin: f64) -> Level {
+    let suffices = |&level: &Level| {
+        let chance = f64::from(level) / f64::from(TRANCHES);
+        at_least(answerers, chance, margin) >= needs.at(level) as f64
+    };
+    (1..TRANCHES).find(suffices).unwrap_or(TRANCHES)
+}
+
+/// How many of `tries` succeed, less `margin` standard deviations.
+pub(crate) fn at_least(tries: usize, chance: f64, margin: f64) -> f64 {
+    let mean = tries as f64 * chance;
+    mean - margin * (mean * (1.0 - chance)).sqrt()
+}
+
+/// The newest team of collectors for a block of this age. Each new team hears everything afresh, so
+/// it makes up for lost messages, for restarts and for hostile collectors alike.
+pub fn team(config: &Config, age_ms: u64) -> u64 {
+    // The third and later teams get twice the time, as by then slowness is the likelier cause.
+    match age_ms / config.team_ms {
+        early @ 0..=2 => early,
+        later => 1 + later / 2,
+    }
+}
+
+/// Those who may serve in a team, in order. Blocks that were included together mostly have the same
+/// ones, so that their messages share a packet.
+pub fn candidates(thresholds: Thresholds, draw: &Draw, team: u64) -> Vec<ValidatorIndex> {
+    let seed = Digest::of("collectors", &(draw.beacon, draw.serial / PAGE_TICKETS, team));
+    thresholds.draw(&seed, CANDIDATES)
+}
+
+/// How long after a block's inclusion the check for this ticket takes its place in the queue. A high
+/// ticket is seldom needed, so it gives way to newer blocks, but never for ever.
+pub fn delay_ms(config: &Config, thresholds: Thresholds, tranche: Level) -> u64 {
+    let below = thresholds.size() as u64 * u64::from(tranche) / u64::from(TRANCHES);
+    below * config.ticket_delay_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::SOUNDNESS_BITS;
+
+    fn levels(size: usize, tickets: usize) -> Levels {
+        let needs = Needs::new(size / 3, SOUNDNESS_BITS);
+        Levels::new(&Config::default(), Thresholds::new(size), &needs, tickets)
+    }
+
+    #[test]
+    fn at_600_the_ceiling_stays_low_for_a_long_time_and_reaches_everybody_in_the_end() {
+        let levels = levels(600, 600);
+        let ceiling = |age_s: u64| levels.ceiling(&Config::default(), age_s * 1000);
+        assert_eq!((levels.first, ceiling(0)), (8, 22));
+        assert!(ceiling(2) < 40 && ceiling(20) < 60, "{levels:?}");
+        assert!(ceiling(20) >= levels.certain);
+        assert_eq!(ceiling(90), TRANCHES);
+    }
+
+    /// Inclusion guarantees only a quorum of tickets, and a third of all validators may hold those.
+    #[test]
+    fn with_few_tickets_it_reaches_everybody_as_soon() {
+        assert_eq!(levels(600, 401).ceiling(&Config::default(), 20_000), TRANCHES);
+    }
+
+    #[test]
+    fn in_a_small_network_everybody_checks_at_once() {
+        assert!((4..=12).all(|size| levels(size, size).first == TRANCHES));
+    }
+}

@@ -1,0 +1,237 @@
+//! Whom one collector calls to check one block.
+//!
+//! It calls the fewest that make a certificate, and replaces the no-shows. The danger is a cascade:
+//! when everybody is slow, everybody looks like a no-show, and more checkers make it slower still.
+//! So nobody counts as a no-show until many of those called have approved, and the wait for the
+//! others is in proportion to how long that took.
+
+use crate::{
+    Config,
+    assignment::{Levels, at_least},
+};
+use lattice_protocol::{Level, Needs, TRANCHES, Thresholds, ValidatorIndex};
+use std::collections::BTreeMap;
+
+/// Those who have not been called yet answer at least this often, or more than a third are faulty.
+const LEAST_ANSWER_RATE: f64 = 2.0 / 3.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Assigned,
+    Called,
+    /// Its late approval is as good as any.
+    NoShow,
+    Approved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Fewer than half of the assignments are in.
+    Gathering,
+    /// Waiting for the rest, as the lowest tickets may be among them.
+    Settling,
+    /// Under a quarter of those called have approved, so the network is probably slow.
+    Checking,
+    /// A quarter have, after this long. If half never do, liars had a lucky draw.
+    Doubting { took_ms: u64 },
+    /// Half have, after this long. Those who take much longer are replaced.
+    Replacing { took_ms: u64 },
+}
+
+/// Why further validators were called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    First,
+    Stalled,
+    NoShows,
+}
+
+pub struct Collector {
+    thresholds: Thresholds,
+    levels: Levels,
+    /// Lowest ticket first.
+    checkers: BTreeMap<(Level, ValidatorIndex), Standing>,
+    phase: Phase,
+    /// When the checkers could first know of their tickets.
+    drawn_ms: u64,
+    /// When the phase next acts by itself.
+    due_ms: u64,
+    /// The share of those called that is expected to approve.
+    answer_rate: f64,
+    /// Everybody is called and they may not suffice, so new assignments are called as they come.
+    is_short: bool,
+}
+
+impl Collector {
+    pub fn new(thresholds: Thresholds, levels: Levels, drawn_ms: u64) -> Self {
+        Self {
+            thresholds,
+            levels,
+            checkers: BTreeMap::new(),
+            phase: Phase::Gathering,
+            drawn_ms,
+            due_ms: u64::MAX,
+            answer_rate: 1.0,
+            is_short: false,
+        }
+    }
+
+    /// Whether a call went to this validator, and no approval has come.
+    pub fn was_called(&self, validator: ValidatorIndex, tranche: Level) -> bool {
+        let standing = self.checkers.get(&(tranche, validator));
+        tranche > self.levels.first && matches!(standing, Some(Standing::Called | Standing::NoShow))
+    }
+
+    pub fn on_assignment(&mut self, validator: ValidatorIndex, tranche: Level) {
+        let new = if tranche <= self.levels.first { Standing::Called } else { Standing::Assigned };
+        self.checkers.entry((tranche, validator)).or_insert(new);
+    }
+
+    pub fn on_approval(&mut self, validator: ValidatorIndex, tranche: Level) {
+        self.checkers.insert((tranche, validator), Standing::Approved);
+    }
+
+    /// Forgets the validators who can no longer approve.
+    pub fn remove(&mut self, is_disabled: impl Fn(ValidatorIndex) -> bool) {
+        let before = self.checkers.len();
+        self.checkers.retain(|&(_, validator), _| !is_disabled(validator));
+        self.is_short |= self.checkers.len() < before && self.has_called();
+    }
+
+    /// The signers of the smallest certificate that the approvals make, if any.
+    pub fn certificate(&self, needs: &Needs) -> Option<Vec<ValidatorIndex>> {
+        let mut signers = Vec::new();
+        for (&(tranche, validator), _) in self.with(Standing::Approved) {
+            signers.push(validator);
+            if signers.len() >= needs.at(tranche) {
+                return Some(signers);
+            }
+        }
+        None
+    }
+
+    /// When [`Self::poll`] must next be called, if nothing arrives before.
+    pub fn due_ms(&self) -> u64 {
+        self.due_ms
+    }
+
+    /// Whom to call now, and why.
+    pub fn poll(
+        &mut self,
+        config: &Config,
+        needs: &Needs,
+        now_ms: u64,
+    ) -> (Vec<ValidatorIndex>, Reason) {
+        self.advance(config, now_ms);
+        let reason = match self.phase {
+            Phase::Replacing { .. } => Reason::NoShows,
+            _ => Reason::First,
+        };
+        if now_ms < self.due_ms {
+            let calls = if self.is_short { self.call_enough(config, needs) } else { Vec::new() };
+            return (calls, reason);
+        }
+        match self.phase {
+            Phase::Gathering => (Vec::new(), reason),
+            Phase::Settling => {
+                (self.phase, self.due_ms) = (Phase::Checking, now_ms + config.team_ms);
+                let calls = self.call_enough(config, needs);
+                self.advance(config, now_ms);
+                (calls, reason)
+            }
+            // Only so that no draw, however unlucky, waits for ever.
+            Phase::Checking => {
+                self.due_ms = now_ms + config.team_ms;
+                (self.call_lowest(self.thresholds.size().div_ceil(100)), Reason::Stalled)
+            }
+            Phase::Doubting { took_ms } | Phase::Replacing { took_ms } => {
+                self.phase = Phase::Replacing { took_ms };
+                self.due_ms = now_ms + no_show_ms(config, took_ms);
+                self.note_no_shows();
+                (self.call_enough(config, needs), Reason::NoShows)
+            }
+        }
+    }
+
+    /// Moves on once half of the assignments, or half of the approvals, are in. How long that took
+    /// shows how slow the network is, and a third of the validators can hardly move it.
+    fn advance(&mut self, config: &Config, now_ms: u64) {
+        let took_ms = now_ms.saturating_sub(self.drawn_ms);
+        match self.phase {
+            Phase::Gathering => {
+                let expected = self.thresholds.quorum() * usize::from(self.levels.quorum);
+                if 2 * self.checkers.len() * usize::from(TRANCHES) >= expected {
+                    self.phase = Phase::Settling;
+                    self.due_ms = now_ms + took_ms.min(config.gather_most_ms);
+                }
+            }
+            Phase::Checking | Phase::Doubting { .. } => {
+                let (approved, called) = self.turnout();
+                if 2 * approved >= called {
+                    self.phase = Phase::Replacing { took_ms };
+                    self.due_ms = now_ms + no_show_ms(config, took_ms);
+                } else if 4 * approved >= called && self.phase == Phase::Checking {
+                    self.phase = Phase::Doubting { took_ms };
+                    self.due_ms = now_ms + config.team_ms.max(2 * took_ms);
+                }
+            }
+            Phase::Settling | Phase::Replacing { .. } => {}
+        }
+    }
+
+    fn has_called(&self) -> bool {
+        !matches!(self.phase, Phase::Gathering | Phase::Settling)
+    }
+
+    fn with(
+        &self,
+        wanted: Standing,
+    ) -> impl Iterator<Item = (&(Level, ValidatorIndex), &Standing)> {
+        self.checkers.iter().filter(move |(_, standing)| **standing == wanted)
+    }
+
+    /// How many have approved, out of how many that were called or approved unasked.
+    fn turnout(&self) -> (usize, usize) {
+        let called = self.checkers.len() - self.with(Standing::Assigned).count();
+        (self.with(Standing::Approved).count(), called)
+    }
+
+    fn note_no_shows(&mut self) {
+        let (approved, called) = self.turnout();
+        self.answer_rate = (approved as f64 / called.max(1) as f64).max(LEAST_ANSWER_RATE);
+        for standing in self.checkers.values_mut().filter(|one| **one == Standing::Called) {
+            *standing = Standing::NoShow;
+        }
+    }
+
+    /// Calls the lowest tickets until a certificate is expected, with some to spare.
+    fn call_enough(&mut self, config: &Config, needs: &Needs) -> Vec<ValidatorIndex> {
+        let (mut approved, mut awaited, mut uncalled) = (0, 0, 0);
+        self.is_short = !self.checkers.iter().any(|(&(tranche, _), standing)| {
+            approved += usize::from(*standing == Standing::Approved);
+            awaited += usize::from(matches!(standing, Standing::Assigned | Standing::Called));
+            uncalled += usize::from(*standing == Standing::Assigned);
+            let expected = at_least(awaited, self.answer_rate, config.answer_margin);
+            approved as f64 + expected >= (needs.at(tranche) + config.spare_checkers) as f64
+        });
+        self.call_lowest(uncalled)
+    }
+
+    fn call_lowest(&mut self, count: usize) -> Vec<ValidatorIndex> {
+        let uncalled = self.checkers.iter_mut().filter(|(_, one)| **one == Standing::Assigned);
+        let call = |(&(_, validator), standing): (&(Level, ValidatorIndex), &mut Standing)| {
+            *standing = Standing::Called;
+            validator
+        };
+        uncalled.take(count).map(call).collect()
+    }
+}
+
+/// How long the second half of the approvals may take, if the first half took `took_ms`. A slow
+/// network gets less than its proportion, because replacements go to the front of every queue.
+fn no_show_ms(config: &Config, took_ms: u64) -> u64 {
+    (2 * took_ms).min(config.team_ms + took_ms / 4).max(config.no_show_least_ms)
+}
+
+#[cfg(test)]
+mod tests;

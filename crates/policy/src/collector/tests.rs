@@ -1,0 +1,137 @@
+//! One honest collector and one block, with validators that answer after set times.
+
+use super::*;
+use lattice_protocol::{Digest, SOUNDNESS_BITS};
+
+const HOP_MS: u64 = 50;
+const BLOCKS: u64 = 200;
+
+struct Network {
+    size: usize,
+    config: Config,
+    has_ticket: fn(ValidatorIndex) -> bool,
+    /// How long a validator's check takes, or `None` if it reveals its ticket and never approves.
+    check_ms: fn(ValidatorIndex) -> Option<u64>,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    longest_ms: u64,
+    mean_checks: usize,
+}
+
+fn is_liar(validator: ValidatorIndex) -> bool {
+    validator.is_multiple_of(3) && validator < 597
+}
+
+impl Network {
+    fn healthy() -> Self {
+        Self { size: 600, config: Config::default(), has_ticket: |_| true, check_ms: |_| Some(300) }
+    }
+
+    fn with_no_shows() -> Self {
+        Self { check_ms: |v| (!is_liar(v)).then_some(300), ..Self::healthy() }
+    }
+
+    fn play(&self) -> Outcome {
+        let needs = Needs::new(self.size / 3, SOUNDNESS_BITS);
+        let blocks: Vec<_> = (0..BLOCKS).map(|block| self.play_block(&needs, block)).collect();
+        Outcome {
+            longest_ms: blocks.iter().map(|block| block.0).max().unwrap(),
+            mean_checks: blocks.iter().map(|block| block.1).sum::<usize>() / blocks.len(),
+        }
+    }
+
+    /// The time until the certificate, at most two minutes, and the checks begun.
+    fn play_block(&self, needs: &Needs, block: u64) -> (u64, usize) {
+        let thresholds = Thresholds::new(self.size);
+        let tranche = |v: ValidatorIndex| 1 + (Digest::of("", &(block, v)).number() % 100) as Level;
+        let holders = thresholds.indices().filter(|&v| (self.has_ticket)(v));
+        let mut secret: BTreeMap<_, _> = holders.map(|v| (v, tranche(v))).collect();
+        let levels = Levels::new(&self.config, thresholds, needs, secret.len());
+        let mut collector = Collector::new(thresholds, levels, 0);
+        let (mut working, mut checks) = (Vec::new(), 0);
+        for now_ms in (HOP_MS..120_000).step_by(HOP_MS as usize) {
+            let ceiling = levels.ceiling(&self.config, now_ms - HOP_MS);
+            let mut started = Vec::new();
+            for (validator, tranche) in secret.extract_if(.., |_, tranche| *tranche <= ceiling) {
+                collector.on_assignment(validator, tranche);
+                started.extend((tranche <= levels.first).then_some(validator));
+            }
+            for (_, validator) in working.extract_if(.., |(done_ms, _)| *done_ms <= now_ms) {
+                collector.on_approval(validator, tranche(validator));
+            }
+            if let Some(signers) = collector.certificate(needs) {
+                let level = signers.iter().map(|&signer| tranche(signer)).max().unwrap();
+                assert_eq!(signers.len(), needs.at(level));
+                return (now_ms, checks);
+            }
+            started.extend(collector.poll(&self.config, needs, now_ms).0);
+            for validator in started {
+                let done_ms = (self.check_ms)(validator).map(|ms| now_ms + 2 * HOP_MS + ms);
+                checks += usize::from(done_ms.is_some());
+                working.extend(done_ms.map(|done_ms| (done_ms, validator)));
+            }
+        }
+        (120_000, checks)
+    }
+}
+
+#[test]
+fn a_healthy_block_takes_one_round_and_few_more_checks_than_it_needs() {
+    let outcome = Network::healthy().play();
+    assert!(outcome.longest_ms <= 500 && outcome.mean_checks <= 57, "{outcome:?}");
+}
+
+#[test]
+fn the_spares_cover_one_slow_checker_without_a_second_round() {
+    let one_slow = Network { check_ms: |v| (v != 0).then_some(300), ..Network::healthy() };
+    assert!(one_slow.play().longest_ms <= 500);
+    let config = Config { spare_checkers: 0, ..Config::default() };
+    assert!(Network { config, ..one_slow }.play().longest_ms > 1000);
+}
+
+#[test]
+fn a_third_of_no_shows_are_replaced_in_a_few_rounds() {
+    let outcome = Network::with_no_shows().play();
+    assert!(outcome.longest_ms <= 8000 && outcome.mean_checks <= 110, "{outcome:?}");
+    let config = Config { no_show_least_ms: 200_000, ..Config::default() };
+    assert!(Network { config, ..Network::with_no_shows() }.play().longest_ms > 60_000);
+}
+
+#[test]
+fn when_everybody_is_slow_few_more_are_called() {
+    let check_ms = |validator| Some(10_000 + 10 * u64::from(validator));
+    let outcome = Network { check_ms, ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 100, "{outcome:?}");
+}
+
+/// Half of those called are then liars, so the halfway point may never come by itself.
+#[test]
+fn a_block_is_approved_in_time_when_liars_hold_half_of_the_tickets() {
+    let few = Network { has_ticket: |v| v % 3 != 1 || v == 1, ..Network::with_no_shows() };
+    assert!(few.play().longest_ms <= 25_000, "{:?}", few.play());
+}
+
+#[test]
+fn a_block_is_approved_even_if_all_who_were_called_first_are_no_shows() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+    (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
+    collector.poll(&config, &needs, 0);
+    let (calls, reason) = collector.poll(&config, &needs, collector.due_ms());
+    assert_eq!((calls.len(), reason), (6, Reason::Stalled));
+}
+
+#[test]
+fn a_disabled_approver_is_replaced() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(4));
+    let needs = Needs::new(1, SOUNDNESS_BITS);
+    let mut collector = Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 4), 0);
+    (0..3).for_each(|validator| collector.on_approval(validator, 50));
+    assert_eq!(collector.certificate(&needs), Some(vec![0, 1]));
+    collector.remove(|validator| validator == 0);
+    assert_eq!(collector.certificate(&needs), Some(vec![1, 2]));
+}

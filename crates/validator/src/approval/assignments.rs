@@ -1,0 +1,172 @@
+//! This validator's tickets: it reveals them to each block's collectors, checks when it is drawn or
+//! called, and sends them its approval.
+//!
+//! All of it follows from the final state, the keys and the recorded verdicts, so a restart needs no
+//! memory. A collector is sent each thing once. What is lost, the next team is sent.
+
+use super::draw::Beacons;
+use crate::{context::Context, wire::Message};
+use lattice_net::To;
+use lattice_policy::assignment::{self, Levels};
+use lattice_protocol::{
+    Approval, Assignment, Draw, Level, Serial, Signers, ValidatorIndex, Verdict,
+};
+use lattice_relay::Pending;
+use std::collections::BTreeMap;
+
+/// The most tickets in one message.
+pub const MOST_TICKETS: usize = 1024;
+
+/// A ticket on which this validator must check its block.
+#[derive(Clone, Copy)]
+pub struct Drawn {
+    pub tranche: Level,
+    /// Even a bare quorum seldom needs a ticket as high as this.
+    pub is_high: bool,
+}
+
+struct Ticket {
+    draw: Draw,
+    tranche: Level,
+    levels: Levels,
+    /// The newest team's number and candidates, once the ticket is revealed.
+    team: Option<(u64, Vec<ValidatorIndex>)>,
+    /// The collectors who know of the ticket, and those of them who have the approval.
+    told: Signers,
+    approved_to: Signers,
+    is_called: bool,
+}
+
+/// What goes to each collector, so that a burst of blocks shares its messages.
+#[derive(Default)]
+struct Outgoing {
+    assignments: BTreeMap<ValidatorIndex, Vec<(Serial, Assignment)>>,
+    approvals: BTreeMap<ValidatorIndex, Vec<(Serial, Approval)>>,
+}
+
+#[derive(Default)]
+pub struct Assignments {
+    tickets: BTreeMap<Serial, Ticket>,
+}
+
+impl Assignments {
+    pub fn drawn(&self, serial: Serial) -> Option<Drawn> {
+        let Ticket { tranche, levels, is_called, .. } = *self.tickets.get(&serial)?;
+        let is_high = tranche > levels.quorum;
+        (is_called || tranche <= levels.first).then_some(Drawn { tranche, is_high })
+    }
+
+    /// Only a collector that was told of a ticket can call it, so the ceiling bounds hostile ones.
+    /// Gives whether any call is new.
+    pub fn on_calls(&mut self, ctx: &Context, from: ValidatorIndex, serials: &[Serial]) -> bool {
+        let mut is_new = false;
+        for serial in serials.iter().take(MOST_TICKETS) {
+            match self.tickets.get_mut(serial).filter(|ticket| ticket.told.contains(from)) {
+                Some(ticket) => is_new |= !std::mem::replace(&mut ticket.is_called, true),
+                None => ctx.meters.dropped("stray_call"),
+            }
+        }
+        is_new
+    }
+
+    pub fn reconcile(&mut self, ctx: &mut Context, beacons: &Beacons) {
+        let state = ctx.state.clone();
+        let may_approve = ctx.may_sign() && !state.is_disabled(ctx.me);
+        let is_open = |serial| state.pending_at(serial).is_some_and(|block| !block.approved);
+        self.tickets.retain(|&serial, _| may_approve && is_open(serial));
+        let mut outgoing = Outgoing::default();
+        for block in state.pending().filter(|block| may_approve && !block.approved) {
+            if let Some(draw) = beacons.draw(block)
+                && state.has_ticket(ctx.me, block.serial)
+            {
+                let ticket = self.tickets.entry(block.serial);
+                ticket.or_insert_with(|| Ticket::new(ctx, block, draw)).tell(
+                    ctx,
+                    block,
+                    &mut outgoing,
+                );
+            }
+        }
+        for (collector, all) in outgoing.assignments {
+            for some in all.chunks(MOST_TICKETS) {
+                ctx.send(To::One(collector), &Message::Assignments(some.to_vec()));
+            }
+        }
+        for (collector, all) in outgoing.approvals {
+            for some in all.chunks(MOST_TICKETS) {
+                ctx.send(To::One(collector), &Message::Approvals(some.to_vec()));
+            }
+        }
+    }
+}
+
+pub fn levels(ctx: &Context, block: &Pending) -> Levels {
+    Levels::new(&ctx.policy, ctx.thresholds(), ctx.validator_set.needs(), block.tickets)
+}
+
+impl Ticket {
+    fn new(ctx: &Context, block: &Pending, draw: Draw) -> Self {
+        Self {
+            draw,
+            tranche: ctx.signer.tranche(&draw),
+            levels: levels(ctx, block),
+            team: None,
+            told: Signers::default(),
+            approved_to: Signers::default(),
+            is_called: false,
+        }
+    }
+
+    /// Gives each collector what it lacks: the approval if there is one, or else the assignment.
+    fn tell(&mut self, ctx: &Context, block: &Pending, outgoing: &mut Outgoing) {
+        let age_ms = ctx.state.age_ms(block);
+        if self.tranche > self.levels.ceiling(&ctx.policy, age_ms) {
+            return;
+        }
+        let new = self.new_collectors(ctx, assignment::team(&ctx.policy, age_ms));
+        match ctx.signer.recall(block.id) {
+            Some(recorded) if recorded.verdict() == Verdict::Valid => {
+                new.into_iter().for_each(|collector| _ = self.told.insert(collector));
+                if self.told.len() > self.approved_to.len()
+                    && let Some(approval) = ctx.signer.approval(&recorded, block)
+                {
+                    ctx.meters.done("approved");
+                    for collector in self.told.iter().filter(|&one| self.approved_to.insert(one)) {
+                        let queue = outgoing.approvals.entry(collector).or_default();
+                        queue.push((block.serial, approval.clone()));
+                    }
+                }
+            }
+            // A validator that is behind checks nothing, so it would only be called in vain.
+            None if ctx.synced() && !new.is_empty() => {
+                ctx.meters.done("assigned");
+                let assignment = ctx.signer.assignment(block.serial);
+                for collector in new {
+                    self.told.insert(collector);
+                    let queue = outgoing.assignments.entry(collector).or_default();
+                    queue.push((block.serial, assignment.clone()));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The members of this team who have not been told. One whose connection breaks may have
+    /// restarted, so it is forgotten, and the next candidate takes its place meanwhile.
+    fn new_collectors(&mut self, ctx: &Context, number: u64) -> Vec<ValidatorIndex> {
+        self.team.take_if(|(known, _)| *known != number);
+        let (_, candidates) = self.team.get_or_insert_with(|| {
+            if number > 0 {
+                ctx.meters.done("later_team");
+            }
+            (number, assignment::candidates(ctx.thresholds(), &self.draw, number))
+        });
+        for &gone in candidates.iter().filter(|&&one| !ctx.peers.connected(one)) {
+            self.told.remove(gone);
+            self.approved_to.remove(gone);
+        }
+        let serves = |&one: &_| ctx.peers.connected(one) && !ctx.state.is_disabled(one);
+        let members = candidates.iter().copied().filter(serves).take(ctx.policy.collectors);
+        members.filter(|&member| !self.told.contains(member)).collect()
+    }
+}

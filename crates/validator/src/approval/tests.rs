@@ -1,0 +1,207 @@
+//! A checker, a collector and the order of checks, each driven without a disk.
+
+use super::{
+    assignments::{Assignments, levels},
+    collecting::{Collecting, Revealed},
+    draw::Beacons,
+    priority,
+};
+use crate::{disputes::voting::Voter, harness::Harness, scheduler::Share, wire::Message};
+use lattice_policy::{assignment, participation};
+use lattice_protocol::{Approval, Entry, Level, ValidatorIndex, Verdict};
+use lattice_relay::testing::{Net, chain};
+use std::sync::LazyLock;
+
+/// 150 validators, so that the draw matters, and one block that is included and drawn.
+static DRAWN: LazyLock<Net> = LazyLock::new(|| {
+    let mut net = Net::new(150, 2);
+    net.include(&chain(0));
+    net.draw(0);
+    net
+});
+
+fn candidates(team: u64) -> Vec<ValidatorIndex> {
+    let draw = DRAWN.block(0).draw().unwrap();
+    assignment::candidates(DRAWN.validator_set.thresholds(), &draw, team)
+}
+
+/// The first level, and the ceiling at this age.
+fn bounds(age_ms: u64) -> (Level, Level) {
+    let h = Harness::of(DRAWN.clone(), 0);
+    let levels = levels(&h.ctx, &DRAWN.block(0));
+    (levels.first, levels.ceiling(&h.ctx.policy, age_ms))
+}
+
+/// A validator whose tranche is above `low` and at most `high`.
+fn checker(low: Level, high: Level) -> Harness {
+    let place = DRAWN.tranches(0).iter().position(|&tranche| low < tranche && tranche <= high);
+    Harness::of(DRAWN.clone(), place.unwrap() as ValidatorIndex)
+}
+
+const NOBODY: [Vec<ValidatorIndex>; 2] = [Vec::new(), Vec::new()];
+
+/// Who is sent an assignment now, and who an approval.
+fn told(h: &mut Harness, assignments: &mut Assignments) -> [Vec<ValidatorIndex>; 2] {
+    assignments.reconcile(&mut h.ctx, &Beacons::default());
+    let mut told = NOBODY;
+    for (to, message) in h.sent() {
+        told[usize::from(matches!(message, Message::Approvals(_)))].extend(to);
+    }
+    told
+}
+
+fn sorted(some: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+    std::collections::BTreeSet::from_iter(some.iter().copied()).into_iter().collect()
+}
+
+#[test]
+fn a_low_ticket_checks_at_once_and_tells_each_collector_each_thing_once() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    let team = sorted(&candidates(0)[..3]);
+    assert_eq!(told(&mut h, &mut assignments), [team.clone(), vec![]]);
+    assert!(assignments.drawn(0).is_some());
+    assert_eq!(told(&mut h, &mut assignments), NOBODY);
+    h.record(DRAWN.block(0).id, Verdict::Valid);
+    assert_eq!(told(&mut h, &mut assignments), [vec![], team]);
+    assert_eq!(told(&mut h, &mut assignments), NOBODY);
+}
+
+#[test]
+fn an_invalid_verdict_gives_no_approval() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    told(&mut h, &mut assignments);
+    h.record(DRAWN.block(0).id, Verdict::Invalid);
+    assert_eq!(told(&mut h, &mut assignments), NOBODY);
+}
+
+#[test]
+fn only_a_collector_that_was_shown_a_ticket_can_call_it() {
+    let (mut h, mut assignments) = (checker(bounds(0).1, bounds(2000).1), Assignments::default());
+    assert_eq!(told(&mut h, &mut assignments), NOBODY, "it is above the ceiling");
+    assert!(!assignments.on_calls(&h.ctx, candidates(0)[0], &[0]));
+    h.net.idle(2000);
+    h.follow();
+    assert_eq!(told(&mut h, &mut assignments)[0], sorted(&candidates(1)[..3]));
+    assert!(!assignments.on_calls(&h.ctx, candidates(1)[3], &[0]));
+    assert!(assignments.drawn(0).is_none());
+    assert!(assignments.on_calls(&h.ctx, candidates(1)[0], &[0]));
+    assert!(assignments.drawn(0).is_some());
+}
+
+#[test]
+fn the_next_candidate_stands_in_for_a_collector_that_is_cut_off() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    told(&mut h, &mut assignments);
+    h.disconnect(candidates(0)[0]);
+    assert_eq!(told(&mut h, &mut assignments)[0], [candidates(0)[3]]);
+}
+
+fn approve(h: &mut Harness, collecting: &mut Collecting, approvers: &[ValidatorIndex]) {
+    for approval in DRAWN.approvals(0, approvers).approvals {
+        collecting.on_tickets(&mut h.ctx, approval.validator, [(0, Revealed::Approval(approval))]);
+    }
+    collecting.act(&mut h.ctx);
+}
+
+fn collector(me: ValidatorIndex) -> (Harness, Collecting) {
+    let (mut h, mut collecting) = (Harness::of(DRAWN.clone(), me), Collecting::default());
+    collecting.reconcile(&mut h.ctx, &Beacons::default());
+    (h, collecting)
+}
+
+#[test]
+fn a_collector_submits_one_certificate_and_counts_no_forged_or_borrowed_approval() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
+    approve(&mut h, &mut collecting, &approvers[1..]);
+    let last = DRAWN.tickets[usize::from(approvers[0])].approval(0);
+    let forged =
+        Approval { secret: last.assignment(&DRAWN.validator_set, 0).secret, ..last.clone() };
+    collecting.on_tickets(&mut h.ctx, approvers[0], [(0, Revealed::Approval(forged))]);
+    collecting.on_tickets(&mut h.ctx, approvers[1], [(0, Revealed::Approval(last))]);
+    approve(&mut h, &mut collecting, &[]);
+    assert_eq!(h.submitted(), []);
+    approve(&mut h, &mut collecting, &approvers[..1]);
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+    approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
+    assert_eq!(h.submitted(), []);
+}
+
+#[test]
+fn a_validator_that_is_no_candidate_collects_nothing() {
+    let near = [candidates(0), candidates(1)].concat();
+    let (mut h, mut collecting) = collector(DRAWN.everyone().find(|v| !near.contains(v)).unwrap());
+    approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
+    assert_eq!(h.submitted(), []);
+}
+
+#[test]
+fn tickets_that_come_before_the_beacon_are_kept() {
+    let (mut h, mut collecting) =
+        (Harness::of(Net::new(150, 2), candidates(0)[0]), Collecting::default());
+    approve(&mut h, &mut collecting, &DRAWN.approvers(0, DRAWN.everyone()).unwrap());
+    h.net = DRAWN.clone();
+    h.follow();
+    collecting.reconcile(&mut h.ctx, &Beacons::default());
+    collecting.act(&mut h.ctx);
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+}
+
+#[test]
+fn approvals_become_evidence_when_more_than_one_accuses_and_not_before() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    approve(&mut h, &mut collecting, &[1, 2]);
+    for (accuser, evidence) in
+        [(3, vec![]), (4, vec![Entry::Evidence(DRAWN.approvals(0, &[1, 2]))])]
+    {
+        h.net.step(&[DRAWN.votes(accuser, &[(0, Verdict::Invalid)])]);
+        h.follow();
+        collecting.reconcile(&mut h.ctx, &Beacons::default());
+        assert_eq!(h.submitted(), evidence);
+    }
+}
+
+/// The share and rank of the check that `h` owes on block 0 if every collector calls it, and
+/// whether it may begin.
+fn owed(h: &mut Harness) -> (Share, u64, bool) {
+    let mut assignments = Assignments::default();
+    for collector in told(h, &mut assignments)[0].clone() {
+        assignments.on_calls(&h.ctx, collector, &[0]);
+    }
+    let owed = priority::owed(&h.ctx, &assignments, &Voter::default()).remove(0);
+    (owed.share, owed.rank, owed.called)
+}
+
+#[test]
+fn a_high_ticket_gives_way_to_a_low_one_of_a_block_that_came_a_second_later() {
+    let (first, ceiling) = bounds(0);
+    let (mut low, mut high) = (checker(0, first / 4), checker(ceiling - 5, ceiling));
+    assert!(owed(&mut low).1 + 1000 < owed(&mut high).1);
+}
+
+#[test]
+fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
+    let mut net = DRAWN.clone();
+    net.idle(2000);
+    net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
+    let (tranches, policy) = (net.tranches(0), lattice_policy::Config::default());
+    let find = |net: &Net, round, (low, high): (Level, Level)| {
+        let (thresholds, block) = (net.validator_set.thresholds(), net.block(0).id);
+        let fits = |&v: &ValidatorIndex| {
+            (low + 1..=high).contains(&tranches[usize::from(v)])
+                && (participation::round(&policy, thresholds, block, v) > 0) == round
+        };
+        owed(&mut Harness::of(net.clone(), (2..150).find(fits).unwrap()))
+    };
+    let (low, high, secret) = ((0, bounds(0).0), (bounds(0).1, bounds(2000).1), (90, 100));
+    assert_eq!(find(&net, false, low).0, Share::Approval);
+    assert_eq!(find(&net, false, high).0, Share::Dispute);
+    assert_eq!(find(&net, true, high).0, Share::Approval);
+    assert!(find(&net, false, secret).2 && !find(&net, true, secret).2);
+
+    let suspect = find(&net, true, secret);
+    net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
+    assert!(suspect.1 < find(&net, false, secret).1, "a block that looks invalid goes first");
+    net.idle(16_000);
+    assert!(find(&net, true, secret).2);
+}
