@@ -1,8 +1,8 @@
 //! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approvals, Backing, Beacon, Book, Digest, Nonce, SavedCertificate, Signed, SignedChainUpdate,
-    SignedHeader, Votes,
+    Approvals, Backing, Beacon, Digest, Nonce, SavedCertificate, Signed, SignedChainUpdate,
+    SignedHeader, TicketCommitment, Votes,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub enum Entry {
     #[serde(rename = "order")]
     #[strum(serialize = "order")]
     ChainUpdate(Box<SignedChainUpdate>),
-    Book(Box<Signed<Book>>),
+    Commitment(Box<Signed<TicketCommitment>>),
     Beacon(Beacon),
     Votes(Signed<Votes>),
     /// Approvals that approve a block (R6).

@@ -56,8 +56,8 @@ pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{
-    Approval, Approvals, Assignment, BOOK_PAGES, BOOK_TICKETS, Book, Draw, PAGE_TICKETS, PageNode,
-    Preimage, Serial, Tickets,
+    Approval, Approvals, Assignment, COMMITMENT_PAGES, COMMITMENT_TICKETS, Draw, PAGE_TICKETS,
+    PageNode, Preimage, Serial, TicketCommitment, Tickets,
 };
 pub use timeline::Timeline;
 pub use validator_set::ValidatorSet;

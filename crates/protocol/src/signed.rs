@@ -97,7 +97,7 @@ impl Entry {
         let mut subjects = Vec::new();
         for entry in entries {
             match entry {
-                Self::Book(book) => subjects.extend(book.subject(validator_set)),
+                Self::Commitment(commitment) => subjects.extend(commitment.subject(validator_set)),
                 Self::Votes(votes) => subjects.extend(votes.subject(validator_set)),
                 Self::Candidate(candidate) => {
                     subjects

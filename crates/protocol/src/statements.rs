@@ -69,4 +69,4 @@ macro_rules! by_validator {
     )*};
 }
 
-by_validator!(Backing => "backing", Votes => "votes", Nonce => "nonce", crate::Book => "book");
+by_validator!(Backing => "backing", Votes => "votes", Nonce => "nonce", crate::TicketCommitment => "ticket commitment");

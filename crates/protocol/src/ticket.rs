@@ -4,10 +4,10 @@
 //! Included blocks are numbered by a *serial*. For each serial a validator has a chain of hashes:
 //!
 //! ```text
-//! approval secret ──hash──▶ ticket secret ──hash──▶ leaf ──Merkle tree──▶ page of a book
+//! approval secret ──hash──▶ ticket secret ──hash──▶ leaf ──Merkle tree──▶ page of a commitment
 //! ```
 //!
-//! The book is on the relay chain before the block's beacon can be known (R5). The ticket secret,
+//! The commitment is on the relay chain before the block's beacon can be known (R5). The ticket secret,
 //! hashed with the beacon, gives the validator's tranche, and an [`Assignment`] reveals it. An
 //! [`Approval`] reveals the secret before it, which makes it a one-time signature on "the block with
 //! this serial is valid".
@@ -23,11 +23,11 @@ use std::sync::Arc;
 /// How many blocks, of any chain, were included before this one.
 pub type Serial = u64;
 
-/// A book lists the roots of many small trees, its pages, which keeps each approval short.
-pub const BOOK_PAGES: usize = 32;
+/// A commitment lists the roots of many small trees, its pages, which keeps each approval short.
+pub const COMMITMENT_PAGES: usize = 32;
 const PAGE_DEPTH: usize = 4;
 pub const PAGE_TICKETS: u64 = 1 << PAGE_DEPTH;
-pub const BOOK_TICKETS: u64 = PAGE_TICKETS * BOOK_PAGES as u64;
+pub const COMMITMENT_TICKETS: u64 = PAGE_TICKETS * COMMITMENT_PAGES as u64;
 
 hex_bytes!(
     /// A secret. Each is hashed with its owner and serial, so no guess serves two.
@@ -95,18 +95,18 @@ fn parent(
     PageNode(hash(&validator_set.hash().0, Purpose::Node, page, &[&left.0, &right.0]))
 }
 
-/// A validator's commitment to its secrets for serials `number * BOOK_TICKETS` and up.
+/// A validator's commitment to its secrets for serials `number * COMMITMENT_TICKETS` and up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Book {
+pub struct TicketCommitment {
     pub validator: ValidatorIndex,
     pub number: u64,
-    pub pages: [PageNode; BOOK_PAGES],
+    pub pages: [PageNode; COMMITMENT_PAGES],
 }
 
-impl Book {
-    /// The number of the book that covers `serial`.
+impl TicketCommitment {
+    /// The number of the commitment that covers `serial`.
     pub fn covering(serial: Serial) -> u64 {
-        serial / BOOK_TICKETS
+        serial / COMMITMENT_TICKETS
     }
 }
 
@@ -119,16 +119,22 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Whether this is the secret that `book` committed to for `serial`.
-    pub fn opens(&self, validator_set: &ValidatorSet, serial: Serial, book: &Book) -> bool {
+    /// Whether this is the secret that `commitment` committed to for `serial`.
+    pub fn opens(
+        &self,
+        validator_set: &ValidatorSet,
+        serial: Serial,
+        commitment: &TicketCommitment,
+    ) -> bool {
         let owner = (self.validator, serial);
         let mut node = leaf(validator_set, owner, &self.secret);
         for (depth, sibling) in self.path.iter().enumerate() {
             let pair = if serial >> depth & 1 == 0 { [&node, sibling] } else { [sibling, &node] };
             node = parent(validator_set, owner, pair);
         }
-        (book.validator, book.number) == (self.validator, Book::covering(serial))
-            && book.pages[(serial % BOOK_TICKETS / PAGE_TICKETS) as usize] == node
+        (commitment.validator, commitment.number)
+            == (self.validator, TicketCommitment::covering(serial))
+            && commitment.pages[(serial % COMMITMENT_TICKETS / PAGE_TICKETS) as usize] == node
     }
 
     pub fn tranche(&self, validator_set: &ValidatorSet, draw: &Draw) -> Level {
@@ -206,10 +212,10 @@ impl Tickets {
         Self { validator_set, validator, key }
     }
 
-    pub fn book(&self, number: u64) -> Book {
-        let first = |page: usize| number * BOOK_TICKETS + page as u64 * PAGE_TICKETS;
+    pub fn commitment(&self, number: u64) -> TicketCommitment {
+        let first = |page: usize| number * COMMITMENT_TICKETS + page as u64 * PAGE_TICKETS;
         let pages = std::array::from_fn(|page| self.climb(first(page)).1);
-        Book { validator: self.validator, number, pages }
+        TicketCommitment { validator: self.validator, number, pages }
     }
 
     pub fn tranche(&self, draw: &Draw) -> Level {

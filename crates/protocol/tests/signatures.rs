@@ -98,30 +98,30 @@ fn any_quorum_gives_the_same_beacon_and_fewer_give_none() {
 }
 
 #[test]
-fn an_assignment_opens_only_its_own_book_at_its_own_serial() {
+fn an_assignment_opens_only_its_own_commitment_at_its_own_serial() {
     let (validator_set, keys) = network(4, 5);
     let (tickets, serial) =
-        (Tickets::new(validator_set.clone(), &keys[1], 1), 2 * BOOK_TICKETS + 77);
-    let (book, own) = (tickets.book(2), tickets.assignment(serial));
+        (Tickets::new(validator_set.clone(), &keys[1], 1), 2 * COMMITMENT_TICKETS + 77);
+    let (commitment, own) = (tickets.commitment(2), tickets.assignment(serial));
     assert!((serial..serial + 40).all(|one| tickets.assignment(one).opens(
         &validator_set,
         one,
-        &book
+        &commitment
     )));
-    assert!(!own.opens(&validator_set, serial, &tickets.book(1)));
-    assert!(!own.opens(&network(4, 6).0, serial, &book));
-    assert!(!own.opens(&validator_set, serial + 1, &book));
+    assert!(!own.opens(&validator_set, serial, &tickets.commitment(1)));
+    assert!(!own.opens(&network(4, 6).0, serial, &commitment));
+    assert!(!own.opens(&validator_set, serial + 1, &commitment));
     assert!(!Assignment { secret: Preimage::ZERO, ..own.clone() }.opens(
         &validator_set,
         serial,
-        &book
+        &commitment
     ));
-    let copied = Book { validator: 2, ..book.clone() };
+    let copied = TicketCommitment { validator: 2, ..commitment.clone() };
     assert!(!Assignment { validator: 2, ..own.clone() }.opens(&validator_set, serial, &copied));
 
     assert_eq!(tickets.approval(serial).assignment(&validator_set, serial), own);
     let guess = Approval { validator: 1, secret: own.secret, path: own.path };
-    assert!(!guess.assignment(&validator_set, serial).opens(&validator_set, serial, &book));
+    assert!(!guess.assignment(&validator_set, serial).opens(&validator_set, serial, &commitment));
 }
 
 #[test]

@@ -48,8 +48,8 @@ fn main() {
         "| relay block | entries | bytes | apply and root, µs | each | add, build, prune, µs |"
     );
     println!("|{}", "---|".repeat(6));
-    let books = net.books_due();
-    measure(&mut net, "books", &books);
+    let commitments = net.commitments_due();
+    measure(&mut net, "commitments", &commitments);
     measure(&mut net, "empty", &[]);
     let candidate = |index| Box::new(net.candidate(net.header(&chain(index), 0)));
     let candidates: Vec<_> = (0..60).map(candidate).map(Entry::Candidate).collect();

@@ -30,9 +30,9 @@ impl State {
         draw: &Draw,
         assignment: &Assignment,
     ) -> Option<Level> {
-        let book = self.books.ticket(assignment.validator, draw.serial)?;
+        let commitment = self.commitments.ticket(assignment.validator, draw.serial)?;
         assignment
-            .opens(validator_set, draw.serial, &book.body)
+            .opens(validator_set, draw.serial, &commitment.body)
             .then(|| assignment.tranche(validator_set, draw))
     }
 
@@ -145,11 +145,11 @@ impl Draft<'_> {
     pub fn evidence(&mut self, all: &Approvals) -> Result<(), Rejection> {
         self.state.vet_evidence(self.validator_set, all)?;
         for approval in &all.approvals {
-            let book = self.state.books.ticket(approval.validator, all.serial);
+            let commitment = self.state.commitments.ticket(approval.validator, all.serial);
             let assignment = approval.assignment(self.validator_set, all.serial);
-            if !book
-                .is_some_and(|book| assignment.opens(self.validator_set, all.serial, &book.body))
-            {
+            if !commitment.is_some_and(|commitment| {
+                assignment.opens(self.validator_set, all.serial, &commitment.body)
+            }) {
                 return Err(BadSignature("approval").into());
             }
         }

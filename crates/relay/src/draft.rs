@@ -98,7 +98,7 @@ impl<'a> Draft<'a> {
         }
         match entry {
             Entry::ChainUpdate(chain_update) => self.chain_update(chain_update),
-            Entry::Book(book) => self.book(book),
+            Entry::Commitment(commitment) => self.commitment(commitment),
             Entry::Beacon(beacon) => self.draw(beacon),
             Entry::Votes(votes) => self.vote(votes),
             Entry::Certificate(certificate) => self.certificate(certificate),
@@ -115,7 +115,7 @@ impl<'a> Draft<'a> {
         self.end_disputes();
         self.approve();
         self.finalize();
-        self.state.forget_old_books();
+        self.state.forget_old_commitments();
         let period_heights = self.validator_set.params().period_heights;
         Applied { state: self.state, events: self.events, ruled: self.ruled, period_heights }
     }

@@ -87,8 +87,8 @@ impl State {
         }
         self.vet_load(chain, header.body.number)?;
         // A quorum holds `faulty + 1` honest validators, whose approvals always suffice (R6).
-        if self.books.count(self.next_serial) < validator_set.thresholds().quorum() {
-            return Err(Rejection::Awaits("a quorum of books"));
+        if self.commitments.count(self.next_serial) < validator_set.thresholds().quorum() {
+            return Err(Rejection::Awaits("a quorum of commitments"));
         }
         if chain.next_token_ms() > self.time_ms {
             return Err(Rejection::TooFast);

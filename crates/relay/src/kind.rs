@@ -13,7 +13,7 @@ pub enum Kind {
     Beacon,
     Votes,
     Evidence,
-    Book,
+    Commitment,
     Certificate,
     Candidate,
     ChainUpdate,
@@ -37,7 +37,7 @@ impl Kind {
             Entry::Nonce(_) => Self::Nonce,
             Entry::Beacon(_) => Self::Beacon,
             Entry::Votes(_) => Self::Votes,
-            Entry::Book(_) => Self::Book,
+            Entry::Commitment(_) => Self::Commitment,
             Entry::Evidence(_) => Self::Evidence,
             Entry::Certificate(_) => Self::Certificate,
             Entry::Candidate(_) => Self::Candidate,
@@ -51,7 +51,7 @@ impl Kind {
             Self::Nonce => terms(1, (1, 2), 1),
             Self::Beacon => terms(1, (1, 2), 64),
             Self::Votes => terms(1, (20, 30), 64),
-            Self::Book => terms(1, (10, 10), 4),
+            Self::Commitment => terms(1, (10, 10), 4),
             Self::Evidence => terms(0, (3, 0), 16),
             Self::Certificate => terms(0, (30, 0), 128),
             // Enough for the most inclusions, so that a burst of blocks takes one round.
@@ -95,7 +95,9 @@ impl Name {
             Entry::Nonce(nonce) => nonce.body.validator.into(),
             Entry::Beacon(beacon) => beacon.height,
             Entry::Votes(votes) => Digest::of("name", &votes.signature).number(),
-            Entry::Book(book) => owned(book.body.number, book.body.validator),
+            Entry::Commitment(commitment) => {
+                owned(commitment.body.number, commitment.body.validator)
+            }
             Entry::Evidence(all) | Entry::Certificate(all) => all.serial,
             // A key's holder can sign these two in endless ways, which must not make new names.
             Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),

@@ -7,7 +7,7 @@
 //! | stage | module |
 //! |---|---|
 //! | chains, their limits, their modules and their chain updates | `chain`, `allowance`, `modules`, `chain_updates` |
-//! | commitments to tickets | `books` |
+//! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
 //! | inclusion (R4) | `inclusion` |
@@ -18,10 +18,10 @@
 mod allowance;
 mod approval;
 mod ballots;
-mod books;
 mod chain;
 mod chain_updates;
 mod clock;
+mod commitments;
 mod disputes;
 mod draft;
 mod event;

@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    Approval, Backing, BadSignature, BlockId, Book, Proof, ProofError, RulingKind, Serial, Signed,
-    ValidatorIndex, ValidatorSet, Verdict, Votes,
+    Approval, Backing, BadSignature, BlockId, Proof, ProofError, RulingKind, Serial, Signed,
+    TicketCommitment, ValidatorIndex, ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 pub enum Evidence {
     Backing(Signed<Backing>),
     Votes(Signed<Votes>),
-    /// The signed book commits to the approval.
+    /// The signed commitment commits to the approval.
     Approval {
-        book: Box<Signed<Book>>,
+        commitment: Box<Signed<TicketCommitment>>,
         approval: Approval,
     },
 }
@@ -81,10 +81,10 @@ impl Offence {
                 votes.check(validator_set)?;
                 (votes.body.validator, votes.body.verdicts.contains(&(self.serial, verdict)))
             }
-            Evidence::Approval { book, approval } => {
-                book.check(validator_set)?;
+            Evidence::Approval { commitment, approval } => {
+                commitment.check(validator_set)?;
                 let assignment = approval.assignment(validator_set, self.serial);
-                let approved = assignment.opens(validator_set, self.serial, &book.body);
+                let approved = assignment.opens(validator_set, self.serial, &commitment.body);
                 (approval.validator, approved && verdict == Verdict::Valid)
             }
         };
@@ -105,8 +105,8 @@ impl State {
             let backings = block.backings.iter().cloned().map(Evidence::Backing);
             losers.extend(block.backers.into_iter().zip(backings));
             losers.extend(block.approvals.iter().filter_map(|(&validator, approval)| {
-                let book = Box::new(self.books.ticket(validator, serial)?.clone());
-                Some((validator, Evidence::Approval { book, approval: approval.clone() }))
+                let commitment = Box::new(self.commitments.ticket(validator, serial)?.clone());
+                Some((validator, Evidence::Approval { commitment, approval: approval.clone() }))
             }));
         }
         losers.extend(voters.iter().filter_map(|validator| {

@@ -53,7 +53,7 @@ impl Pending {
             approved: false,
             dispute: None,
             backings: candidate.backings.clone(),
-            tickets: state.books.count(state.next_serial),
+            tickets: state.commitments.count(state.next_serial),
             certificate: None,
             approvals: BTreeMap::new(),
             drawn_at: None,

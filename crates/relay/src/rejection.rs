@@ -70,7 +70,7 @@ pub enum Rejection {
     UnknownValidator(ValidatorIndex),
     #[error("validator {0} is disabled")]
     Disabled(ValidatorIndex),
-    #[error("validator {0} had no book on the log when the block was included")]
+    #[error("validator {0} had no commitment on the log when the block was included")]
     NoTicket(ValidatorIndex),
     #[error("it needs two different backers of this block, in good standing, from the group")]
     WrongBackers,

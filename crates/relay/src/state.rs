@@ -3,8 +3,8 @@
 use crate::{
     Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing,
     ballots::Ballots,
-    books::Books,
     clock::Moment,
+    commitments::Commitments,
     groups::Groups,
     shared::{Commit, Shared, commit_whole, write},
 };
@@ -28,7 +28,7 @@ pub struct State {
         deserialize_with = "crate::modules::read_chains"
     )]
     pub(crate) chains: Shared<BTreeMap<ChainName, Shared<Chain>>>,
-    pub(crate) books: Books,
+    pub(crate) commitments: Commitments,
     pub(crate) pending: Shared<BTreeMap<Serial, Shared<Pending>>>,
     pub(crate) ballots: Ballots,
     pub(crate) ended_disputes: Shared<Vec<Shared<EndedDispute>>>,
@@ -51,7 +51,7 @@ impl Commit for State {
             leaders,
             disabled,
             chains,
-            books,
+            commitments,
             pending,
             ballots,
             ended_disputes,
@@ -61,7 +61,7 @@ impl Commit for State {
         write(out, &(now, time_ms, next_serial, groups, disabled));
         write(out, leaders);
         let parts: [&dyn Commit; 7] =
-            [chains, books, pending, ballots, ended_disputes, offences, nonces];
+            [chains, commitments, pending, ballots, ended_disputes, offences, nonces];
         parts.iter().for_each(|part| part.commit(out));
     }
 }
@@ -77,7 +77,7 @@ impl State {
             leaders: LeaderSeeds::genesis(validator_set),
             disabled: Signers::default(),
             chains: Shared::default(),
-            books: Books::new(validator_set),
+            commitments: Commitments::new(validator_set),
             pending: Shared::default(),
             ballots: Ballots::default(),
             ended_disputes: Shared::default(),
@@ -154,7 +154,7 @@ impl State {
     pub(crate) fn vet(&self, validator_set: &ValidatorSet, entry: &Entry) -> Result<(), Rejection> {
         match entry {
             Entry::ChainUpdate(chain_update) => self.vet_chain_update(validator_set, chain_update),
-            Entry::Book(book) => self.vet_book(validator_set, &book.body),
+            Entry::Commitment(commitment) => self.vet_commitment(validator_set, &commitment.body),
             Entry::Beacon(beacon) => self.vet_beacon(beacon),
             Entry::Votes(votes) => self.vet_votes(validator_set, &votes.body),
             Entry::Certificate(all) => self.vet_certificate(validator_set, all).map(drop),

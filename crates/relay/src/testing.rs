@@ -34,10 +34,10 @@ pub struct Net {
 }
 
 impl Net {
-    /// A network at height 1, with everyone's first book on the relay chain.
+    /// A network at height 1, with everyone's first commitment on the relay chain.
     pub fn new(validators: ValidatorIndex, chains: usize) -> Self {
         let mut net = Self::at_genesis(validators, chains, Params::default());
-        net.step(&net.books_due());
+        net.step(&net.commitments_due());
         net
     }
 
@@ -91,13 +91,19 @@ impl Net {
         }
     }
 
-    pub fn book(&self, validator: ValidatorIndex, number: u64) -> Entry {
-        let book = self.tickets[usize::from(validator)].book(number);
-        Entry::Book(Box::new(Signed::new(&self.validator_set, &self.identity(validator), book)))
+    pub fn commitment(&self, validator: ValidatorIndex, number: u64) -> Entry {
+        let commitment = self.tickets[usize::from(validator)].commitment(number);
+        Entry::Commitment(Box::new(Signed::new(
+            &self.validator_set,
+            &self.identity(validator),
+            commitment,
+        )))
     }
 
-    pub fn books_due(&self) -> Vec<Entry> {
-        let due = |v| self.state.books_due(v).into_iter().map(move |number| self.book(v, number));
+    pub fn commitments_due(&self) -> Vec<Entry> {
+        let due = |v| {
+            self.state.commitments_due(v).into_iter().map(move |number| self.commitment(v, number))
+        };
         self.everyone().flat_map(due).collect()
     }
 

@@ -6,9 +6,9 @@
 use crate::{Error, chunks::Held, index::Index};
 use bytes::Bytes;
 use lattice_protocol::{
-    Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Book, Digest, Draw,
-    Level, Serial, Signed, SigningKey, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet,
-    Verdict, Votes,
+    Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Digest, Draw, Level,
+    Serial, Signed, SigningKey, TicketCommitment, Tickets, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
 use lattice_store::{Key, SegmentStore};
@@ -158,10 +158,10 @@ impl Signer {
         AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), period)
     }
 
-    // Books, assignments and shares are functions of the keys alone, so they cannot contradict.
+    // Ticket commitments, assignments and shares are functions of the keys alone, so they cannot contradict.
 
-    pub fn book(&self, number: u64) -> Signed<Book> {
-        Signed::new(&self.validator_set, &self.identity, self.tickets.book(number))
+    pub fn commitment(&self, number: u64) -> Signed<TicketCommitment> {
+        Signed::new(&self.validator_set, &self.identity, self.tickets.commitment(number))
     }
 
     pub fn tranche(&self, draw: &Draw) -> Level {

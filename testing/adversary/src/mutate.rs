@@ -98,9 +98,9 @@ impl Mutator {
 
     fn sign_entry(&self, entry: &mut Entry) {
         match entry {
-            Entry::Book(book) => {
-                book.body.validator = self.me;
-                self.sign(book);
+            Entry::Commitment(commitment) => {
+                commitment.body.validator = self.me;
+                self.sign(commitment);
             }
             Entry::Votes(votes) => {
                 votes.body.validator = self.me;

@@ -61,7 +61,7 @@ fn found(url: &str, rules: Rules) -> Net {
         producer,
         validator_set,
     };
-    net.step(&net.books_due());
+    net.step(&net.commitments_due());
     net
 }
 

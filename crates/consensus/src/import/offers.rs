@@ -129,7 +129,7 @@ mod tests {
     const LIMIT: Load = Load::MAX;
 
     fn offers(keys: std::ops::Range<u64>, bytes: u32) -> Vec<Offer> {
-        keys.map(|key| Offer { name: Name { kind: Kind::Book, key }, bytes }).collect()
+        keys.map(|key| Offer { name: Name { kind: Kind::Commitment, key }, bytes }).collect()
     }
 
     fn round(all: &mut Offers, now_ms: u64) -> BTreeMap<ValidatorIndex, Vec<Name>> {

@@ -276,7 +276,7 @@ mod tests {
         else {
             unreachable!()
         };
-        outbox.add(net.book(0, 0), true, 0);
+        outbox.add(net.commitment(0, 0), true, 0);
         for variant in 0..2 * MAX_ENTRIES as u32 {
             candidate.backings[0].body.cost_ms = variant;
             chain_update.signature.0[..4].copy_from_slice(&variant.to_le_bytes());

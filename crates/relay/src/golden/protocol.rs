@@ -90,8 +90,8 @@ fn ids_statements_roots_and_proofs_are_as_pinned() {
     golden.bytes("genesis JSON", net.validator_set.genesis().to_json().as_bytes());
     golden.value("member", &net.validator_set.genesis().validators[0]);
     golden.text("genesis state root", net.state.root());
-    let books = net.books_due();
-    step(&mut golden, &mut net, "books", &books);
+    let commitments = net.commitments_due();
+    step(&mut golden, &mut net, "commitments", &commitments);
     chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
     dispute(&mut golden, &mut net);

@@ -9,7 +9,7 @@ use crate::{
     entry_bytes,
 };
 use lattice_protocol::{
-    Book, Candidate, Entry, SavedCertificate, Signers, ValidatorIndex, Verdict,
+    Candidate, Entry, SavedCertificate, Signers, TicketCommitment, ValidatorIndex, Verdict,
 };
 use std::{
     cmp::Reverse,
@@ -45,7 +45,7 @@ struct Builder<'a> {
 
 /// Whether nothing needs this entry for a long time.
 fn can_wait(state: &State, entry: &Entry) -> bool {
-    matches!(entry, Entry::Book(book) if book.body.number > Book::covering(state.next_serial) + 1)
+    matches!(entry, Entry::Commitment(commitment) if commitment.body.number > TicketCommitment::covering(state.next_serial) + 1)
 }
 
 /// Whether this entry accuses a block that could otherwise become final.

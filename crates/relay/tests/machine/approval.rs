@@ -145,22 +145,22 @@ fn a_block_waits_for_its_parent_and_for_no_other_chain_and_no_timeout_finalizes(
 }
 
 #[test]
-fn books_come_ahead_of_need_and_the_state_stays_small() {
+fn commitments_come_ahead_of_need_and_the_state_stays_small() {
     let mut net = Net::new(4, 40);
     let stalled = net.include(&chain(0));
     let mut sizes = Vec::new();
-    while net.state.next_serial() < 2 * BOOK_TICKETS + 50 {
+    while net.state.next_serial() < 2 * COMMITMENT_TICKETS + 50 {
         let first = net.state.next_serial();
         let next = |index| crate::entry(net.candidate(net.header(&chain(index), 0)));
         net.step(&Vec::from_iter((1..40).map(next)));
         net.draw(first);
         let serials = first..net.state.next_serial();
         let checks = serials.map(|serial| net.certificate(serial));
-        net.step(&Vec::from_iter(checks.chain(net.books_due())));
+        net.step(&Vec::from_iter(checks.chain(net.commitments_due())));
         net.idle(3000);
         sizes.push(encode(&net.state).len());
     }
-    assert!(!net.state.has_ticket(0, BOOK_TICKETS), "no pending block needs that book");
+    assert!(!net.state.has_ticket(0, COMMITMENT_TICKETS), "no pending block needs that commitment");
     assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 900), "{sizes:?}");
     net.approve(stalled);
     assert!(!net.state.has_ticket(0, stalled));

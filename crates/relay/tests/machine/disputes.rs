@@ -58,9 +58,11 @@ fn an_assignment_or_a_signature_on_something_else_frames_nobody() {
     net.include(&chain(0));
     let block = net.block(0).id;
     let applied = convict(&mut net, 0);
-    let (Entry::Book(book), tickets) = (net.book(3, 0), &net.tickets[3]) else { unreachable!() };
+    let (Entry::Commitment(commitment), tickets) = (net.commitment(3, 0), &net.tickets[3]) else {
+        unreachable!()
+    };
     let Entry::Votes(honest) = net.votes(3, &[(0, Invalid), (1, Valid)]) else { unreachable!() };
-    let approval = |approval| Evidence::Approval { book: book.clone(), approval };
+    let approval = |approval| Evidence::Approval { commitment: commitment.clone(), approval };
     let guessed = Approval { secret: tickets.assignment(0).secret, ..tickets.approval(0) };
     let frames = [
         approval(guessed),

@@ -74,7 +74,7 @@ fn a_candidate_that_misses_one_signature_is_refused() {
 #[test]
 fn groups_and_certificates_last_for_two_periods() {
     let mut net = Net::at_genesis(100, 1, Params { period_heights: 4, ..Params::default() });
-    net.step(&net.books_due());
+    net.step(&net.commitments_due());
     let old = net.candidate(net.header(&chain(0), 0));
     let group = net.state.backers(&net.validator_set, &chain(0));
     net.idle(5 * 250);
@@ -179,17 +179,22 @@ fn a_backlog_refuses_only_chains_that_have_their_share_of_it() {
 }
 
 #[test]
-fn inclusion_waits_for_a_quorum_of_books_and_a_late_book_has_no_ticket() {
+fn inclusion_waits_for_a_quorum_of_commitments_and_a_late_commitment_has_no_ticket() {
     let mut net = Net::at_genesis(7, 1, Params::default());
-    let books: Vec<_> = net.everyone().map(|validator| net.book(validator, 0)).collect();
-    net.step(&books[..4]);
-    assert_eq!(rejection(&net, next(&net, 0)), Rejection::Awaits("a quorum of books"));
-    net.step(&[books[4].clone(), next(&net, 0), books[5].clone()]);
+    let commitments: Vec<_> =
+        net.everyone().map(|validator| net.commitment(validator, 0)).collect();
+    net.step(&commitments[..4]);
+    assert_eq!(rejection(&net, next(&net, 0)), Rejection::Awaits("a quorum of commitments"));
+    net.step(&[commitments[4].clone(), next(&net, 0), commitments[5].clone()]);
     net.include(&chain(0));
     net.draw(0);
     assert_eq!(rejection(&net, crate::certificate(&net, 0, &[0, 1, 5])), Rejection::NoTicket(5));
     assert!(net.state.has_ticket(4, 0) && net.state.has_ticket(5, 1));
-    let second = Book { pages: [PageNode::ZERO; BOOK_PAGES], ..net.tickets[4].book(0) };
-    let second = Entry::Book(Box::new(Signed::new(&net.validator_set, &net.identity(4), second)));
+    let second = TicketCommitment {
+        pages: [PageNode::ZERO; COMMITMENT_PAGES],
+        ..net.tickets[4].commitment(0)
+    };
+    let second =
+        Entry::Commitment(Box::new(Signed::new(&net.validator_set, &net.identity(4), second)));
     assert_eq!(rejection(&net, second), Rejection::Duplicate);
 }

@@ -223,18 +223,18 @@ fn a_flood_of_one_kind_leaves_the_others_their_shares_and_takes_what_they_do_not
 }
 
 #[test]
-fn an_accusation_goes_before_other_votes_and_a_distant_book_after_everything() {
+fn an_accusation_goes_before_other_votes_and_a_distant_commitment_after_everything() {
     let mut net = Net::new(12, 3);
     let serials = [0, 1].map(|index| net.include(&chain(index)));
     net.step(&[net.votes(0, &[(serials[0], Verdict::Invalid)])]);
     let mut pool = Pool::new(net.validator_set.clone());
     let accusation = net.votes(11, &[(serials[1], Verdict::Invalid)]);
     let candidate = entry(net.candidate(net.header(&chain(2), 0)));
-    pool.add(&net.state, 1, net.book(1, 2));
+    pool.add(&net.state, 1, net.commitment(1, 2));
     pool.add(&net.state, 1, net.votes(1, &[(serials[0], Verdict::Valid)]));
     pool.add(&net.state, 11, accusation.clone());
     pool.add(&net.state, 11, candidate.clone());
     let build = |signatures| pool.build_within(&net.state, 0, Load { signatures, ..Load::MAX }).0;
     assert_eq!(build(1), [accusation]);
-    assert_eq!((kinds(&build(6), Kind::Book), kinds(&build(7), Kind::Book)), (0, 1));
+    assert_eq!((kinds(&build(6), Kind::Commitment), kinds(&build(7), Kind::Commitment)), (0, 1));
 }

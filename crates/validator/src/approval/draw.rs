@@ -1,4 +1,4 @@
-//! The draw (R5): keep ticket books on the relay chain, and make each including height's beacon.
+//! The draw (R5): keep ticket commitments on the relay chain, and make each including height's beacon.
 //!
 //! Shares go to a few collectors, who tell everybody the beacon. It proves itself, so checkers
 //! start without waiting for it to be on the relay chain.
@@ -43,7 +43,7 @@ struct Own {
 #[derive(Default)]
 pub struct Beacons {
     heights: BTreeMap<u64, Height>,
-    books_sent: BTreeMap<u64, u64>,
+    commitments_sent: BTreeMap<u64, u64>,
 }
 
 impl Beacons {
@@ -70,17 +70,17 @@ impl Beacons {
             for (&height, entry) in self.heights.range_mut(..=finalized) {
                 entry.release(ctx, height);
             }
-            self.send_books(ctx);
+            self.send_commitments(ctx);
         }
     }
 
-    fn send_books(&mut self, ctx: &mut Context) {
-        let due = ctx.state.books_due(ctx.me);
-        self.books_sent
+    fn send_commitments(&mut self, ctx: &mut Context) {
+        let due = ctx.state.commitments_due(ctx.me);
+        self.commitments_sent
             .retain(|number, at| due.contains(number) && ctx.now < *at + ctx.policy.silence_ms);
         for number in due {
-            self.books_sent.entry(number).or_insert_with(|| {
-                ctx.submit(Entry::Book(Box::new(ctx.signer.book(number))));
+            self.commitments_sent.entry(number).or_insert_with(|| {
+                ctx.submit(Entry::Commitment(Box::new(ctx.signer.commitment(number))));
                 ctx.now
             });
         }

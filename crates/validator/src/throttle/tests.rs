@@ -24,7 +24,7 @@ struct Model {
 impl Model {
     fn new() -> Self {
         let mut net = Net::at_genesis(4, CHAINS, Params::with_block_time(1000));
-        net.step(&net.books_due());
+        net.step(&net.commitments_due());
         let origin = |index| (net.state.chain(&chain(index)).unwrap().included, 0);
         let (chains, second) = ((0..CHAINS).map(origin).collect(), 1);
         let throttle = Throttle::new(net.validator_set.params(), 0);
@@ -62,7 +62,7 @@ impl Model {
                 drawn.take(capacity).map(|b| net.certificate(b.serial)).collect();
             let beacons = net.state.awaited_beacons();
             entries.extend(beacons.into_iter().map(|height| Entry::Beacon(net.beacon(height))));
-            entries.extend(net.books_due());
+            entries.extend(net.commitments_due());
             let next = net.state.apply(&net.validator_set, self.second * 1000, &[]).unwrap().state;
             let is_next = |header: &mut Header| {
                 let chain = net.state.chain(&header.chain).unwrap();

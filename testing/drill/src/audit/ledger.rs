@@ -5,8 +5,8 @@
 
 use crate::record::{DisputeFacts, Included, RelayFacts};
 use lattice_protocol::{
-    Approval, Beacon, Book, Candidate, ChainName, ChainUpdate, Draw, Entry, FinalityCertificate,
-    Level, PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip, ValidatorIndex,
+    Approval, Beacon, Candidate, ChainName, ChainUpdate, Draw, Entry, FinalityCertificate, Level,
+    PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, TicketCommitment, Tip, ValidatorIndex,
     ValidatorSet, Verdict, Votes, encode,
 };
 use lattice_relay::{Rejection, Ruled, State};
@@ -22,11 +22,11 @@ pub struct Ledger {
     facts: RelayFacts,
     pending: BTreeMap<Serial, Tally>,
     /// Each with the first serial that it is good for.
-    books: BTreeMap<(ValidatorIndex, u64), (Book, Serial)>,
+    commitments: BTreeMap<(ValidatorIndex, u64), (TicketCommitment, Serial)>,
     beacons: BTreeMap<u64, Beacon>,
     producers: BTreeMap<ChainName, Vec<PublicKey>>,
     finals: BTreeMap<ChainName, Tip>,
-    booked_ms: Option<u64>,
+    committed_ms: Option<u64>,
 }
 
 /// Who has said what about a pending block.
@@ -47,11 +47,11 @@ impl Ledger {
             state: State::genesis(&validator_set)?,
             facts: RelayFacts::default(),
             pending: BTreeMap::new(),
-            books: BTreeMap::new(),
+            commitments: BTreeMap::new(),
             beacons: BTreeMap::new(),
             producers: chains().map(|c| (c.name.clone(), c.producers.clone())).collect(),
             finals: chains().map(|chain| (chain.name.clone(), chain.origin())).collect(),
-            booked_ms: None,
+            committed_ms: None,
             validator_set,
         })
     }
@@ -60,9 +60,9 @@ impl Ledger {
         &self.state
     }
 
-    /// The relay time at which every validator had its first book on the relay chain.
-    pub fn booked_ms(&self) -> Option<u64> {
-        self.booked_ms
+    /// The relay time at which every validator had its first commitment on the relay chain.
+    pub fn committed_ms(&self) -> Option<u64> {
+        self.committed_ms
     }
 
     /// What the relay chain holds so far, with the blocks of the chains that `keep` picks.
@@ -116,8 +116,10 @@ impl Ledger {
         self.weigh(block);
         let validators = || self.validator_set.thresholds().indices();
         self.facts.disabled = validators().filter(|&v| self.state.is_disabled(v)).collect();
-        if self.booked_ms.is_none() && validators().all(|v| self.books.contains_key(&(v, 0))) {
-            self.booked_ms = Some(header.time_ms);
+        if self.committed_ms.is_none()
+            && validators().all(|v| self.commitments.contains_key(&(v, 0)))
+        {
+            self.committed_ms = Some(header.time_ms);
         }
         Ok(())
     }
@@ -136,9 +138,10 @@ impl Ledger {
         let validator_set = &self.validator_set;
         match entry {
             Entry::ChainUpdate(chain_update) => self.chain_update(&chain_update.body),
-            Entry::Book(book) if book.check(validator_set).is_ok() => {
-                let slot = self.books.entry((book.body.validator, book.body.number));
-                slot.or_insert((book.body.clone(), self.facts.blocks.len() as Serial));
+            Entry::Commitment(commitment) if commitment.check(validator_set).is_ok() => {
+                let slot =
+                    self.commitments.entry((commitment.body.validator, commitment.body.number));
+                slot.or_insert((commitment.body.clone(), self.facts.blocks.len() as Serial));
             }
             // R5: only a later relay block can hold a height's beacon.
             Entry::Beacon(beacon)
@@ -207,9 +210,11 @@ impl Ledger {
     fn tranche(&mut self, serial: Serial, approval: &Approval) -> Option<Level> {
         let allowed = self.in_good_standing(approval.validator);
         let tally = self.pending.get_mut(&serial)?;
-        let (book, good_from) = self.books.get(&(approval.validator, Book::covering(serial)))?;
+        let (commitment, good_from) =
+            self.commitments.get(&(approval.validator, TicketCommitment::covering(serial)))?;
         let assignment = approval.assignment(&self.validator_set, serial);
-        let genuine = *good_from <= serial && assignment.opens(&self.validator_set, serial, book);
+        let genuine =
+            *good_from <= serial && assignment.opens(&self.validator_set, serial, commitment);
         (allowed && genuine).then(|| tally.approvers.insert(approval.validator))?;
         let block = self.facts.blocks[serial as usize].header.id();
         let draw = Draw { serial, block, beacon: *self.beacons.get(&tally.height)? };

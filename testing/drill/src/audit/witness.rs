@@ -17,7 +17,7 @@ enum Question {
     /// Whether it finalizes this view, and with what, or gives it up.
     Ending(u64),
     Verdict(Serial),
-    Book(u64),
+    Commitment(u64),
 }
 
 pub struct Witness {
@@ -87,7 +87,7 @@ impl Witness {
                 Question::Proposal(view) => format!("two proposals in view {view}"),
                 Question::Ending(view) => format!("two endings of view {view}"),
                 Question::Verdict(serial) => format!("both verdicts on serial {serial}"),
-                Question::Book(number) => format!("two books numbered {number}"),
+                Question::Commitment(number) => format!("two commitments numbered {number}"),
             };
             (validator, what)
         };
@@ -110,9 +110,13 @@ impl Witness {
                     self.verdict(votes.body.validator, serial, verdict);
                 }
             }
-            Entry::Book(book) if is_author(book.body.validator) => {
-                let pages = Digest::of("pages", &book.body.pages);
-                self.answer(book.body.validator, Question::Book(book.body.number), pages);
+            Entry::Commitment(commitment) if is_author(commitment.body.validator) => {
+                let pages = Digest::of("pages", &commitment.body.pages);
+                self.answer(
+                    commitment.body.validator,
+                    Question::Commitment(commitment.body.number),
+                    pages,
+                );
             }
             _ => {}
         }

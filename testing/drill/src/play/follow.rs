@@ -48,26 +48,26 @@ pub async fn ready(net: &Network) -> Result<u64> {
         if let Some((_, last_words)) = net.fleet.reap().pop() {
             bail!("the network did not start: {last_words}");
         }
-        let (booked_ms, height) = {
+        let (committed_ms, height) = {
             let ledger = net.ledger.lock();
-            (ledger.booked_ms(), ledger.state().height())
+            (ledger.committed_ms(), ledger.state().height())
         };
-        if let Some(booked_ms) = booked_ms {
+        if let Some(committed_ms) = committed_ms {
             let unready = async |v| (!net.probe.is_ready(v).await).then_some(v);
             let unready = stream::iter(waiting).map(unready).buffer_unordered(32);
             waiting = unready.filter_map(std::future::ready).collect().await;
             // The other hosts will not wait for this one.
-            let start_ms = net.layout.shared_start_ms(booked_ms);
+            let start_ms = net.layout.shared_start_ms(committed_ms);
             if waiting.is_empty() || start_ms.is_some_and(|at_ms| unix_ms() + LEAD_MS > at_ms) {
                 if !waiting.is_empty() {
                     tracing::warn!("starting although validators {waiting:?} are not ready");
                 }
-                return Ok(booked_ms);
+                return Ok(committed_ms);
             }
         }
         if unix_ms() > deadline_ms {
             let (first, count) = (waiting[..waiting.len().min(5)].to_vec(), waiting.len());
-            match booked_ms {
+            match committed_ms {
                 None => bail!("the network did not start: at height {height} some have no tickets"),
                 Some(_) => bail!("the network did not start: {count} are not ready, as {first:?}"),
             }

@@ -75,9 +75,10 @@ impl Layout {
 
     /// When several hosts start the scenario, given the relay time at which every validator had its
     /// tickets. They all read the same there. It allows for the mesh to complete.
-    pub fn shared_start_ms(&self, booked_ms: u64) -> Option<u64> {
+    pub fn shared_start_ms(&self, committed_ms: u64) -> Option<u64> {
         let validators = (self.ports.len() - self.count()) as u64 / 2;
-        (self.count() > 1).then(|| (booked_ms + 5000 + 20 * validators).max(self.hosts.start_at_ms))
+        (self.count() > 1)
+            .then(|| (committed_ms + 5000 + 20 * validators).max(self.hosts.start_at_ms))
     }
 
     fn ports_of(&self, validator: ValidatorIndex) -> [u16; 2] {

@@ -53,7 +53,7 @@ pub struct Run {
     scenario: Scenario,
     settings: Settings,
     pub(crate) net: Arc<Network>,
-    booked_ms: u64,
+    committed_ms: u64,
     jobs: JoinSet<()>,
     busy: AbortHandle,
 }
@@ -89,8 +89,8 @@ impl Run {
         let net = Arc::new(blocking(move || Network::found(plan, layout, site, &fitted)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
         jobs.spawn(follow::follow(net.clone()));
-        let mut run = Self { scenario, settings, net, booked_ms: 0, jobs, busy };
-        run.booked_ms = follow::ready(&run.net).await?;
+        let mut run = Self { scenario, settings, net, committed_ms: 0, jobs, busy };
+        run.committed_ms = follow::ready(&run.net).await?;
         run.settings.start_up_s = began.elapsed().as_millis() as f64 / 1000.0;
         tracing::info!("the network is finalizing after {:.1} s", run.settings.start_up_s);
         Ok(run)
@@ -160,7 +160,8 @@ impl Run {
 
     fn start_clock(&self) -> Result<Clock> {
         let alone_ms = || (unix_ms() + LEAD_MS).max(self.net.layout.hosts.start_at_ms);
-        let started_ms = self.net.layout.shared_start_ms(self.booked_ms).unwrap_or_else(alone_ms);
+        let started_ms =
+            self.net.layout.shared_start_ms(self.committed_ms).unwrap_or_else(alone_ms);
         if started_ms < unix_ms() {
             tracing::warn!("this host is {} ms late for the start", unix_ms() - started_ms);
         }

@@ -49,7 +49,7 @@ impl Log {
         let net = Net::at_genesis(10, 1, Params::default());
         let ledger = Ledger::new(net.validator_set.clone()).unwrap();
         let mut log = Self { parent: net.validator_set.hash(), net, ledger };
-        log.step(log.net.books_due());
+        log.step(log.net.commitments_due());
         log
     }
 

@@ -3,8 +3,8 @@
 
 use super::Violation;
 use lattice_protocol::{
-    Approvals, Assignment, Beacon, BlockId, Book, Candidate, ChainName, Draw, Entry, Header, Level,
-    Ruling, RulingKind, Serial, Tip, ValidatorIndex, ValidatorSet, Verdict,
+    Approvals, Assignment, Beacon, BlockId, Candidate, ChainName, Draw, Entry, Header, Level,
+    Ruling, RulingKind, Serial, TicketCommitment, Tip, ValidatorIndex, ValidatorSet, Verdict,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,8 +44,8 @@ pub struct Ledger {
     needs: Vec<usize>,
     /// By serial.
     pub blocks: Vec<Included>,
-    /// Each book, and the first serial for which it came in time.
-    books: BTreeMap<(ValidatorIndex, u64), (Book, Serial)>,
+    /// Each commitment, and the first serial for which it came in time.
+    commitments: BTreeMap<(ValidatorIndex, u64), (TicketCommitment, Serial)>,
     beacons: BTreeMap<u64, Beacon>,
     finalized: BTreeMap<ChainName, Tip>,
     pub disabled: BTreeSet<ValidatorIndex>,
@@ -62,7 +62,7 @@ impl Ledger {
             needs: (1..=100).map(|level| need(faulty, level, soundness_bits)).collect(),
             validator_set,
             blocks: Vec::new(),
-            books: BTreeMap::new(),
+            commitments: BTreeMap::new(),
             beacons: BTreeMap::new(),
             disabled: BTreeSet::new(),
             accusations: Vec::new(),
@@ -74,9 +74,11 @@ impl Ledger {
         let validator_set = self.validator_set.clone();
         match entry {
             Entry::Candidate(candidate) => return self.include(height, candidate),
-            Entry::Book(book) if book.check(&validator_set).is_ok() => {
-                let dated = (book.body.clone(), self.blocks.len() as Serial);
-                self.books.entry((book.body.validator, book.body.number)).or_insert(dated);
+            Entry::Commitment(commitment) if commitment.check(&validator_set).is_ok() => {
+                let dated = (commitment.body.clone(), self.blocks.len() as Serial);
+                self.commitments
+                    .entry((commitment.body.validator, commitment.body.number))
+                    .or_insert(dated);
             }
             Entry::Beacon(beacon) if beacon.check(&validator_set).is_ok() => {
                 self.beacons.insert(beacon.height, *beacon);
@@ -172,9 +174,10 @@ impl Ledger {
         let Some(block) = self.blocks.get_mut(serial as usize) else { return };
         for approval in approvals {
             let assignment = approval.assignment(&self.validator_set, serial);
-            let book = self.books.get(&(approval.validator, Book::covering(serial)));
-            let genuine = book.is_some_and(|(book, from)| {
-                *from <= serial && assignment.opens(&self.validator_set, serial, book)
+            let commitment =
+                self.commitments.get(&(approval.validator, TicketCommitment::covering(serial)));
+            let genuine = commitment.is_some_and(|(commitment, from)| {
+                *from <= serial && assignment.opens(&self.validator_set, serial, commitment)
             });
             if genuine && !self.disabled.contains(&approval.validator) {
                 block.approvers.insert(approval.validator, assignment);

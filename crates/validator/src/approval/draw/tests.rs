@@ -101,16 +101,16 @@ fn a_false_beacon_is_not_believed_and_its_sender_is_not_heard_again_soon() {
 }
 
 #[test]
-fn a_book_that_does_not_land_is_sent_again() {
+fn a_commitment_that_does_not_land_is_sent_again() {
     let (mut h, mut draw) =
         (Harness::of(Net::at_genesis(4, 1, Default::default()), 0), Beacons::default());
-    let mut books = |h: &mut Harness| {
+    let mut commitments = |h: &mut Harness| {
         draw.reconcile(&mut h.ctx);
         h.submitted()
     };
-    let first = books(&mut h);
-    assert!(matches!(first[..], [Entry::Book(_), ..]));
-    assert!(books(&mut h).is_empty());
+    let first = commitments(&mut h);
+    assert!(matches!(first[..], [Entry::Commitment(_), ..]));
+    assert!(commitments(&mut h).is_empty());
     h.pass(h.ctx.policy.silence_ms);
-    assert_eq!(books(&mut h), first);
+    assert_eq!(commitments(&mut h), first);
 }
