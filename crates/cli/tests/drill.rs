@@ -78,6 +78,7 @@ fn a_drill_keeps_every_promise_and_fails_on_an_expectation_alone() {
     assert!(amount("entries", "candidate", "count") >= Some(1), "{report:#}");
     assert_eq!(report["traffic"]["relay_entries"]["candidate"]["count"], 6);
     assert!(report["relay_block_bytes"]["max"].as_u64() > Some(500), "{report:#}");
+    assert!(report["service"]["fairness"].as_f64() > Some(0.0), "{report:#}");
     let accepted_s = report["accepted_s"]["max"].as_f64();
     assert!(accepted_s > Some(0.0) && accepted_s <= report["wait_s"]["max"].as_f64(), "{report:#}");
 }

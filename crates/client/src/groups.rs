@@ -26,6 +26,8 @@ pub(crate) struct Times {
     pub saving: Recent,
     /// From saved, and its parent included, to included.
     pub including: Recent,
+    /// When most of its backers last said that they were busy.
+    pub overloaded_at: Option<tokio::time::Instant>,
 }
 
 pub(crate) struct Group {

@@ -38,6 +38,15 @@ pub struct Config {
     pub pull_peers: usize,
 
     // Admission.
+    /// The bundles that a backer holds at once. Their chunks take three times as much again.
+    pub backing_bytes: usize,
+    /// A backer takes no more blocks while its workers have this much backing to do.
+    pub backing_queue_ms: u64,
+    /// A backer declines a block whose rules run for this long, or for two of its chain's intervals
+    /// if that is longer.
+    pub backing_run_ms: u64,
+    /// A backer gives a block up after this long. Its producer then hands it in again.
+    pub backing_life_ms: u64,
 
     // Distributing and fetching chunks.
     /// The shares of a block's chunks that its first, second and third backer send. The third gets
@@ -142,6 +151,10 @@ impl Default for Config {
             pull_peers: 6,
 
             // Admission.
+            backing_bytes: 96 << 20,
+            backing_queue_ms: 3000,
+            backing_run_ms: 12_000,
+            backing_life_ms: 30_000,
 
             // Distributing and fetching chunks.
             distribution_shares: [2, 2, 1],

@@ -2,6 +2,7 @@
 
 use crate::{
     Registered, Upload,
+    admission::Credit,
     shared::{Commit, Shared, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,6 +42,7 @@ pub struct Chain {
     pub(crate) serials: Vec<Serial>,
     /// The token bucket is full at this relay time.
     pub(crate) full_ms: u64,
+    pub(crate) credit: Credit,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
     pub(crate) suspects: BTreeSet<PublicKey>,
@@ -67,6 +69,7 @@ impl Chain {
             upgrades: Vec::new(),
             serials: Vec::new(),
             full_ms: 0,
+            credit: Credit::default(),
             invalid: BTreeSet::new(),
             suspects: BTreeSet::new(),
         }
@@ -137,12 +140,13 @@ impl Commit for Chain {
             upgrades,
             serials,
             full_ms,
+            credit,
             invalid,
             suspects,
         } = self;
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
-        write(out, &(rules.hash, upgrades, serials, full_ms, invalid, suspects));
+        write(out, &(rules.hash, upgrades, serials, full_ms, credit, invalid, suspects));
         write(
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),

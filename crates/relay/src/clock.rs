@@ -19,9 +19,4 @@ impl Moment {
         let counted_ms = elapsed_ms.min(u64::from(block_time_ms) + SLACK_MS);
         Self { height: self.height + 1, steady_ms: self.steady_ms + counted_ms }
     }
-
-    /// Whether at least this many heights and this much time have passed since `then`.
-    pub fn is_past(self, then: Self, heights: u64, ms: u64) -> bool {
-        self.height >= then.height + heights && self.steady_ms >= then.steady_ms + ms
-    }
 }

@@ -61,6 +61,8 @@ pub(crate) struct Draft<'a> {
     pub state: State,
     pub events: Vec<Event>,
     pub ruled: Vec<Ruled>,
+    /// The time since the last relay block, as admission counts it.
+    pub elapsed_ms: u64,
     /// A voter checks the sum of a block's saved certificates. A leader, who may leave any of them
     /// out, checks each, and then every sum of them holds.
     pub saved_is_proven: bool,
@@ -77,12 +79,14 @@ impl<'a> Draft<'a> {
         state.now =
             parent.now.next(state.time_ms - parent.time_ms, validator_set.params().block_time_ms);
         state.groups.advance(validator_set, state.now.height);
+        let elapsed_ms = state.advance_admission(&validator_set.params().budget);
         Self {
             validator_set,
             state,
             events: Vec::new(),
             ruled: Vec::new(),
             saved_is_proven: false,
+            elapsed_ms,
             chain_updates: Default::default(),
             load: Load { bytes: size_of::<u32>(), ..Load::default() },
             limit,
@@ -114,6 +118,7 @@ impl<'a> Draft<'a> {
     pub fn finish(mut self) -> Applied {
         self.end_disputes();
         self.approve();
+        self.update_admission();
         self.finalize();
         self.state.forget_old_commitments();
         let period_heights = self.validator_set.params().period_heights;

@@ -1,17 +1,10 @@
 //! R4: the relay chain checks everything about a block that running its rules cannot.
 
 use crate::{
-    Chain, Pending, Refusal, Rejection, State, draft::Draft, event::about, shared::Shared,
+    Chain, Pending, Refusal, Rejection, State, admission::Asker, draft::Draft, event::about,
+    shared::Shared,
 };
 use lattice_protocol::{BlockId, Candidate, SignedHeader, ValidatorSet, WINDOW};
-
-/// Under a backlog each chain may still have this many blocks waiting for approval.
-const BACKLOG_SHARE: usize = 2;
-
-const BACKLOG_RETRY_MS: u64 = 500;
-
-/// A block that has waited this long for its approval holds up the rest of its chain.
-const OVERDUE_MS: u64 = 20_000;
 
 impl State {
     /// Whether a backer may work on this block. Its parent need not be included yet, and it may be
@@ -26,7 +19,7 @@ impl State {
         if chain.is_suspended() {
             return Err(Refusal::Suspended);
         }
-        self.vet_load(chain, header.body.number)
+        self.vet_load(chain, header.body.number, Asker::Backer)
     }
 
     /// A chain's pending blocks, lowest first.
@@ -34,24 +27,12 @@ impl State {
         chain.serials.iter().filter_map(|serial| self.pending.get(serial)).map(|block| &**block)
     }
 
-    /// Refusals that pass by themselves. Only a chain's own waiting blocks can bring one on it.
-    fn vet_load(&self, chain: &Chain, number: u64) -> Result<(), Refusal> {
+    /// Refusals that pass by themselves.
+    fn vet_load(&self, chain: &Chain, number: u64, asker: Asker) -> Result<(), Refusal> {
         if number - chain.finalized.number > WINDOW {
             return Err(Refusal::WindowFull);
         }
-        // A disputed block waits for the dispute, which is no sign of slow checks.
-        let waits = |block: &&Pending| !block.approved && !block.is_disputed();
-        let waiting = || self.pending_of(chain).filter(waits);
-        if waiting().any(|block| self.now.is_past(block.included_at, 0, OVERDUE_MS)) {
-            return Err(Refusal::Overdue);
-        }
-        let room = BACKLOG_SHARE * self.chains.len() + WINDOW as usize;
-        if waiting().count() >= BACKLOG_SHARE
-            && self.pending().map(|block| &**block).filter(waits).count() >= room
-        {
-            return Err(Refusal::Backlog { retry_after_ms: BACKLOG_RETRY_MS });
-        }
-        Ok(())
+        self.vet_budget(chain, number, asker)
     }
 
     /// What can never pass comes first, so that such a candidate is not kept waiting.
@@ -85,7 +66,7 @@ impl State {
         if !header.body.extends(&chain.included) {
             return Err(Rejection::Awaits("its parent"));
         }
-        self.vet_load(chain, header.body.number)?;
+        self.vet_load(chain, header.body.number, Asker::RelayChain)?;
         // A quorum holds `faulty + 1` honest validators, whose approvals always suffice (R6).
         if self.commitments.count(self.next_serial) < validator_set.thresholds().quorum() {
             return Err(Rejection::Awaits("a quorum of commitments"));
@@ -149,6 +130,7 @@ impl Draft<'_> {
         chain.included = candidate.header.body.tip();
         chain.serials.push(block.serial);
         chain.spend_token(time_ms);
+        state.spend_credit(&block);
         state.next_serial += 1;
         self.events.push(about!(block, Included));
         state.pending.edit().insert(block.serial, Shared::new(block));

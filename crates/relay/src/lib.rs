@@ -10,11 +10,13 @@
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
+//! | how many blocks each chain may bring | `admission` |
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
 //! | finality (R8) | `finality` |
 
+mod admission;
 mod allowance;
 mod approval;
 mod ballots;
@@ -43,6 +45,7 @@ mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use admission::Admission;
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};

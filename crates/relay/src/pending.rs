@@ -31,8 +31,9 @@ pub struct Pending {
     /// Every approval on the relay chain, as evidence for R9.
     pub(crate) approvals: BTreeMap<ValidatorIndex, Approval>,
     pub(crate) drawn_at: Option<Moment>,
-    pub(crate) included_at: Moment,
     pub(crate) included_ms: u64,
+    /// The same moment on admission's clock.
+    pub(crate) admitted_ms: u64,
     pub(crate) drawn_ms: Option<u64>,
     pub(crate) approved_ms: Option<u64>,
 }
@@ -57,8 +58,8 @@ impl Pending {
             certificate: None,
             approvals: BTreeMap::new(),
             drawn_at: None,
-            included_at: state.now,
             included_ms: state.time_ms,
+            admitted_ms: state.admission.clock.now_ms,
             drawn_ms: None,
             approved_ms: None,
         }

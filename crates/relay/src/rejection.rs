@@ -1,6 +1,6 @@
 //! Why an entry cannot go on the relay chain, now or ever.
 
-use lattice_protocol::{BadSignature, ValidatorIndex};
+use lattice_protocol::{BadSignature, ValidatorIndex, WINDOW};
 
 /// Why nobody should work on a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,23 +25,22 @@ pub enum Refusal {
     WrongParent,
     #[error("a dispute found this block invalid")]
     KnownInvalid,
-    #[error("too many of the chain's blocks are not final yet")]
+    #[error("the limit on one chain's blocks that are not final is {WINDOW}")]
     WindowFull,
-    #[error("the validators are behind with their checks")]
-    Backlog { retry_after_ms: u64 },
-    #[error("the approval of one of the chain's blocks is long overdue")]
-    Overdue,
+    #[error(
+        "the chain must wait for its turn: the network's budget for blocks that await approval is \
+         {budget_mib} MiB, and {in_flight_mib} MiB are in use"
+    )]
+    OverBudget { in_flight_mib: u64, budget_mib: u64 },
 }
+
+/// Room can open at any relay block, so nobody is sent away for much longer than one takes.
+const RETRY_MS: u64 = 500;
 
 impl Refusal {
     /// When to ask again, if the same block may be accepted later.
     pub fn retry_after_ms(&self) -> Option<u64> {
-        match self {
-            Self::WindowFull => Some(500),
-            Self::Backlog { retry_after_ms } => Some(*retry_after_ms),
-            Self::Overdue => Some(1000),
-            _ => None,
-        }
+        matches!(self, Self::WindowFull | Self::OverBudget { .. }).then_some(RETRY_MS)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Everything that the validators agree on after a relay block.
 
 use crate::{
-    Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing,
+    Admission, Chain, EndedDispute, LeaderSeeds, Offence, Pending, Rejection, Standing,
     ballots::Ballots,
     clock::Moment,
     commitments::Commitments,
@@ -28,6 +28,7 @@ pub struct State {
         deserialize_with = "crate::modules::read_chains"
     )]
     pub(crate) chains: Shared<BTreeMap<ChainName, Shared<Chain>>>,
+    pub(crate) admission: Admission,
     pub(crate) commitments: Commitments,
     pub(crate) pending: Shared<BTreeMap<Serial, Shared<Pending>>>,
     pub(crate) ballots: Ballots,
@@ -51,6 +52,7 @@ impl Commit for State {
             leaders,
             disabled,
             chains,
+            admission,
             commitments,
             pending,
             ballots,
@@ -58,7 +60,7 @@ impl Commit for State {
             offences,
             nonces,
         } = self;
-        write(out, &(now, time_ms, next_serial, groups, disabled));
+        write(out, &(now, time_ms, next_serial, groups, disabled, admission));
         write(out, leaders);
         let parts: [&dyn Commit; 7] =
             [chains, commitments, pending, ballots, ended_disputes, offences, nonces];
@@ -77,6 +79,7 @@ impl State {
             leaders: LeaderSeeds::genesis(validator_set),
             disabled: Signers::default(),
             chains: Shared::default(),
+            admission: Admission::new(&validator_set.params().budget),
             commitments: Commitments::new(validator_set),
             pending: Shared::default(),
             ballots: Ballots::default(),

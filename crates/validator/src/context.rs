@@ -13,7 +13,6 @@ use crate::{
     recovery::whole::Whole,
     scheduler::{Budget, Footprint, Owner, Scheduler, Share, Task},
     signer::Signer,
-    throttle::Throttle,
     wire::{Message, Query},
 };
 use bytes::Bytes;
@@ -26,7 +25,6 @@ use lattice_protocol::{
     SignedHeader, Thresholds, ValidatorIndex, ValidatorSet, Verdict, encode,
 };
 use lattice_relay::{Registered, State};
-use parking_lot::Mutex;
 use std::{ops::Deref, sync::Arc};
 
 pub enum Effect {
@@ -92,8 +90,6 @@ pub struct Context {
     pub scheduler: Scheduler,
     /// Small bundles that this validator found valid, for peers who want them whole.
     pub bundles: Recent<BlockId, Bytes>,
-    /// The stages feed it, and the handle asks it before a bundle is read.
-    pub throttle: Arc<Mutex<Throttle>>,
     pub whole: Whole,
     /// What the fetches have shown of this validator's link.
     pub window: Window,
@@ -116,20 +112,13 @@ impl Context {
     pub const START_MS: u64 = 1 << 20;
 
     /// `checkers` is the number of workers for checks.
-    pub fn new(
-        facts: Facts,
-        is_connected: IsConnected,
-        checkers: usize,
-        throttle: Arc<Mutex<Throttle>>,
-        meters: Meters,
-    ) -> Self {
+    pub fn new(facts: Facts, is_connected: IsConnected, checkers: usize, meters: Meters) -> Self {
         let thresholds = facts.validator_set.thresholds();
         let memory = Budget::new(&facts.validator_set.params().caps, checkers);
         Self {
             peers: Peers::new(facts.policy.clone(), thresholds, facts.me, is_connected),
             scheduler: Scheduler::new(checkers, memory),
             bundles: Recent::new(Self::BUNDLES_BYTES),
-            throttle,
             whole: Whole::new(thresholds),
             window: Window::default(),
             meters,

@@ -81,7 +81,8 @@ impl Driver {
             }
             if ticked {
                 (tick, ticks) = (sleep(), ticks + 1);
-                self.duties.on_tick(local_ms);
+                self.duties.on_tick();
+                *self.jobs.handle.0.closed.lock() = self.duties.closed();
                 if ticks.is_multiple_of(TICKS_PER_MEASURE) {
                     self.jobs.handle.publish(self.duties.measure());
                 }

@@ -21,9 +21,9 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_consensus::Mode;
-use lattice_protocol::{BlockId, Header, Serial, SignedHeader, ValidatorIndex, decode};
+use lattice_protocol::{BlockId, ChainName, Header, Serial, SignedHeader, ValidatorIndex, decode};
 use lattice_relay::State;
-use std::{net::IpAddr, sync::Arc};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use tokio::sync::oneshot;
 
 /// Nearly everything that is owed comes from an event. This is for repeats and broken connections.
@@ -93,7 +93,6 @@ impl Duties {
         (facts.state, facts.mode) = (state.clone(), mode);
         let most_lag_ms = facts.validator_set.params().leader_timeout_ms.into();
         facts.loop_lag_ms = facts.loop_lag_ms.min(most_lag_ms) * 2 / 3;
-        ctx.throttle.lock().on_consensus(&state);
         for pending in state.pending().filter(|pending| pending.serial >= seen) {
             ctx.peers.certified(&pending.holders, ctx.now);
             self.recovery.repair.expect(ctx, pending.id);
@@ -140,9 +139,8 @@ impl Duties {
         }
     }
 
-    pub fn on_tick(&mut self, local_ms: u64) {
+    pub fn on_tick(&mut self) {
         let ctx = &mut self.ctx;
-        ctx.throttle.lock().on_tick(&ctx.state, local_ms, ctx.loop_lag_ms);
         ctx.scheduler.on_tick(ctx.now);
         self.backer.on_tick(ctx);
         self.beacons.reconcile(ctx);
@@ -287,13 +285,15 @@ impl Duties {
         }
     }
 
+    /// The chains that this validator has no room to back now.
+    pub fn closed(&self) -> BTreeMap<ChainName, backing::limits::Closed> {
+        self.backer.closed(&self.ctx)
+    }
+
     /// Updates the queues' gauges. Gives the checks that are owed, and the repair's progress.
     pub fn measure(&self) -> (usize, Progress) {
         let (meters, repair) = (&self.ctx.meters, self.recovery.repair.progress(&self.ctx));
         meters.queued("backing", self.backer.count());
-        let throttle = self.ctx.throttle.lock();
-        meters.queued("under_way", throttle.under_way() as usize);
-        meters.throttled.set(throttle.is_on().into());
         meters.queued("holding", self.holder.count());
         meters.queued("checking", self.checker.count());
         meters.queued("workers", self.ctx.scheduler.count());

@@ -11,7 +11,6 @@ use crate::{
     intact::Intact,
     meters::Meters,
     signer::Verdicts,
-    throttle::Throttle,
     wire::Query,
 };
 use bytes::Bytes;
@@ -23,7 +22,7 @@ use lattice_protocol::{
 };
 use lattice_relay::{Rejection, State};
 use parking_lot::Mutex;
-use std::{net::IpAddr, sync::Arc};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use tokio::sync::{broadcast, mpsc, oneshot};
 
 pub(crate) struct Shared {
@@ -35,13 +34,14 @@ pub(crate) struct Shared {
     pub chunks: Chunks,
     pub archive: Archive,
     pub intact: Intact,
-    pub throttle: Arc<Mutex<Throttle>>,
     pub meters: Meters,
     pub clock: Box<dyn Fn() -> u64 + Send + Sync>,
     /// For ending a block's retention. No jump of `clock` puts it forward.
     pub steady_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Every ruling up to this state is in the archive, unless a snapshot skipped it.
     pub newest: Mutex<Newest>,
+    /// The chains that the backer had no room for at its last tick.
+    pub closed: Mutex<BTreeMap<ChainName, backing::limits::Closed>>,
     pub measured: Mutex<(usize, Progress)>,
     pub finalized: broadcast::Sender<Arc<Finalized>>,
     pub requests: mpsc::Sender<Request>,
@@ -153,18 +153,28 @@ impl Handle {
         answer.await.ok()
     }
 
-    /// The cheap part of [`Self::hand_in`], for use before a bundle is read.
+    /// Whether this validator accepts the block. Ask before reading its bundle.
     pub fn may_hand_in(&self, header: &SignedHeader) -> Result<(), Declined> {
+        self.vet(header)?;
+        let closed = self.0.closed.lock().get(&header.body.chain).cloned();
+        let closed = closed.filter(|closed| header.body.number >= closed.from_number);
+        let answer = closed.map_or(Ok(()), |closed| Err(closed.limit.into()));
+        answer.inspect_err(|declined| self.count(declined))
+    }
+
+    fn vet(&self, header: &SignedHeader) -> Result<(), Declined> {
+        let (validator_set, me) = (self.validator_set(), self.0.me);
         let state = self.synced_state().map_err(|_| Declined::NotSynced)?;
-        // While the relay chain stands still, taking blocks would only build a backlog.
-        if self.0.local_ms() > state.time_ms() + self.validator_set().params().stall_ms() {
-            return Err(Declined::NotSynced);
+        let answer = backing::limits::stalled(validator_set.params(), &state, self.0.local_ms())
+            .map_err(Declined::Limit)
+            .and_then(|()| backing::admit(validator_set, &state, me, header));
+        answer.inspect_err(|declined| self.count(declined))
+    }
+
+    fn count(&self, declined: &Declined) {
+        if let Declined::Limit(limit) = declined {
+            self.0.meters.dropped(limit.reason());
         }
-        backing::admit(self.validator_set(), &state, self.0.me, header)?;
-        let refusal = self.0.throttle.lock().refuses(&state, &header.body);
-        let Some(retry_after_ms) = refusal else { return Ok(()) };
-        self.0.meters.dropped("hand_in_throttled");
-        Err(Declined::Busy { retry_after_ms })
     }
 
     /// Whether `bundle` is the one that `header` names. It takes as long as encoding the bundle.
@@ -180,7 +190,8 @@ impl Handle {
 
     /// Resolves once the block is backed twice and saved. Handing a block in again is harmless.
     pub async fn hand_in(&self, hand_in: HandIn) -> Result<Candidate, Declined> {
-        self.may_hand_in(&hand_in.header)?;
+        // The backer's queue is not looked at again, since that would waste the upload.
+        self.vet(&hand_in.header)?;
         // It takes room by the header's length, so it must have paid for that.
         if hand_in.bundle.len() != hand_in.header.body.bundle_bytes as usize {
             return Err(Declined::WrongBundle);
@@ -188,8 +199,8 @@ impl Handle {
         // Anonymous reads can fill the queue. They never wait for room, so a hand-in goes first.
         let (reply, answer) = oneshot::channel();
         let _ = self.0.requests.send(Request::HandIn(Box::new(hand_in), reply)).await;
-        let answer = answer.await.ok();
-        answer.unwrap_or(Err(Declined::Busy { retry_after_ms: 500 }))
+        let answer = answer.await.unwrap_or(Err(Declined::NotSynced));
+        answer.inspect_err(|declined| self.count(declined))
     }
 
     pub fn submit_chain_update(&self, chain_update: SignedChainUpdate) -> Result<(), Rejection> {

@@ -12,7 +12,6 @@ use crate::{
     meters::Meters,
     scheduler::Owner,
     signer::{Recorded, Signer},
-    throttle::Throttle,
     validation::code,
     wire::Message,
 };
@@ -94,10 +93,9 @@ impl Harness {
         let disconnected = Arc::new(Mutex::new(BTreeSet::new()));
         let down = disconnected.clone();
         let is_connected = Box::new(move |peer| !down.lock().contains(&peer));
-        let throttle = Arc::new(Mutex::new(Throttle::new(validator_set.params(), 0)));
         // Metrics can be made only through a runtime. It ends here, and they outlive it.
         let meters = deterministic::Runner::default().start(async |context| Meters::new(&context));
-        let ctx = Context::new(facts, is_connected, 1, throttle, meters);
+        let ctx = Context::new(facts, is_connected, 1, meters);
         Self { ctx, net, chunks, verdicts, disconnected }
     }
 

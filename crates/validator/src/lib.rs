@@ -36,13 +36,13 @@ mod scheduler;
 mod signer;
 mod start;
 mod steady_clock;
-mod throttle;
 mod traffic;
 mod types;
 mod validation;
 pub mod wire;
 
 pub use archive::BlockRecord;
+pub use backing::limits::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES, Limit};
 pub use handle::Handle;
 pub use start::{Config, found, start};
 pub use types::{Declined, Error, HandIn, Known, Missing, Progress, Stage, Status};

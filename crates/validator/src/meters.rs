@@ -32,7 +32,6 @@ pub struct Meters {
     pub synced: Gauge,
     pub lag_ms: Gauge,
     pub peers: Gauge,
-    pub throttled: Gauge,
     pub checks_begun: Counter,
     pub alarms: Counter,
     pub chunks_restored: Counter,
@@ -43,6 +42,9 @@ pub struct Meters {
     pub checking: Stopwatch,
     pub chunks_asked: Counter,
     pending: Gauge,
+    budget: Gauge,
+    in_flight: Gauge,
+    waiting_chains: Gauge,
     disputes: Gauge,
     disabled: Gauge,
     invalid: Counter,
@@ -59,7 +61,6 @@ impl Meters {
             synced: context.gauge("synced", "1 when caught up and voting"),
             lag_ms: context.gauge("lag_ms", "How far log time is behind the local clock"),
             peers: context.gauge("peers", "Validators that are connected"),
-            throttled: context.gauge("throttled", "1 while chains take turns, for overload"),
             checks_begun: context.counter("checks_begun", "Checks begun for approval"),
             alarms: context.counter("alarms", "Final blocks that this validator found invalid"),
             chunks_restored: context.counter("chunks_restored", "Chunks rebuilt by repair"),
@@ -70,6 +71,9 @@ impl Meters {
             checking: Stopwatch::new(context, "checking_seconds", "From being called to a verdict"),
             chunks_asked: context.counter("chunks_asked", "Requests for chunks and bundles"),
             pending: context.gauge("pending", "Included blocks that have not ended"),
+            budget: context.gauge("budget_bytes", "The weight of blocks that may await approval"),
+            in_flight: context.gauge("budget_used_bytes", "The weight of blocks that await it"),
+            waiting_chains: context.gauge("waiting_chains", "Chains that must wait for a turn"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),
             invalid: context.counter("invalid", "Blocks that a dispute found invalid"),
@@ -87,6 +91,10 @@ impl Meters {
 
     pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {
         self.pending.set(state.pending().count() as i64);
+        let admission = state.admission();
+        self.budget.set(admission.budget as i64 * 1024);
+        self.in_flight.set(admission.in_flight as i64 * 1024);
+        self.waiting_chains.set(admission.waiting.into());
         self.disputes.set(state.pending().filter(|block| block.is_disputed()).count() as i64);
         self.disabled.set(state.is_disabled(me).into());
         for ruled in ruled {

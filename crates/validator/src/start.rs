@@ -15,7 +15,6 @@ use crate::{
     recovery::Recovery,
     signer::{Signer, Verdicts},
     steady_clock::SteadyClock,
-    throttle::Throttle,
     validation::code,
 };
 use futures::future::select;
@@ -125,7 +124,6 @@ pub async fn start<E: Runtime>(
 
     let (requests, requested) = mpsc::channel(REQUESTS);
     let clock = context.child("clock");
-    let throttle = Arc::new(Mutex::new(Throttle::new(params, lattice_net::now_ms(&clock))));
     let steady_ms = Box::new(steady_clock(context.child("steady_clock"), life_ms(params)));
     let handle = Handle(Arc::new(Shared {
         validator_set,
@@ -136,11 +134,11 @@ pub async fn start<E: Runtime>(
         chunks,
         archive,
         intact,
-        throttle,
         meters: Meters::new(&context),
         clock: Box::new(move || lattice_net::now_ms(&clock)),
         steady_ms,
         newest: Mutex::new(newest.clone()),
+        closed: Mutex::default(),
         measured: Mutex::new((0, Progress { missing: 1, ..Progress::default() })),
         finalized: broadcast::channel(FINALIZED_KEPT).0,
         requests,
@@ -185,7 +183,7 @@ fn stage_context(
         is_disk_intact: Box::new(move || intact.get()),
     };
     let is_connected = Box::new(move |peer| links.connected(peer));
-    Context::new(facts, is_connected, checkers, shared.throttle.clone(), shared.meters.clone())
+    Context::new(facts, is_connected, checkers, shared.meters.clone())
 }
 
 fn steady_clock(context: impl Runtime, window_ms: u64) -> impl Fn() -> u64 + Send + Sync {

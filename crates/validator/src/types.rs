@@ -1,5 +1,6 @@
 //! What callers give a validator, and what they get back.
 
+use crate::Limit;
 use bytes::Bytes;
 use lattice_consensus::Mode;
 use lattice_protocol::{BlockId, Proof, SignedHeader, Timeline, ValidatorIndex};
@@ -48,32 +49,31 @@ pub enum Declined {
     WrongBundle,
     #[error("the block is invalid: {0}")]
     Invalid(String),
-    #[error("the chain's rules ran for more than the limit of {limit_ms} ms on this block")]
-    TooSlow { limit_ms: u64 },
-    #[error(
-        "this validator's limit of {limit_bytes} bytes of memory for checks is reached, and this \
-         chain's checks hold the most or have run the longest"
-    )]
-    NoMemory { limit_bytes: u64 },
-    #[error("too many blocks are being handed in")]
-    Busy { retry_after_ms: u64 },
-    #[error("this validator is catching up, or the network is not finalizing")]
+    #[error(transparent)]
+    Limit(#[from] Limit),
+    #[error("this validator's machine failed to check the block")]
+    Fault,
+    #[error("this validator is catching up")]
     NotSynced,
-    #[error("the block was not backed twice and saved in time")]
-    TimedOut,
     #[error("the block is already included")]
     AlreadyIncluded,
+}
+
+impl From<Refusal> for Declined {
+    fn from(refusal: Refusal) -> Self {
+        match refusal.retry_after_ms() {
+            Some(_) => Self::Limit(Limit::Relay(refusal)),
+            None => Self::Refused(refusal),
+        }
+    }
 }
 
 impl Declined {
     /// When asking this backer again may help.
     pub fn retry_after_ms(&self) -> Option<u64> {
         match self {
-            Self::Refused(refusal) => refusal.retry_after_ms(),
-            Self::Busy { retry_after_ms } => Some(*retry_after_ms),
-            Self::NotSynced | Self::TimedOut | Self::TooSlow { .. } | Self::NoMemory { .. } => {
-                Some(1000)
-            }
+            Self::Limit(limit) => Some(limit.retry_after_ms()),
+            Self::Fault | Self::NotSynced => Some(1000),
             _ => None,
         }
     }

@@ -26,10 +26,13 @@ use std::{
     sync::{Arc, LazyLock},
     time::Duration,
 };
+use tokio::sync::watch;
 
 /// Two hundred slices.
 const SLOW_FUEL: u64 = 200 * lattice_executor::SLICE_FUEL;
 const TIMEOUT: Duration = Duration::from_secs(4);
+/// What busy backers ask for, and a round trip.
+const RETRY_MS: u64 = 600;
 /// Fuel for the rounds that blocks really run, and too little for one that is out of fuel.
 const LEAST_FUEL: u64 = 96_000;
 
@@ -217,11 +220,18 @@ impl Producer {
                 if let Some(hardware) = site.setup.hardware {
                     context.sleep(upload_start(hardware, truth.bundle.len(), place)).await;
                 }
+                // A real backer answers the header before it reads the bundle.
+                let answer = site.handle(backer).map(|handle| handle.may_hand_in(&truth.header));
+                let accepted = answer.unwrap_or(Ok(()));
                 let arrived = site.net.upload(chain, backer, truth.bundle.len()).await;
                 let Some(handle) = site.handle(backer).filter(|_| arrived) else { return };
-                site.checker.received(truth.id());
                 let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
-                match handle.hand_in(HandIn { header, backers: backers.clone(), bundle }).await {
+                let answer = async {
+                    accepted?;
+                    site.checker.received(truth.id());
+                    handle.hand_in(HandIn { header, backers: backers.clone(), bundle }).await
+                };
+                match answer.await {
                     Ok(candidate) => site.checker.confirmed(&candidate),
                     Err(why) => tracing::debug!(backer, id = ?truth.id(), %why, "SIM declined"),
                 }
@@ -235,6 +245,7 @@ impl Producer {
         // Honest blocks that are not known to be included yet, oldest first.
         let mut undelivered = VecDeque::new();
         let mut newest = self.chain.origin();
+        let taken = watch::Sender::new(newest.number);
         let began_ms = now_ms(&self.site.context);
         loop {
             self.site.context.sleep(self.pause()).await;
@@ -266,10 +277,44 @@ impl Producer {
                 if self.site.setup.hardware.is_some() {
                     self.site.context.sleep(cpu::coding(cpu::ENCODE_NS, truth.bundle.len())).await;
                 }
-                undelivered.push_back(truth);
+                if self.load.phase_ms.is_some() {
+                    let delivery = self.clone().deliver(truth, taken.clone());
+                    self.site.context.child("deliver").spawn(|_| delivery);
+                } else {
+                    undelivered.push_back(truth);
+                }
             }
             undelivered.iter().for_each(|truth| self.hand_in(truth));
         }
+    }
+
+    /// A producer with a timetable does as the real client does: it asks again when backers are
+    /// busy, and keeps a block back until its parent is taken. `taken` is the highest such number.
+    async fn deliver(self, truth: Arc<Truth>, taken: watch::Sender<u64>) {
+        let number = truth.header.body.number;
+        let _ = taken.subscribe().wait_for(|&taken| taken + 1 >= number).await;
+        while self.tip().number < number {
+            let backers = self.willing_backers(&truth);
+            let mut pause_ms = RETRY_MS;
+            if backers.len() >= 2 {
+                self.hand_in_to(&truth, backers);
+                taken.send_modify(|taken| *taken = number.max(*taken));
+                pause_ms = self.load.interval_ms.into();
+            }
+            self.site.context.sleep(Duration::from_millis(pause_ms)).await;
+        }
+    }
+
+    /// Up to three backers who do not decline the block's header.
+    fn willing_backers(&self, truth: &Truth) -> Vec<ValidatorIndex> {
+        let group = |state: Arc<State>| state.backers(&self.site.validator_set, &self.chain.name);
+        let mut group = self.state().map(group).unwrap_or_default();
+        group.shuffle(&mut *self.rng.lock());
+        let is_willing = |&backer: &ValidatorIndex| {
+            let handle = self.site.handle(backer);
+            handle.is_some_and(|handle| handle.may_hand_in(&truth.header).is_ok())
+        };
+        group.into_iter().filter(is_willing).take(3).collect()
     }
 
     /// The time until its next block.

@@ -1,22 +1,18 @@
 //! More blocks than the validators can check.
 
-use lattice_sim::{Conduct, Setup, World, simulate};
-use lattice_validator::Declined;
+use futures::future::join_all;
+use lattice_sim::{
+    Conduct, Setup, World,
+    measure::{Figures, Script, measure},
+    simulate,
+};
+use lattice_validator::HandIn;
 
 /// They offer twelve blocks a second. The slowed workers get through about three.
 const CHAINS: usize = 24;
 
 fn finals(world: &World) -> usize {
     world.checker().saved().iter().filter(|truth| world.checker().is_final(truth.id())).count()
-}
-
-/// Whether a block that is far ahead in its chain is told to wait, before its bundle is read.
-fn is_throttled(world: &World) -> bool {
-    let producer = &world.producers[0];
-    let mut parent = producer.tip();
-    parent.number += 10;
-    let answer = world.handle(0).unwrap().may_hand_in(&producer.make(parent, None).header);
-    matches!(answer, Err(Declined::Busy { .. }))
 }
 
 fn setup() -> Setup {
@@ -36,24 +32,93 @@ fn backers_whose_workers_are_behind_still_finish_blocks() {
     .unwrap();
 }
 
+/// Hand-ins that were refused for any of the limits on load.
+fn refused(world: &World) -> u64 {
+    let limits = ["budget", "queue", "room", "rate"];
+    limits.iter().map(|limit| world.counts().get(&format!("dropped:hand_in_{limit}"))).sum()
+}
+
+/// Every chain hands in four blocks in one instant, and all must become final.
+async fn catch_up(world: &mut World) {
+    let mut blocks = Vec::new();
+    for producer in &world.producers {
+        let mut tip = producer.tip();
+        for _ in 0..4 {
+            let truth = producer.make(tip, None);
+            producer.hand_in(&truth);
+            tip = truth.header.body.tip();
+            blocks.push(truth.id());
+        }
+    }
+    let all_final = |world: &World| blocks.iter().all(|&id| world.checker().is_final(id));
+    world.expect("every block is final without being handed in again", 10_000, all_final).await;
+}
+
 #[test]
-fn a_jam_turns_the_throttle_on_and_its_end_turns_it_off() {
+fn a_healthy_network_refuses_nothing_when_cold_or_after_an_outage() {
     simulate(&setup(), async |world| {
-        world.run_heights(1).await;
-        world.produce();
-        world.run_for(3000).await;
-        world.require(!is_throttled(world), "a healthy network refuses nothing");
-        world.producers.iter().for_each(|producer| producer.retire());
+        world.run_heights(2).await;
+        catch_up(world).await;
+        world.producers.iter().for_each(|one| one.hand_in(&one.make(one.tip(), None)));
+        world.run_heights(2).await;
         (2..4).for_each(|validator| world.machine(validator).pause());
-        world.run_for(13_000).await;
-        world.require(!is_throttled(world), "an outage is no overload");
-        world.machine(0).pause();
-        world.run_for(1000).await;
-        world.machine(0).resume();
-        world.expect("the throttle is on once timers are late", 1000, is_throttled).await;
+        world.run_for(30_000).await;
         (2..4).for_each(|validator| world.machine(validator).resume());
-        world.expect("every block is final", 30_000, |world| world.checker().is_settled()).await;
-        world.expect("the throttle is off", 15_000, |world| !is_throttled(world)).await;
+        world.run_heights(3).await;
+        catch_up(world).await;
+        world.require(refused(world) == 0, "no hand-in was refused");
     })
     .unwrap();
+}
+
+#[test]
+fn repeated_hand_ins_of_a_block_that_awaits_a_worker_take_no_more_room() {
+    let mut setup = Setup::new(2, 4);
+    setup.policy.backing_bytes = 1 << 20;
+    simulate(&setup, async |world| {
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        let ask = async |backer| {
+            let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+            let hand_in = HandIn { header, backers: vec![0, 1], bundle };
+            world.handle(backer).unwrap().hand_in(hand_in).await
+        };
+        for answer in join_all([0, 1].repeat(20).into_iter().map(ask)).await {
+            answer.unwrap();
+        }
+    })
+    .unwrap();
+}
+
+/// Forty chains offer several times what the validators, with one worker each, can check.
+fn overload(validators: u16, cost_ms: u32, change: impl FnOnce(&mut Setup)) -> Figures {
+    let script = format!(
+        "name = 'overload'\nseed = 1\nduration_s = 50\nvalidators = {validators}\n\
+         [[chains]]\ncount = 40\ninterval_ms = 6000\nphase = 'spread'\n\
+         bundle_bytes = [100, 100]\ncost_ms = [{cost_ms}, {cost_ms}]"
+    );
+    let mut plan = Script::parse(&script).unwrap().plan(1000, 1).unwrap();
+    change(&mut plan.setup);
+    measure(&plan).unwrap()
+}
+
+#[track_caller]
+fn assert_prompt_and_fair(figures: &Figures) {
+    let (longest_ms, service) = (*figures.accepted_ms().last().unwrap(), figures.service());
+    assert!(longest_ms < 30_000, "an accepted block waited for {longest_ms} ms");
+    assert!(2 * service[0] * service.len() >= service.iter().sum(), "{service:?}");
+}
+
+#[test]
+fn when_approval_is_the_bottleneck_the_budget_keeps_accepted_waits_short() {
+    let figures = overload(25, 400, |setup| setup.policy.backing_queue_ms = 1 << 40);
+    assert_prompt_and_fair(&figures);
+    assert!(figures.counts.get("dropped:hand_in_budget") > 0);
+}
+
+#[test]
+fn when_backing_is_the_bottleneck_the_backers_queues_keep_accepted_waits_short() {
+    let figures = overload(4, 400, |_| {});
+    assert!(*figures.accepted_ms().last().unwrap() < 30_000, "{figures}");
+    assert!(figures.counts.get("dropped:hand_in_queue") > 0);
 }

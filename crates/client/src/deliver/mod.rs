@@ -33,6 +33,8 @@ const DOUBLING_BYTES: f64 = 3e6;
 /// or two thirds of a small network, and long enough for a passing overload to end.
 const SLOW_WITNESSES: usize = 19;
 const SLOW_FOR: Duration = Duration::from_secs(30);
+/// For this long after a chain was turned away, its bundles are sent only once a backer has agreed.
+const WARY_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
@@ -307,6 +309,12 @@ impl<'a> Delivery<'a> {
         };
         self.accepted_at.remove(&backer);
         self.plan.failed(backer, error.code(), retry_after, now);
+        let chain = &draft.header.body.chain;
+        if self.plan.is_overloaded(client.group(chain).len()) {
+            client.with_times(chain, |times| times.overloaded_at = Some(Instant::now()));
+            // The wait for a turn says nothing about how long saving takes.
+            self.handed_at = None;
+        }
         match (error, error.code()) {
             (Error::Unreachable(_), _) => client.0.peers.lock().down(backer),
             (Error::Lie(_), _) => client.0.peers.lock().strike(backer),
@@ -331,7 +339,11 @@ impl<'a> Delivery<'a> {
     fn hand_in(&mut self, to: ValidatorIndex, team: &[ValidatorIndex], turn: Turn) {
         self.handed_at.get_or_insert_with(Instant::now);
         let (client, draft) = (self.client, self.draft);
-        let (team, hints, wary) = (team.to_vec(), self.hints.clone(), self.plan.is_blocked());
+        let overloaded_at =
+            client.with_times(&draft.header.body.chain, |times| times.overloaded_at);
+        let wary =
+            self.plan.is_blocked() || overloaded_at.is_some_and(|at| at.elapsed() < WARY_FOR);
+        let (team, hints) = (team.to_vec(), self.hints.clone());
         let attempt = async move {
             let heard = || drop(hints.try_send(Hint::Heard(to)));
             let upload = Upload { bundle: draft.bundle.clone(), wary, turn: Some(turn) };

@@ -24,7 +24,8 @@ const REBROADCASTS_PER_ROUND: u32 = 4;
 const FIRST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(30);
-/// The pause before a replacement grows by this with each backer that is busy.
+/// The pause before a replacement grows by this with each backer that is busy, up to the time that
+/// they name.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long things take before they are overdue.
@@ -123,6 +124,7 @@ impl Plan {
             && !matches!(backer.doing, Doing::Resting(_))
         {
             (backer.doing, backer.accepted) = (Doing::Working(until), true);
+            self.paused_until = Duration::ZERO;
         }
     }
 
@@ -147,13 +149,18 @@ impl Plan {
     ) {
         let Some(backer) = self.backers.get_mut(&validator) else { return };
         self.failures += 1;
-        let rest = doubled(FIRST_REST, backer.asked - 1).min(LONGEST_REST);
+        // A busy backer knows when room may open, and backing off further would miss the turn.
+        let tries = if code == Some(Code::Busy) { 1 } else { backer.asked };
+        let rest = doubled(FIRST_REST, tries - 1).min(LONGEST_REST);
         let asked_for = retry_after.unwrap_or_default().min(LONGEST_RETRY_AFTER);
         (backer.doing, backer.declined) = (Doing::Resting(now + rest.max(asked_for)), code);
         match code {
             Some(Code::AlreadyIncluded) => self.included(validator),
             // One may be lying. Many mean overload, which asking the rest at once would feed.
-            Some(Code::Busy) => self.paused_until = now + BUSY_PAUSE * (self.saying(code) - 1),
+            Some(Code::Busy) if self.accepted() == 0 => {
+                let pause = BUSY_PAUSE * (self.saying(code) - 1);
+                self.paused_until = now + pause.min(asked_for.max(FIRST_REST));
+            }
             Some(code) if !code.is_passing() && self.objections() >= 2 && self.inquiries == 0 => {
                 self.inquire_at = now;
             }
@@ -180,9 +187,19 @@ impl Plan {
 
     /// Whether it has been turned away, and has not found two backers since.
     pub fn is_blocked(&self) -> bool {
+        self.failures >= AT_WORK && self.accepted() < 2
+    }
+
+    /// Whether most of its group say that they are busy, which liars alone seldom can.
+    pub fn is_overloaded(&self, group: usize) -> bool {
+        self.accepted() == 0 && self.saying(Some(Code::Busy)) as usize * 2 > group
+    }
+
+    /// How many backers have taken the block, and are at work on it.
+    fn accepted(&self) -> usize {
         let at_work =
             |backer: &&Backer| backer.accepted && matches!(backer.doing, Doing::Working(_));
-        self.failures >= AT_WORK && self.backers.values().filter(at_work).count() < 2
+        self.backers.values().filter(at_work).count()
     }
 
     /// Whether anything has been overdue or objected to.
@@ -261,7 +278,8 @@ impl Plan {
             return None;
         }
         let mut team = self.working();
-        if self.backers.is_empty() {
+        // A block that has only been turned away is not overdue, and more copies would be wasted.
+        if self.backers.is_empty() || team.is_empty() && self.saying(Some(Code::Busy)) > 0 {
             self.stepped_at = now;
         }
         let mut wanted = AT_WORK.saturating_sub(team.len());

@@ -98,6 +98,34 @@ fn busy_backers_are_left_alone_for_as_long_as_they_ask() {
     assert!(asked.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[1].1 >= pair[0].1 + 4000));
 }
 
+/// Plays a network that refuses the block until `open_ms`. Gives the hand-ins after that.
+fn wait_for_a_turn(play: &mut Play, open_ms: u64) -> Vec<(u64, Vec<u16>)> {
+    while play.now < open_ms {
+        for (_, to) in play.until(play.now + 10) {
+            to.iter().for_each(|&backer| play.fail(backer, Some(Code::Busy), Some(500)));
+        }
+    }
+    play.until(open_ms + 900)
+}
+
+#[test]
+fn a_turn_is_taken_within_the_time_to_retry_and_by_three_backers_only() {
+    for open_ms in (9000..12_000).step_by(130) {
+        let asked = wait_for_a_turn(&mut Play::new(), open_ms);
+        let [(at, to)] = &asked[..] else { panic!("{asked:?} after {open_ms} ms") };
+        assert!(*at <= open_ms + 500 && to.len() == 3, "{asked:?} after {open_ms} ms");
+    }
+}
+
+#[test]
+fn once_one_backer_has_taken_a_block_the_busy_are_replaced_at_once() {
+    let mut play = Play::new();
+    play.until(20);
+    [10, 11].into_iter().for_each(|backer| play.fail(backer, Some(Code::Busy), Some(500)));
+    assert!(!play.plan.is_overloaded(GROUP.len()));
+    assert_eq!(play.until(900), [(20, vec![13, 14])]);
+}
+
 #[test]
 fn one_backer_can_neither_pause_a_delivery_nor_start_an_diagnosis() {
     for code in [Code::Busy, Code::UnknownChain, Code::AlreadyIncluded] {

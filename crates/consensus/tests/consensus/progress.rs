@@ -152,13 +152,16 @@ fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
         run(37, 23, async |net| {
             net.advance(2, 3000).await;
             let copies = Arc::new(Mutex::new([0; 37]));
-            let (sent, rotation) = (copies.clone(), net.rotation.clone());
+            let next_leader = Arc::new(Mutex::new(0));
+            let (sent, next, rotation) =
+                (copies.clone(), next_leader.clone(), net.rotation.clone());
             net.meddle(move |from, _, lane, message| match ConsensusMessage::decode(&message) {
                 Some(ConsensusMessage::Block { block, .. })
                     if lane == Lane::Log && block.len() > 9999 =>
                 {
                     let view = decode::<RelayBlock>(&block).unwrap().header.view;
                     sent.lock()[usize::from(from)] += 1;
+                    *next.lock() = usize::from(rotation.leader(view + 1));
                     (from >= droppers || from == rotation.leader(view)).then_some(message)
                 }
                 _ => Some(message),
@@ -167,10 +170,12 @@ fn a_large_block_goes_through_relayers_even_if_some_drop_it() {
             net.advance(0, LEADER_MS / 2).await;
             let (copies, pulls) = (*copies.lock(), net.counted("pulls"));
             if droppers == 0 {
-                // The next leader gets a copy of its own, since it must not depend on a relayer.
+                // The next leader gets a copy of its own, since it must not depend on a relayer,
+                // unless it is one.
+                let own = u32::from(copies[*next_leader.lock()] == 0);
                 assert_eq!(
                     (copies.iter().sum::<u32>(), copies.iter().max(), pulls),
-                    (36 + 1, Some(&(6 + 1)), 0)
+                    (36 + own, Some(&(6 + own)), 0)
                 );
             } else {
                 assert!(pulls > 0);

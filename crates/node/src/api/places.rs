@@ -5,7 +5,8 @@ use lattice_http::{
     Problem,
     server::{Caller, Permit, Permits},
 };
-use lattice_protocol::{ChainName, MAX_BUNDLE_BYTES};
+use lattice_protocol::ChainName;
+use lattice_validator::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -13,9 +14,6 @@ use tokio::{
     time::Instant,
 };
 
-/// As many blocks as a chain may have pending, and a second try for each.
-const HAND_INS: usize = 2 * lattice_protocol::WINDOW as usize;
-const UPLOAD_BYTES: usize = 4 * MAX_BUNDLE_BYTES as usize;
 /// A chain's later hand-ins from the same address do not displace one before this.
 const FAIR_TIME: Duration = Duration::from_secs(10);
 /// After a bundle that was not its header's, the chain's bundles are screened for this long.
@@ -38,8 +36,8 @@ impl HandIns {
         let limit = |name, most| Permits::new(format!("{name} of chain {chain}"), most, FAIR_TIME);
         let mut chains = self.0.lock();
         let places = chains.entry(chain.clone()).or_insert_with(|| Places {
-            requests: limit("hand-ins", HAND_INS),
-            bytes: limit("upload_bytes", UPLOAD_BYTES),
+            requests: limit("hand-ins", CHAIN_REQUESTS),
+            bytes: limit("upload_bytes", CHAIN_UPLOAD_BYTES),
             wrong_bundle_at: None,
         });
         Ok((places.requests.take(1)?, places.bytes.take(0)?))
@@ -90,9 +88,12 @@ mod tests {
     async fn a_chain_fills_only_its_own_places() {
         let (places, [greedy, honest]) =
             (HandIns::default(), ["greedy", "honest"].map(|name| name.parse().unwrap()));
-        let _held: Vec<_> = (0..HAND_INS).map(|_| places.take(&greedy).unwrap()).collect();
+        let _held: Vec<_> = (0..CHAIN_REQUESTS).map(|_| places.take(&greedy).unwrap()).collect();
         let refusal = places.take(&greedy).err().unwrap().detail;
-        assert!(refusal.ends_with(&format!("hand-ins of chain greedy is {HAND_INS}")), "{refusal}");
+        assert!(
+            refusal.ends_with(&format!("hand-ins of chain greedy is {CHAIN_REQUESTS}")),
+            "{refusal}"
+        );
         assert!(places.take(&honest).is_ok());
     }
 

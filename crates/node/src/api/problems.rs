@@ -2,7 +2,7 @@
 
 use lattice_http::{Code, Problem};
 use lattice_relay::{Refusal, Rejection};
-use lattice_validator::{Declined, Missing};
+use lattice_validator::{Declined, Limit, Missing};
 
 fn timed(code: Code, detail: impl std::fmt::Display, retry_after_ms: Option<u64>) -> Problem {
     match retry_after_ms {
@@ -22,7 +22,7 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::Stale => Code::Stale,
         Refusal::WrongParent => Code::WrongParent,
         Refusal::KnownInvalid => Code::InvalidBlock,
-        Refusal::WindowFull | Refusal::Backlog { .. } | Refusal::Overdue => Code::Busy,
+        Refusal::WindowFull | Refusal::OverBudget { .. } => Code::Busy,
     };
     timed(code, refusal, refusal.retry_after_ms())
 }
@@ -43,10 +43,11 @@ pub fn declined(declined: Declined) -> Problem {
         Declined::NotBacker => Code::NotBacker,
         Declined::WrongBundle => Code::WrongBundle,
         Declined::Invalid(_) => Code::InvalidBlock,
-        Declined::TooSlow { .. } => Code::TooSlow,
-        Declined::Busy { .. } | Declined::NoMemory { .. } => Code::Busy,
-        Declined::NotSynced => Code::NotSynced,
-        Declined::TimedOut => Code::TimedOut,
+        Declined::Limit(Limit::RunTime { .. }) => Code::TooSlow,
+        Declined::Limit(Limit::Life { .. }) => Code::TimedOut,
+        Declined::Limit(Limit::Stalled { .. }) | Declined::NotSynced => Code::NotSynced,
+        Declined::Limit(_) => Code::Busy,
+        Declined::Fault => Code::Unavailable,
         Declined::AlreadyIncluded => Code::AlreadyIncluded,
     };
     timed(code, &declined, declined.retry_after_ms())

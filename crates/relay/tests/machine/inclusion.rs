@@ -151,34 +151,6 @@ fn a_flood_gets_its_burst_and_then_twice_its_rate() {
 }
 
 #[test]
-fn an_overdue_block_holds_up_only_its_own_chain_and_an_outage_does_not_count() {
-    let mut net = Net::new(4, 2);
-    net.include(&chain(0));
-    net.state = net.state.apply(&net.validator_set, 3_600_000, &[]).unwrap().state;
-    assert!(net.try_step(&[next(&net, 0)]).is_ok());
-    net.idle(20_000);
-    assert_eq!(rejection(&net, next(&net, 0)), Refusal::Overdue.into());
-    assert!(net.try_step(&[next(&net, 1)]).is_ok());
-    assert!(net.try_step(&[net.votes(0, &[(0, Verdict::Invalid)]), next(&net, 0)]).is_ok());
-    net.approve(0);
-    net.step(&[next(&net, 0)]);
-}
-
-#[test]
-fn a_backlog_refuses_only_chains_that_have_their_share_of_it() {
-    let mut net = Net::new(4, 3);
-    for turn in 0..22 {
-        net.include(&chain(turn % 2));
-    }
-    let refusal = net.state.admit(&net.sign(net.header(&chain(0), 0))).unwrap_err();
-    assert!(matches!(refusal, Refusal::Backlog { .. }) && refusal.retry_after_ms().is_some());
-    assert_eq!(rejection(&net, next(&net, 0)), refusal.into());
-    assert!(net.try_step(&[next(&net, 2)]).is_ok());
-    net.approve(0);
-    net.step(&[next(&net, 0)]);
-}
-
-#[test]
 fn inclusion_waits_for_a_quorum_of_commitments_and_a_late_commitment_has_no_ticket() {
     let mut net = Net::at_genesis(7, 1, Params::default());
     let commitments: Vec<_> =

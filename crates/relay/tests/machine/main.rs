@@ -1,5 +1,6 @@
 //! The state machine and the pool, with real keys and signatures.
 
+mod admission;
 mod approval;
 mod chain_updates;
 mod disputes;

@@ -77,7 +77,6 @@ impl Holder {
             }
             self.buckets.charge(ctx.now, chain);
         }
-        ctx.throttle.lock().on_block(&ctx.state, &header.body);
         self.writing.insert((block, period), backers.into_iter().collect());
         ctx.job(Job::Hold { block, period, new: Some(Box::new((header, chunk.clone()))) });
         Some((block, chunk))

@@ -1,5 +1,6 @@
 //! Backing: check a block that was handed in, get it saved, and see it onto the relay chain.
 
+pub mod limits;
 #[cfg(test)]
 mod tests;
 
@@ -14,13 +15,15 @@ use crate::{
     signer::Recorded,
     wire::Message,
 };
+use bytes::Bytes;
 use lattice_erasure::Encoding;
 use lattice_net::To;
 use lattice_protocol::{
-    AvailabilityVote, Backing, BlockId, Candidate, Entry, SavedCertificate, Sifted, Signed,
-    SignedHeader, Signers, ValidatorIndex, ValidatorSet, Verdict,
+    AvailabilityVote, Backing, BlockId, Candidate, ChainName, Entry, SavedCertificate, Sifted,
+    Signed, SignedHeader, Signers, ValidatorIndex, ValidatorSet, Verdict,
 };
-use lattice_relay::State;
+use lattice_relay::{Chain, State};
+use limits::{Closed, Occupancy};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -28,17 +31,9 @@ use std::{
 use tokio::sync::oneshot;
 
 pub const MOST_BACKERS: usize = 10;
-/// Bundles under way, whose chunks take three times as much again. Small ones count as larger.
-const MOST_BYTES: usize = 96 << 20;
-const LEAST_BYTES: usize = 128 << 10;
-const MOST_WAITERS: usize = 8;
 /// Availability votes and backings kept from each peer, for hand-ins that have not reached us yet.
 const EARLY_AVAILABILITY_VOTES: usize = 32;
 const EARLY_BACKINGS: usize = 128;
-/// A block is given up after this long. Its producer then hands it in again.
-const LIFE_MS: u64 = 30_000;
-/// Once a hand-in has waited this long for a worker, each chain may have only one waiting.
-const WORKERS_BEHIND_MS: u64 = 3000;
 const INVALID_KEPT: usize = 1024;
 const BACKING_PRICE_US: u64 = 2000;
 
@@ -56,7 +51,7 @@ pub fn admit(
     if is_tip || state.pending_block(&id).is_some() {
         return Err(Declined::AlreadyIncluded);
     }
-    state.admit(header).map_err(Declined::Refused)?;
+    state.admit(header)?;
     if !state.may_back(validator_set, &header.body.chain, me) {
         return Err(Declined::NotBacker);
     }
@@ -68,8 +63,21 @@ pub fn admit(
 struct Opening {
     header: SignedHeader,
     backers: Vec<ValidatorIndex>,
-    reply: Reply,
+    bundle: Bytes,
+    waiters: Vec<Reply>,
     came_at: u64,
+}
+
+impl Opening {
+    fn decline(self, declined: Declined) {
+        self.waiters.into_iter().for_each(|waiter| drop(waiter.send(Err(declined.clone()))));
+    }
+}
+
+/// Adds to the replies that are awaited. The HTTP server bounds those that are still open.
+fn add_waiters(waiters: &mut Vec<Reply>, more: impl IntoIterator<Item = Reply>) {
+    waiters.retain(|waiter| !waiter.is_closed());
+    waiters.extend(more);
 }
 
 struct Work {
@@ -95,6 +103,8 @@ pub struct Backer {
     works: BTreeMap<BlockId, Work>,
     next_check: u64,
     buckets: ChainBuckets,
+    /// How long each chain's last check took here.
+    costs_ms: BTreeMap<ChainName, u64>,
     /// Why each was invalid. Otherwise whoever has seen one could spend its chain's tokens on it.
     invalid: Recent<BlockId, String>,
     early_availability_votes: BTreeMap<ValidatorIndex, VecDeque<AvailabilityVote>>,
@@ -103,10 +113,16 @@ pub struct Backer {
 
 impl Default for Backer {
     fn default() -> Self {
-        let (openings, works, next_check, buckets, early_availability_votes, backings) =
-            Default::default();
-        let invalid = Recent::new(INVALID_KEPT);
-        Self { openings, works, next_check, buckets, invalid, early_availability_votes, backings }
+        Self {
+            openings: BTreeMap::new(),
+            works: BTreeMap::new(),
+            next_check: 0,
+            buckets: ChainBuckets::default(),
+            costs_ms: BTreeMap::new(),
+            invalid: Recent::new(INVALID_KEPT),
+            early_availability_votes: BTreeMap::new(),
+            backings: BTreeMap::new(),
+        }
     }
 }
 
@@ -142,14 +158,17 @@ impl Backer {
             return drop(reply.send(Err(Declined::Invalid(why.clone()))));
         }
         if self.works.contains_key(&block) {
-            return self.join(ctx, block, reply);
+            return self.join(ctx, block, vec![reply]);
+        }
+        // Producers repeat themselves when the workers are behind, which must not add to the work.
+        let is_same = |one: &&mut Opening| one.header == header && one.bundle == bundle;
+        if let Some(opening) = self.openings.values_mut().find(is_same) {
+            ctx.meters.done("hand_in_merged");
+            return add_waiters(&mut opening.waiters, [reply]);
         }
         let rules = match self.make_room(ctx, &header) {
             Ok(rules) => rules,
-            Err(declined) => {
-                ctx.meters.dropped("hand_in_busy");
-                return drop(reply.send(Err(declined)));
-            }
+            Err(declined) => return drop(reply.send(Err(declined))),
         };
         let mut listed = Signers::default();
         backers.retain(|&backer| ctx.thresholds().contains(backer) && listed.insert(backer));
@@ -158,10 +177,12 @@ impl Backer {
             backers.truncate(MOST_BACKERS - 1);
             backers.push(ctx.me);
         }
-        let case = Case { header: header.body.clone(), rules, source: Source::HandedIn(bundle) };
+        let source = Source::HandedIn(bundle.clone());
+        let case = Case { header: header.body.clone(), rules, source };
         self.next_check += 1;
         ctx.queue_check(Owner::HandIn(self.next_check), Share::Backing, ctx.now, case);
-        self.openings.insert(self.next_check, Opening { header, backers, reply, came_at: ctx.now });
+        let opening = Opening { header, backers, bundle, waiters: vec![reply], came_at: ctx.now };
+        self.openings.insert(self.next_check, opening);
     }
 
     /// The block's rules, if there is room for it and its chain has a token.
@@ -171,39 +192,32 @@ impl Backer {
         header: &SignedHeader,
     ) -> Result<Arc<lattice_relay::Registered>, Declined> {
         let chain = ctx.state.chain(&header.body.chain).ok_or(Declined::NotBacker)?;
-        // A slow chain's checks take room from itself only. The scheduler bounds their memory.
-        let is_slow = |header: &SignedHeader| {
-            header.body.chain != chain.name
-                && ctx.scheduler.is_slow(Share::Backing, &header.body.chain)
-        };
-        let active = self.works.values().filter(|work| work.distribution.is_active());
-        let active = active.filter(|work| work.check.is_none() || !is_slow(&work.header));
-        let openings = || self.openings.values().filter(|opening| !is_slow(&opening.header));
-        let (mut all, mut own) = (0, 0);
-        for other in active.map(|work| &work.header).chain(openings().map(|o| &o.header)) {
-            let bytes = (other.body.bundle_bytes as usize).max(LEAST_BYTES);
-            all += bytes;
-            own += if other.body.chain == chain.name { bytes } else { 0 };
-        }
-        let crowded = openings().any(|o| ctx.now > o.came_at + WORKERS_BEHIND_MS)
-            && openings().any(|o| o.header.body.chain == chain.name);
-        // A chain may hold half as much as is still free, so a few chains cannot fill the room.
-        let fits = all + 2 * own < MOST_BYTES;
-        match self.buckets.wait(ctx.now, chain, &header.key) {
-            0 if fits && !crowded => Ok(chain.rules_at(header.body.number).clone()),
-            0 => Err(Declined::Busy { retry_after_ms: 500 }),
-            retry_after_ms => Err(Declined::Busy { retry_after_ms }),
-        }
+        limits::rate(ctx, &self.buckets, chain, header)?;
+        self.occupancy(ctx).room(&chain.name)?;
+        Ok(chain.rules_at(header.body.number).clone())
     }
 
-    /// Another hand-in of a block that is under way.
-    fn join(&mut self, ctx: &mut Context, block: BlockId, reply: Reply) {
-        let Some(work) = self.works.get_mut(&block) else { return };
-        work.waiters.retain(|waiter| !waiter.is_closed());
-        if work.waiters.len() == MOST_WAITERS {
-            return drop(reply.send(Err(Declined::Busy { retry_after_ms: 500 })));
+    fn occupancy<'a>(&'a self, ctx: &'a Context) -> Occupancy<'a> {
+        let active = self.works.values().filter(|work| work.distribution.is_active());
+        let active = active.map(|work| (&work.header, work.check.is_some()));
+        let openings = self.openings.values().map(|opening| (&opening.header, true));
+        Occupancy::new(ctx, &self.costs_ms, active.chain(openings))
+    }
+
+    /// The chains for which there is no room now, so that their bundles need not be read.
+    pub fn closed(&self, ctx: &Context) -> BTreeMap<ChainName, Closed> {
+        if self.count() == 0 {
+            return BTreeMap::new();
         }
-        work.waiters.push(reply);
+        let occupancy = self.occupancy(ctx);
+        let closed = |chain: &Chain| occupancy.closed(chain).map(|one| (chain.name.clone(), one));
+        ctx.state.chains().filter_map(closed).collect()
+    }
+
+    /// More hand-ins of a block that is under way.
+    fn join(&mut self, ctx: &mut Context, block: BlockId, waiters: Vec<Reply>) {
+        let Some(work) = self.works.get_mut(&block) else { return };
+        add_waiters(&mut work.waiters, waiters);
         // The producer may have turned to backers who missed our backing, or the group has changed.
         work.candidate = None;
         Self::announce(ctx, work);
@@ -219,8 +233,8 @@ impl Backer {
         else {
             return;
         };
-        let interval_ms = ctx.state.chain(&work.header.body.chain).map_or(0, |c| c.interval_ms);
-        let limit_ms = 2 * u64::from(interval_ms.max(6000));
+        let cost_ms = self.costs_ms.entry(work.header.body.chain.clone()).or_default();
+        *cost_ms = if matches!(step, CheckStep::Done(_)) { ran_ms } else { ran_ms.max(*cost_ms) };
         match step {
             CheckStep::Done(Finding::Valid(bundle)) => {
                 (work.check, work.cost_ms) = (None, ran_ms.try_into().unwrap_or(u32::MAX));
@@ -232,16 +246,18 @@ impl Backer {
                 self.give_up(ctx, block, Declined::Invalid(why));
             }
             CheckStep::Done(finding) => self.give_up(ctx, block, declined(finding)),
-            // Fuel bounds steps, not time. Declining is no verdict, so a clock may decide it.
-            _ if ran_ms > limit_ms => self.give_up(ctx, block, Declined::TooSlow { limit_ms }),
-            _ => {}
+            _ => {
+                if let Err(limit) = limits::run_time(ctx, &work.header, ran_ms) {
+                    self.give_up(ctx, block, limit.into());
+                }
+            }
         }
     }
 
     pub fn on_evicted(&mut self, ctx: &mut Context, check: u64) {
-        let declined = Declined::NoMemory { limit_bytes: ctx.scheduler.budget().0 };
+        let declined = Declined::Limit(limits::memory(ctx));
         if let Some(opening) = self.openings.remove(&check) {
-            let _ = opening.reply.send(Err(declined));
+            opening.decline(declined);
         } else if let Some((&block, _)) = self.works.iter().find(|(_, w)| w.check == Some(check)) {
             self.give_up(ctx, block, declined);
         }
@@ -258,25 +274,25 @@ impl Backer {
             CheckStep::Uncompiled | CheckStep::Working => {
                 drop(self.openings.insert(check, opening))
             }
-            CheckStep::Done(finding) => drop(opening.reply.send(Err(declined(finding)))),
+            CheckStep::Done(finding) => opening.decline(declined(finding)),
             CheckStep::Encoded(encoding) => self.open(ctx, check, opening, encoding),
         }
     }
 
     /// The bundle is the header's: spread its chunks while the rules run.
     fn open(&mut self, ctx: &mut Context, check: u64, opening: Opening, encoding: Arc<Encoding>) {
-        let Opening { header, backers, reply, .. } = opening;
-        let block = header.body.id();
+        let block = opening.header.body.id();
         if self.works.contains_key(&block) {
             ctx.scheduler.remove(Owner::HandIn(check));
-            return self.join(ctx, block, reply);
+            return self.join(ctx, block, opening.waiters);
         }
         let state = ctx.state.clone();
-        let Some(chain) = state.chain(&header.body.chain) else { return };
-        if let retry_after_ms @ 1.. = self.buckets.wait(ctx.now, chain, &header.key) {
+        let Some(chain) = state.chain(&opening.header.body.chain) else { return };
+        if let Err(limit) = limits::rate(ctx, &self.buckets, chain, &opening.header) {
             ctx.scheduler.remove(Owner::HandIn(check));
-            return drop(reply.send(Err(Declined::Busy { retry_after_ms })));
+            return opening.decline(limit.into());
         }
+        let Opening { header, backers, waiters, .. } = opening;
         self.buckets.charge(ctx.now, chain);
         let mut distribution = Distribution::start(ctx, header.clone(), encoding, backers);
         for (&from, availability_votes) in &self.early_availability_votes {
@@ -287,7 +303,7 @@ impl Backer {
                 distribution.on_availability_vote(ctx, from, availability_vote);
             }
         }
-        let (check, waiters, began_at) = (Some(check), vec![reply], ctx.now);
+        let (check, began_at) = (Some(check), ctx.now);
         let work = Work {
             header,
             check,
@@ -411,10 +427,10 @@ impl Backer {
     }
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
-        let now = ctx.now;
-        for (check, opening) in self.openings.extract_if(.., |_, o| now > o.came_at + LIFE_MS) {
+        let (now, life_ms) = (ctx.now, ctx.policy.backing_life_ms);
+        for (check, opening) in self.openings.extract_if(.., |_, o| now > o.came_at + life_ms) {
             ctx.scheduler.remove(Owner::HandIn(check));
-            let _ = opening.reply.send(Err(Declined::TimedOut));
+            opening.decline(limits::life(ctx).into());
         }
         let (mut over, mut lapsed) = (Vec::new(), Vec::new());
         for (&block, work) in &mut self.works {
@@ -440,14 +456,14 @@ impl Backer {
                     block,
                     admit(&ctx.validator_set, &ctx.state, ctx.me, &work.header).err(),
                 ));
-            } else if stale || ctx.now > work.began_at + LIFE_MS && work.check.is_none() {
+            } else if stale || ctx.now > work.began_at + life_ms && work.check.is_none() {
                 over.push((block, None));
             }
         }
         // The other backer was disabled, or its period is over. The third may still stand.
         lapsed.into_iter().for_each(|block| self.complete(ctx, block));
         for (block, declined) in over {
-            self.give_up(ctx, block, declined.unwrap_or(Declined::TimedOut));
+            self.give_up(ctx, block, declined.unwrap_or(limits::life(ctx).into()));
         }
     }
 }
@@ -458,7 +474,7 @@ fn declined(finding: Finding) -> Declined {
         Finding::WrongBundle | Finding::Valid(_) => Declined::WrongBundle,
         Finding::Fault(why) => {
             tracing::warn!(why, "this machine failed to check a block");
-            Declined::Busy { retry_after_ms: 1000 }
+            Declined::Fault
         }
     }
 }

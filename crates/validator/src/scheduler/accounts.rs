@@ -59,17 +59,25 @@ impl Accounts {
     }
 
     /// An idle chain's use is forgiven at the rate of an equal share of the workers, so that
-    /// pausing between checks gains it nothing. A slow chain stays slow until a check is quick.
-    pub fn forgive_idle(&mut self, now: u64, workers: usize, busy: &BTreeSet<Payer>) {
+    /// pausing between checks gains it nothing. So is that of a chain which is being passed over, or
+    /// it would wait for as long as fresh chains keep coming. A slow chain stays slow until a check
+    /// is quick.
+    pub fn forgive(&mut self, now: u64, workers: usize, busy: &BTreeSet<Payer>) {
         let elapsed_ms = now - std::mem::replace(&mut self.forgiven_at, now);
-        let users = self.accounts.values().filter(|account| account.used_ms > 0).count();
+        let is_idle_user =
+            |(payer, one): &(&Payer, &Account)| one.used_ms > 0 && !busy.contains(payer);
+        let users = busy.len() + self.accounts.iter().filter(is_idle_user).count();
         let each_ms = (elapsed_ms * workers as u64).div_ceil(users.max(1) as u64);
+        let mut least_ms = [u64::MAX; 3];
+        for payer in busy {
+            least_ms[payer.0 as usize] = least_ms[payer.0 as usize].min(self.get(payer).used_ms);
+        }
         self.accounts.retain(|payer, account| {
-            if busy.contains(payer) {
-                return true;
+            let is_busy = busy.contains(payer);
+            if !is_busy || account.used_ms > least_ms[payer.0 as usize] + LEAD_MS {
+                account.used_ms = account.used_ms.saturating_sub(each_ms);
             }
-            account.used_ms = account.used_ms.saturating_sub(each_ms);
-            account.used_ms > 0 || account.is_slow()
+            is_busy || account.used_ms > 0 || account.is_slow()
         });
     }
 }

@@ -4,7 +4,9 @@
 //! Within a share, each chain has an account of the real time that its checks have used. The most
 //! urgent check goes first and runs to its end, since that gives the shortest waits, but a chain
 //! is passed over while it has used [`LEAD_MS`] more than another chain that is waiting. Within
-//! that margin, chains whose checks are quick go before chains whose checks are slow.
+//! that margin, chains whose checks are quick go before chains whose checks are slow. Under
+//! overload some quick check is always waiting, so once the quick have had that margin to themselves,
+//! the slow get every other slice.
 
 mod accounts;
 mod memory;
@@ -70,6 +72,8 @@ pub struct Scheduler {
     workers: usize,
     idle_workers: usize,
     used_ms: [u64; 3],
+    /// For each share, how far the quick chains together are ahead of the slow ones.
+    quick_lead_ms: [u64; 3],
     accounts: Accounts,
     budget: Budget,
     evicted: Vec<Owner>,
@@ -82,6 +86,7 @@ impl Scheduler {
             workers,
             idle_workers: workers,
             used_ms: [0; 3],
+            quick_lead_ms: [0; 3],
             accounts: Accounts::default(),
             budget,
             evicted: Vec::new(),
@@ -124,6 +129,10 @@ impl Scheduler {
         std::mem::take(&mut self.evicted)
     }
 
+    pub fn workers(&self) -> usize {
+        self.workers
+    }
+
     /// Whether the chain's checks take long, or wait for its rules to be compiled. The stages do
     /// not count such a chain's bundles against the room that the other chains share.
     pub fn is_slow(&self, share: Share, chain: &ChainName) -> bool {
@@ -150,7 +159,7 @@ impl Scheduler {
 
     pub fn on_tick(&mut self, now: u64) {
         let busy = self.slots.values().map(Slot::payer).collect();
-        self.accounts.forgive_idle(now, self.workers, &busy);
+        self.accounts.forgive(now, self.workers, &busy);
     }
 
     /// The check whose slice is next, if a worker is idle.
@@ -186,13 +195,16 @@ impl Scheduler {
         let slots = || ready.iter().map(|owner| (*owner, &self.slots[owner]));
         let shares = slots().map(|(_, slot)| slot.task.share);
         let share = shares.min_by_key(|&share| (self.used_ms[share as usize], share))?;
-        let rivals = || slots().filter(|(_, slot)| slot.task.share == share);
-        let used_ms = |slot: &Slot| self.accounts.get(&slot.payer()).used_ms;
-        let least_ms = rivals().map(|(_, slot)| used_ms(slot)).min()?;
-        let eligible = rivals().filter(|(_, slot)| used_ms(slot) <= least_ms + LEAD_MS);
         // Each slow chain could take a whole lead before a quick check got its turn. Disputes keep
         // their order, or a slow block that is invalid would wait behind every false dispute.
         let yields = |s: &Slot| share != Share::Dispute && self.accounts.get(&s.payer()).is_slow();
+        let of_share = || slots().filter(|(_, slot)| slot.task.share == share);
+        let only_slow = self.quick_lead_ms[share as usize] >= LEAD_MS
+            && of_share().any(|(_, slot)| yields(slot));
+        let rivals = || of_share().filter(|(_, slot)| !only_slow || yields(slot));
+        let used_ms = |slot: &Slot| self.accounts.get(&slot.payer()).used_ms;
+        let least_ms = rivals().map(|(_, slot)| used_ms(slot)).min()?;
+        let eligible = rivals().filter(|(_, slot)| used_ms(slot) <= least_ms + LEAD_MS);
         eligible.min_by_key(|(_, slot)| (yields(slot), slot.task.rank)).map(|(owner, _)| owner)
     }
 
@@ -208,6 +220,12 @@ impl Scheduler {
         let mut slot = self.slots.remove(&owner)?;
         let (share, done) = (slot.task.share, matches!(step, CheckStep::Done(_)));
         self.used_ms[share as usize] += took_ms.max(1);
+        let lead_ms = &mut self.quick_lead_ms[share as usize];
+        *lead_ms = if self.accounts.get(&slot.payer()).is_slow() {
+            lead_ms.saturating_sub(took_ms)
+        } else {
+            (*lead_ms + took_ms).min(LEAD_MS)
+        };
         slot.ran_ms += took_ms;
         self.accounts.charge(slot.payer(), took_ms, slot.ran_ms, done);
         let ran_ms = (!slot.cancelled).then_some(slot.ran_ms);

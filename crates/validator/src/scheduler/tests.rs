@@ -101,6 +101,29 @@ fn a_dispute_gets_half_however_long_approvals_had_the_worker() {
 }
 
 #[test]
+fn a_slow_check_ends_although_quick_ones_never_stop_coming() {
+    let mut bench = Bench::new(0);
+    let slow = bench.add(Share::Approval, 0, 1000);
+    for other in 1..50 {
+        bench.add(Share::Approval, other, 125);
+        bench.run(100);
+    }
+    assert!(bench.ended_at.get(&slow).is_some_and(|&at| at < 3000), "{:?}", bench.ended_at);
+}
+
+#[test]
+fn a_chain_that_has_used_its_lead_is_not_passed_over_for_ever() {
+    let mut bench = Bench::new(0);
+    bench.add(Share::Approval, 0, 400);
+    let second = bench.add(Share::Approval, 0, 400);
+    for other in 1..80 {
+        bench.add(Share::Approval, other, 100);
+        bench.run(100);
+    }
+    assert!(bench.ended_at.contains_key(&second));
+}
+
+#[test]
 fn equal_checks_end_one_by_one_in_order_of_urgency() {
     let mut bench = Bench::new(0);
     for _ in 0..5 {

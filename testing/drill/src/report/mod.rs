@@ -32,6 +32,7 @@ pub struct Report {
     pub wait_s: Waits,
     /// From a block's acceptance by a backer until its proof.
     pub accepted_s: Tail,
+    pub service: Service,
     /// The wait, from one stage to the next.
     pub stages_s: Vec<Stage>,
     /// The longest recovery from a fault that was undone.
@@ -103,6 +104,15 @@ pub struct Stage {
 pub struct Tail {
     pub p99: Figure,
     pub max: Figure,
+}
+
+/// The blocks of an honest chain that were final when the scenario's duration ended.
+#[derive(Clone, Debug, Serialize)]
+pub struct Service {
+    pub least: Figure,
+    pub mean: Figure,
+    /// The worst chain's service, as a share of the mean or of all that it asked for, if that is less.
+    pub fairness: Figure,
 }
 
 #[derive(Clone, Debug, Serialize)]

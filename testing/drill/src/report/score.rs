@@ -1,8 +1,8 @@
 //! How a run is scored.
 
 use super::{
-    Blocks, Disputes, Distribution, Figure, Percentiles, Punished, Report, Sizes, Stage, Tail,
-    Traffic, Waits, Witnessed,
+    Blocks, Disputes, Distribution, Figure, Percentiles, Punished, Report, Service, Sizes, Stage,
+    Tail, Traffic, Waits, Witnessed,
 };
 use crate::{
     audit::{Evidence, MAX_LAG_MS, Wait},
@@ -34,7 +34,8 @@ impl Report {
             scored_from_s: Figure(seconds(Some(from_ms))),
             blocks: blocks(evidence, &all),
             wait_s: waits(&all, &scored),
-            accepted_s: accepted(&all, &scored),
+            accepted_s: accepted(evidence, &all, &scored),
+            service: service(evidence, &all),
             stages_s: stages(evidence, &scored),
             recover_s: recovery(evidence, &all),
             fetch_s: percentiles(fetches.map(|fetch| seconds(fetch.took_ms))),
@@ -154,14 +155,31 @@ fn waits(all: &[Wait], scored: &[Wait]) -> Waits {
 }
 
 /// A final block whose acceptance its producer missed counts from when it was ready to hand in.
-fn accepted(all: &[Wait], scored: &[Wait]) -> Tail {
+/// One that was still on its way when the run ended counts until then.
+fn accepted(evidence: &Evidence, all: &[Wait], scored: &[Wait]) -> Tail {
     let took = |wait: &Wait| {
         let sent = wait.sent?;
         let from_ms = sent.accepted_ms.or(sent.final_ms.and(Some(sent.ready_ms)))?;
-        Some(seconds(sent.final_ms.map(|final_ms| final_ms.saturating_sub(from_ms))))
+        let until_ms = sent.final_ms.unwrap_or(evidence.ended_ms());
+        Some(seconds(Some(until_ms.saturating_sub(from_ms))))
     };
     let p99 = percentiles(scored.iter().filter_map(took)).p99;
     Tail { p99, max: spread(all.iter().filter_map(took)).max }
+}
+
+fn service(evidence: &Evidence, all: &[Wait]) -> Service {
+    let in_time = |wait: &&Wait| wait.final_ms().is_some_and(|at| at <= evidence.plan.duration_ms);
+    let count = |chain: &[Wait]| (chain.iter().filter(in_time).count() as f64, chain.len() as f64);
+    let chains: Vec<_> = all.chunk_by(|a, b| a.chain == b.chain).map(count).collect();
+    let served = || chains.iter().map(|&(served, _)| served);
+    let mean = spread(served()).mean;
+    let shares = chains.iter().map(|&(served, due)| served / due.min(mean.0));
+    Service {
+        least: Figure(served().reduce(f64::min).unwrap_or(0.0)),
+        mean,
+        // If nothing was served the shares are not numbers, and `min` passes those over.
+        fairness: Figure(shares.fold(if mean.0 > 0.0 { 1.0 } else { 0.0 }, f64::min)),
+    }
 }
 
 fn relay_block_bytes(evidence: &Evidence) -> Sizes {

@@ -1,6 +1,6 @@
 //! A report for the terminal.
 
-use super::{Figure, Flow, Report};
+use super::{Figure, Flow, Report, Service};
 use std::fmt;
 
 /// The kinds of message that the summary names. The JSON has all.
@@ -52,6 +52,8 @@ impl Report {
         let slowest =
             self.stages_s.iter().map(|stage| format!("{} {}", stage.until, stage.slowest));
         let accepted = format!("p99 {} s, longest {} s", self.accepted_s.p99, self.accepted_s.max);
+        let Service { least, mean, fairness } = self.service;
+        let service = format!("{mean:.1} blocks a chain, at least {least:.0}; fairness {fairness}");
         let waits = format!(
             "p50 {} s, p99 {} s, worst chain's p99 {} s (from {:.0} s on); longest {} s",
             wait.p50, wait.p99, wait.worst_chain_p99, self.scored_from_s, wait.max
@@ -60,6 +62,7 @@ impl Report {
             ("blocks", format!("{} of {} final", blocks.r#final, blocks.due)),
             ("wait", waits),
             ("accepted", accepted),
+            ("service", service),
             ("p50/p99", stages.join(", ")),
             ("worst 1%", slowest.collect::<Vec<_>>().join(", ")),
             ("fetch", format!("p50 {} s, p99 {} s of {}", fetch.p50, fetch.p99, fetch.count)),

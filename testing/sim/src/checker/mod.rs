@@ -247,7 +247,8 @@ impl Checker {
     pub(crate) fn owed(&self, block: BlockId) {
         let mut notes = self.notes.lock();
         notes.owed.insert(block);
-        notes.waits.made(block, now_ms(&self.clock));
+        let chain = notes.truths[&block].header.body.chain.to_string();
+        notes.waits.made(block, chain, now_ms(&self.clock));
     }
 
     /// A backer has the whole bundle.

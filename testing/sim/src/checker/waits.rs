@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 /// One honest block's way. Times are true time, in milliseconds since 1970.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Journey {
+    pub chain: String,
     /// Its producer began to encode it.
     pub made_ms: u64,
-    /// The first backer had the whole bundle.
+    /// The first backer had accepted it, and had the whole bundle.
     pub received_ms: Option<u64>,
     /// The first backer had its saved certificate.
     pub saved_ms: Option<u64>,
@@ -30,8 +31,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn made(&mut self, block: BlockId, made_ms: u64) {
-        self.journeys.insert(block, Journey { made_ms, ..Journey::default() });
+    pub fn made(&mut self, block: BlockId, chain: String, made_ms: u64) {
+        self.journeys.insert(block, Journey { chain, made_ms, ..Journey::default() });
     }
 
     pub fn received(&mut self, block: BlockId, now_ms: u64) {

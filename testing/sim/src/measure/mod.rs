@@ -10,7 +10,7 @@ pub use spread::{Proposal, Proposals};
 use crate::{Counts, Failure, Journey, Plan, Traffic, simulate, storm};
 use lattice_net::Lane;
 use lattice_protocol::Timeline;
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 /// How long blocks may take after the last one was made. Later ones are reported as not final.
 const DRAIN_MS: u64 = 60_000;
@@ -25,6 +25,7 @@ pub struct Figures {
     pub simulated_ms: u64,
     pub heights: u64,
     validators: u64,
+    end_ms: u64,
     /// The proof's way back to the producer.
     one_way_ms: u64,
 }
@@ -46,6 +47,7 @@ pub fn measure(plan: &Plan) -> Result<Figures, Failure> {
         }
         // The checker learns of a relay block with the first validator. The rest need a moment.
         world.run_for(1000).await;
+        figures.end_ms = world.now_ms();
         (figures.journeys, figures.traffic) = (world.checker().journeys(), world.net().traffic());
         figures.proposals = proposals.lock().clone();
     })?;
@@ -63,6 +65,24 @@ impl Figures {
     /// From the start of a block's encoding to its proof at the producer, for each final block.
     pub fn waits_ms(&self) -> Vec<u64> {
         self.each(|one| Some(one.final_ms? + self.one_way_ms - one.made_ms))
+    }
+
+    /// From a backer's acceptance to finality, or to the run's end for a block that is not final.
+    pub fn accepted_ms(&self) -> Vec<u64> {
+        self.each(|one| Some(one.final_ms.unwrap_or(self.end_ms).saturating_sub(one.received_ms?)))
+    }
+
+    /// How many blocks of each chain were final when the last block was made, fewest first.
+    pub fn service(&self) -> Vec<usize> {
+        let end_ms = self.journeys.iter().map(|one| one.made_ms).max();
+        let mut chains = BTreeMap::<_, usize>::new();
+        for one in &self.journeys {
+            let served = one.final_ms.is_some() && one.final_ms <= end_ms;
+            *chains.entry(&one.chain).or_default() += usize::from(served);
+        }
+        let mut service: Vec<_> = chains.into_values().collect();
+        service.sort_unstable();
+        service
     }
 
     /// In rising order.
@@ -83,6 +103,7 @@ impl Figures {
             ("  include", self.each(|j| span(j.saved_ms, j.included_ms))),
             ("  draw, check, finalize", self.each(|j| span(j.included_ms, j.final_ms))),
             ("  return the proof", self.each(|j| j.final_ms.map(|_| self.one_way_ms))),
+            ("accepted to final", self.accepted_ms()),
             ("approvals on the log", logged(|timeline| timeline.approvals)),
         ];
         writeln!(f, "{:24}{:>8}{:>8}{:>8}{:>8}{:>8}", "", "mean", "p50", "p90", "p99", "max")?;
@@ -127,6 +148,10 @@ impl fmt::Display for Figures {
             "{finals} of {made} honest blocks final, {heights} relay blocks in {seconds:.1} s\n"
         )?;
         self.write_stages(f)?;
+        let service = self.service();
+        let mean = service.iter().sum::<usize>() as f64 / service.len().max(1) as f64;
+        let least = service.first().unwrap_or(&0);
+        writeln!(f, "final for a chain while the load lasted: {mean:.1}, and at least {least}")?;
         let each =
             |name| self.counts.get(name) as f64 / self.counts.get("relay:included").max(1) as f64;
         let (begun, done, backed) =
