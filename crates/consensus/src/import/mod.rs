@@ -365,11 +365,12 @@ impl<E: Runtime> Importer<E> {
 
     fn on_message(&mut self, from: ValidatorIndex, message: &[u8]) {
         let (cost, now_ms) = (MESSAGE_BYTES + message.len() as u64, self.now_ms());
-        let allowed = if ConsensusMessage::is_for_leaders(message) {
-            self.takes_entries(from, message.len())
-        } else {
-            self.budgets.allow(from, cost, now_ms)
-        };
+        let for_leaders = ConsensusMessage::is_for_leaders(message);
+        // Honest entries often just miss our turn, so these do not count as refused.
+        if for_leaders && !self.takes_entries(from, message.len()) {
+            return;
+        }
+        let allowed = for_leaders || self.budgets.allow(from, cost, now_ms);
         let Some(message) = allowed.then(|| ConsensusMessage::decode(message)).flatten() else {
             self.shared.counters.refused.inc();
             return;
