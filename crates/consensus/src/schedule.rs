@@ -20,8 +20,6 @@ struct Peer {
     ready: u64,
     /// Our view when it did.
     announced_in: u64,
-    /// Our view when it last sent anything.
-    heard: Option<u64>,
     /// It was passed over, and has sent nothing since.
     absent: bool,
     disabled: bool,
@@ -101,8 +99,11 @@ impl Schedule {
         self.view = self.view.max(view);
         let leader = self.leader(view);
         let expected = self.expects(leader, view);
-        let leader = &mut self.peers[usize::from(leader)];
-        leader.absent = !expected && !leader.disabled;
+        // An engine that is started anew enters old views again, and those say nothing about now.
+        if view == self.view {
+            let leader = &mut self.peers[usize::from(leader)];
+            leader.absent = !expected && !leader.disabled;
+        }
         expected
     }
 
@@ -112,7 +113,7 @@ impl Schedule {
 
     pub fn note_heard(&mut self, peer: ValidatorIndex) {
         if let Some(peer) = self.peers.get_mut(usize::from(peer)) {
-            (peer.heard, peer.absent) = (Some(self.view), false);
+            peer.absent = false;
         }
     }
 

@@ -107,12 +107,8 @@ impl<E: Runtime> Importer<E> {
         // If our clock is behind the relay chain's, the wait starts when we were asked.
         let age_ms = self.wall_ms().saturating_sub(parent.time_ms());
         let since_ms = now_ms.saturating_sub(age_ms).min(asked_ms);
-        let mut earliest_ms = since_ms + timing.block_time_ms;
-        if parent.awaited_beacons().contains(&parent.height()) {
-            let heard = self.beacon.filter(|(height, _)| *height >= parent.height());
-            earliest_ms = timing.after_beacon_ms(since_ms, heard.map(|(_, at_ms)| at_ms));
-        }
-        let idle_ms = earliest_ms.max(since_ms + timing.heartbeat_ms());
+        let earliest_ms = since_ms + timing.block_time_ms;
+        let idle_ms = since_ms + timing.heartbeat_ms();
         if now_ms >= idle_ms || (now_ms >= earliest_ms && self.pool.has_work(parent)) {
             return true;
         }

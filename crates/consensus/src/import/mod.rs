@@ -131,8 +131,6 @@ struct Importer<E> {
     /// The newest view that is known to have finalized the tip or an ancestor. It is later than
     /// the tip's own view if the tip was proposed again.
     applied_view: u64,
-    /// The height of the newest beacon that the validator has heard, and when it did.
-    beacon: Option<(u64, u64)>,
     /// Since when the tip has not moved although it should.
     stuck_ms: Option<u64>,
     standing: Standing,
@@ -182,7 +180,6 @@ pub fn start(
             final_view: 0,
             final_block: Digest::ZERO,
             applied_view: 0,
-            beacon: None,
             stuck_ms: None,
             standing: Standing::Starting,
             mode: Mode::Starting,
@@ -348,14 +345,7 @@ impl<E: Runtime> Importer<E> {
         match command {
             Command::Submit(entry) => self.submit(entry, true),
             Command::SubmitSpare(entry) => self.submit(entry, false),
-            Command::Offer(entry) => {
-                if let Entry::Beacon(beacon) = &entry
-                    && self.beacon.is_none_or(|(newest, _)| beacon.height > newest)
-                {
-                    self.beacon = Some((beacon.height, self.now_ms()));
-                }
-                self.add_to_pool(self.shared.me, entry);
-            }
+            Command::Offer(entry) => _ = self.add_to_pool(self.shared.me, entry),
             Command::Mend(height) if (1..=self.tree.tip.height()).contains(&height) => {
                 self.catch_up.mend(height);
             }
