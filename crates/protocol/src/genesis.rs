@@ -117,7 +117,8 @@ impl Params {
         Self {
             block_time_ms,
             leader_timeout_ms: 1500 + block_time_ms,
-            period_heights: u64::from(60_000 / block_time_ms.max(1)).max(1),
+            // About a minute. On a wide-area network, blocks come no faster than four a second.
+            period_heights: u64::from(60_000 / block_time_ms.max(250)).max(1),
             retention_ms: 24 * 3600 * 1000,
             caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
             module_bytes: MAX_MODULE_BYTES,
@@ -156,7 +157,8 @@ impl Params {
 
 impl Default for Params {
     fn default() -> Self {
-        Self::with_block_time(250)
+        // Views take longer than this on a wide-area network, so no leader with work has to wait.
+        Self::with_block_time(100)
     }
 }
 

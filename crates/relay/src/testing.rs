@@ -36,7 +36,7 @@ pub struct Net {
 impl Net {
     /// A network at height 1, with everyone's first commitment on the relay chain.
     pub fn new(validators: ValidatorIndex, chains: usize) -> Self {
-        let mut net = Self::at_genesis(validators, chains, Params::default());
+        let mut net = Self::at_genesis(validators, chains, Params::with_block_time(250));
         net.step(&net.commitments_due());
         net
     }

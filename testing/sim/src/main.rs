@@ -55,7 +55,7 @@ struct Scripted {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "large", "replay", "fuzz"])]
     scenario: Option<PathBuf>,
     /// The least time between two relay blocks.
-    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = 250)]
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = lattice_protocol::Params::default().block_time_ms)]
     block_time_ms: u32,
     /// Each validator's workers for checks.
     #[arg(long, default_value_t = lattice_sim::Hardware::REFERENCE.checkers)]

@@ -40,7 +40,7 @@ struct Gather {
     #[arg(long)]
     registrar: PublicKey,
     /// The least time between two relay blocks. Hundreds of validators want about 1000
-    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = 250, value_parser = clap::value_parser!(u32).range(1..=30_000))]
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = Params::default().block_time_ms, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     block_time_ms: u32,
     #[command(flatten)]
     caps: super::caps::Caps,

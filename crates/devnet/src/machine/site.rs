@@ -32,7 +32,7 @@ impl Tuning {
         // The block time is in the genesis, so hosts that may differ cannot each fit it to
         // themselves.
         let fitting = match hosts {
-            1 => (local * 40 / cores).clamp(200, 1000) as u32,
+            1 => (local * 40 / cores).clamp(150, 1000) as u32,
             _ => Params::default().block_time_ms,
         };
         let block_time_ms = self.block_time_ms.unwrap_or(fitting);
