@@ -38,7 +38,6 @@ pub struct Router {
     certified: BTreeSet<(u64, Kind)>,
     /// The newest certificate of each kind.
     newest: BTreeMap<Kind, (u64, Bytes)>,
-    has_voted: bool,
 }
 
 /// How long a vote waits for its certificate. A first retry must fit well inside the deadline.
@@ -54,7 +53,6 @@ impl Router {
             collected: BTreeMap::new(),
             certified: BTreeSet::new(),
             newest: BTreeMap::new(),
-            has_voted: false,
         }
     }
 
@@ -99,13 +97,9 @@ impl Router {
             // The engine's own retry. Ours are better aimed.
             return Sends::new();
         }
-        // A starting validator may complete a quorum that has long been waiting at the collectors
-        // of the last resort.
-        let is_first = !std::mem::replace(&mut self.has_voted, true);
-        let attempt = if is_first && about.kind == Kind::Nullify { LAST_RESORT } else { 0 };
         let due_ms = now_ms + wait_ms(schedule, 0);
-        self.waiting.insert(slot, Waiting { vote: vote.clone(), attempt, due_ms });
-        let collectors = self.others(schedule.collectors(about.view, attempt));
+        self.waiting.insert(slot, Waiting { vote: vote.clone(), attempt: 0, due_ms });
+        let collectors = self.others(schedule.collectors(about.view, 0));
         // A leader's notarize vote is its proposal, and its nullify vote ends the view early.
         let leads = schedule.leader(about.view) == self.shared.me && about.kind != Kind::Finalize;
         let to = if leads { To::Others } else { collectors.clone() };

@@ -73,7 +73,8 @@ fn a_candidate_that_misses_one_signature_is_refused() {
 
 #[test]
 fn groups_and_certificates_last_for_two_periods() {
-    let mut net = Net::at_genesis(100, 1, Params { period_heights: 4, ..Params::default() });
+    let mut net =
+        Net::at_genesis(100, 1, Params { period_heights: 4, ..Params::with_block_time(250) });
     net.step(&net.commitments_due());
     let old = net.candidate(net.header(&chain(0), 0));
     let group = net.state.backers(&net.validator_set, &chain(0));

@@ -46,7 +46,7 @@ pub struct Log {
 
 impl Log {
     pub fn new() -> Self {
-        let net = Net::at_genesis(10, 1, Params::default());
+        let net = Net::at_genesis(10, 1, Params::with_block_time(250));
         let ledger = Ledger::new(net.validator_set.clone()).unwrap();
         let mut log = Self { parent: net.validator_set.hash(), net, ledger };
         log.step(log.net.commitments_due());
