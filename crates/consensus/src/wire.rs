@@ -29,7 +29,8 @@ pub enum EngineMessage {
     /// The engine's own requests for missing certificates, and their answers.
     Resolver(Bytes),
     /// "I am up, and will take my turns as leader or collector until this view."
-    Ready { view: u64 },
+    /// With `again` it is said because the present view is late.
+    Ready { view: u64, again: bool },
     /// "I am starting: what have you seen me sign?" (R11)
     Hello,
     /// The answer to `Hello`.

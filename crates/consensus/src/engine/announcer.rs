@@ -17,8 +17,13 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    /// The turn to announce now, if any, and when to ask again.
-    pub fn poll(&mut self, schedule: &Schedule, timing: Timing, now_ms: u64) -> (Option<u64>, u64) {
+    /// The turn to announce now, if any, with whether the view is late; and when to ask again.
+    pub fn poll(
+        &mut self,
+        schedule: &Schedule,
+        timing: Timing,
+        now_ms: u64,
+    ) -> (Option<(u64, bool)>, u64) {
         if self.view != schedule.view() {
             (self.view, self.entered_ms) = (schedule.view(), now_ms);
             self.repeat_ms = now_ms + timing.late_ms();
@@ -30,7 +35,7 @@ impl Announcer {
             self.repeat_ms = now_ms + schedule.deadline.ms();
         }
         let is_new = std::mem::replace(&mut self.turn, turn) != turn;
-        ((is_new || is_late).then_some(turn), self.repeat_ms)
+        ((is_new || is_late).then_some((turn, is_late)), self.repeat_ms)
     }
 
     /// Whether `view` is the present one, and has lasted so long that everybody with a coming turn

@@ -296,10 +296,10 @@ impl<E: Runtime> Bridge<E> {
     fn announce(&mut self, now_ms: u64) -> u64 {
         let mut schedule = self.shared.schedule.lock();
         let (turn, again_ms) = self.announcer.poll(&schedule, self.shared.timing, now_ms);
-        if let Some(view) = turn {
-            schedule.note_ready(self.shared.me, view);
+        if let Some((view, again)) = turn {
+            schedule.note_ready(self.shared.me, view, again);
             drop(schedule);
-            self.shared.send_engine(To::Others, &EngineMessage::Ready { view });
+            self.shared.send_engine(To::Others, &EngineMessage::Ready { view, again });
         }
         again_ms
     }
@@ -354,8 +354,8 @@ impl<E: Runtime> Bridge<E> {
                 self.shared.send_engine(To::One(from), &EngineMessage::Shown(shown));
             }
             EngineMessage::Shown(shown) => self.shown(from, shown),
-            EngineMessage::Ready { view } => {
-                self.shared.schedule.lock().note_ready(from, view);
+            EngineMessage::Ready { view, again } => {
+                self.shared.schedule.lock().note_ready(from, view, again);
                 self.pass_in(Channel::Votes, from, sign_of_life());
             }
             EngineMessage::Vote { vote, again } => self.hear_vote(from, vote, again, blocked),
