@@ -42,6 +42,9 @@ signature checks (`cargo test -p lattice-consensus --lib -- --ignored --nocaptur
 
 ## Collectors
 
+This section and those after it describe the first version. [leaders.md](leaders.md) says what replaced the
+choice of collectors, the time-outs and the search for forgeries, and why.
+
 A view's collectors are three of the coming leaders, who have just announced themselves. A vote
 that brings no certificate goes again to 8, then to 24 fixed and 8 changing ones. The experiment
 sent retries to everybody, which at 600 is 360,000 messages each time, just when the machine is

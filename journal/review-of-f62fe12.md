@@ -22,7 +22,7 @@ single runs of four validators on two cores. Paths without a prefix are under `c
 | | finding | fix | test |
 |---|---|---|---|
 | L1 | Liars who notarized and never finalized made validators drop blocks that finality needed. The halt outlasted the fault. | [After 32 such views, leaders propose the parent again.](halts.md) | `consensus/tests/consensus/unfinalized.rs` |
-| L2 | Seven hostile leaders in a row stopped the chain for 70 s in every rotation, and a founder could arrange such a run. | Open. | |
+| L2 | Seven hostile leaders in a row stopped the chain for 70 s in every rotation, and a founder could arrange such a run. | [The beacon shuffles the leaders, and a view has one deadline that they cannot stretch.](leaders.md) | `consensus/tests/consensus/leaders.rs`, `testing/sim/tests/leaders.rs` |
 | L3 | Junk entries within the byte budget took all the importer's time. Two liars of seven stopped finality for 99 s. | Entries are read only near one's own turn, and each is charged to its sender, useless ones most ([relay-blocks.md](relay-blocks.md)). | `consensus/tests/consensus/entries.rs`, and the liar `junk-entries` |
 | L4 | Relayers forwarded a leader's junk to any list that it named, which turned 156 MiB into 4,990 MiB. | Relayers and their groups follow from the view. A relayer checks size and hash, and passes on one message in a view ([relay-blocks.md](relay-blocks.md)). | `consensus/tests/consensus/blocks.rs` |
 | L5 | One liar could replay a validator's old nonces, and so keep it from ever voting again after a lost disk. | [Nonces are numbered.](halts.md#replayed-nonces) | `testing/sim/tests/halts.rs` |

@@ -31,7 +31,7 @@ pub struct Fit {
     /// The least time between two relay blocks
     #[arg(long = "pace-ms", value_name = "PACE_MS", env = "LATTICE_PACE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
     block_time_ms: Option<u32>,
-    /// How long, beyond the block time, a leader is waited for
+    /// How long a view may last beyond the block time
     #[arg(long = "patience-ms", value_name = "PATIENCE_MS", env = "LATTICE_PATIENCE_MS", value_parser = clap::value_parser!(u32).range(1..=60_000))]
     leader_timeout_ms: Option<u32>,
     /// How long saved blocks are kept [default: 24 hours]
