@@ -53,7 +53,7 @@ fn approve_all(net: &mut Net) {
 
 fn with_budget(chains: usize, least_mib: u32, most_mib: u32) -> Net {
     let budget = BudgetParams { least_mib, most_mib, ..Params::default().budget };
-    let params = Params { budget, total_module_bytes: 512 << 20, ..Params::default() };
+    let params = Params { budget, total_module_bytes: 512 << 20, ..Params::with_block_time(250) };
     let mut net = Net::at_genesis(4, chains, params);
     net.step(&net.commitments_due());
     net
