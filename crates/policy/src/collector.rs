@@ -51,6 +51,9 @@ pub struct Collector {
     levels: Levels,
     /// Lowest ticket first.
     checkers: BTreeMap<(Level, ValidatorIndex), Standing>,
+    /// Only liars show a ticket above the ceiling. If theirs were counted, they would outnumber the
+    /// honest checkers, and decide whether the network looks slow or quick.
+    ceiling: Level,
     phase: Phase,
     /// When the checkers could first know of their tickets.
     drawn_ms: u64,
@@ -68,6 +71,7 @@ impl Collector {
             thresholds,
             levels,
             checkers: BTreeMap::new(),
+            ceiling: levels.quorum,
             phase: Phase::Gathering,
             drawn_ms,
             due_ms: u64::MAX,
@@ -101,7 +105,8 @@ impl Collector {
     /// The signers of the smallest certificate that the approvals make, if any.
     pub fn certificate(&self, needs: &Needs) -> Option<Vec<ValidatorIndex>> {
         let mut signers = Vec::new();
-        for (&(tranche, validator), _) in self.with(Standing::Approved) {
+        let approved = self.checkers.iter().filter(|(_, one)| **one == Standing::Approved);
+        for (&(tranche, validator), _) in approved {
             signers.push(validator);
             if signers.len() >= needs.at(tranche) {
                 return Some(signers);
@@ -122,6 +127,7 @@ impl Collector {
         needs: &Needs,
         now_ms: u64,
     ) -> (Vec<ValidatorIndex>, Reason) {
+        self.ceiling = self.levels.ceiling(config, now_ms.saturating_sub(self.drawn_ms));
         self.advance(config, now_ms);
         let reason = match self.phase {
             Phase::Replacing { .. } => Reason::NoShows,
@@ -154,13 +160,13 @@ impl Collector {
     }
 
     /// Moves on once half of the assignments, or half of the approvals, are in. How long that took
-    /// shows how slow the network is, and a third of the validators can hardly move it.
+    /// shows how slow the network is. Liars can hurry it only with their share of the low tickets.
     fn advance(&mut self, config: &Config, now_ms: u64) {
         let took_ms = now_ms.saturating_sub(self.drawn_ms);
         match self.phase {
             Phase::Gathering => {
                 let expected = self.thresholds.quorum() * usize::from(self.levels.quorum);
-                if 2 * self.checkers.len() * usize::from(TRANCHES) >= expected {
+                if 2 * self.counted().count() * usize::from(TRANCHES) >= expected {
                     self.phase = Phase::Settling;
                     self.due_ms = now_ms + took_ms.min(config.gather_most_ms);
                 }
@@ -183,17 +189,16 @@ impl Collector {
         !matches!(self.phase, Phase::Gathering | Phase::Settling)
     }
 
-    fn with(
-        &self,
-        wanted: Standing,
-    ) -> impl Iterator<Item = (&(Level, ValidatorIndex), &Standing)> {
-        self.checkers.iter().filter(move |(_, standing)| **standing == wanted)
+    /// The tranches and standings of those up to the ceiling.
+    fn counted(&self) -> impl Iterator<Item = (Level, Standing)> {
+        let low = self.checkers.range(..=(self.ceiling, ValidatorIndex::MAX));
+        low.map(|(&(tranche, _), &standing)| (tranche, standing))
     }
 
     /// How many have approved, out of how many that were called or approved unasked.
     fn turnout(&self) -> (usize, usize) {
-        let called = self.checkers.len() - self.with(Standing::Assigned).count();
-        (self.with(Standing::Approved).count(), called)
+        let count = |wanted| self.counted().filter(|&(_, standing)| standing == wanted).count();
+        (count(Standing::Approved), self.counted().count() - count(Standing::Assigned))
     }
 
     fn note_no_shows(&mut self) {
@@ -207,18 +212,20 @@ impl Collector {
     /// Calls the lowest tickets until a certificate is expected, with some to spare.
     fn call_enough(&mut self, config: &Config, needs: &Needs) -> Vec<ValidatorIndex> {
         let (mut approved, mut awaited, mut uncalled) = (0, 0, 0);
-        self.is_short = !self.checkers.iter().any(|(&(tranche, _), standing)| {
-            approved += usize::from(*standing == Standing::Approved);
+        let suffice = self.counted().any(|(tranche, standing)| {
+            approved += usize::from(standing == Standing::Approved);
             awaited += usize::from(matches!(standing, Standing::Assigned | Standing::Called));
-            uncalled += usize::from(*standing == Standing::Assigned);
+            uncalled += usize::from(standing == Standing::Assigned);
             let expected = at_least(awaited, self.answer_rate, config.answer_margin);
             approved as f64 + expected >= (needs.at(tranche) + config.spare_checkers) as f64
         });
+        self.is_short = !suffice;
         self.call_lowest(uncalled)
     }
 
     fn call_lowest(&mut self, count: usize) -> Vec<ValidatorIndex> {
-        let uncalled = self.checkers.iter_mut().filter(|(_, one)| **one == Standing::Assigned);
+        let low = self.checkers.range_mut(..=(self.ceiling, ValidatorIndex::MAX));
+        let uncalled = low.filter(|(_, one)| **one == Standing::Assigned);
         let call = |(&(_, validator), standing): (&(Level, ValidatorIndex), &mut Standing)| {
             *standing = Standing::Called;
             validator

@@ -12,6 +12,8 @@ struct Network {
     has_ticket: fn(ValidatorIndex) -> bool,
     /// How long a validator's check takes, or `None` if it reveals its ticket and never approves.
     check_ms: fn(ValidatorIndex) -> Option<u64>,
+    /// Whether it shows its ticket before anybody else, however far above the ceiling that is.
+    is_early: fn(ValidatorIndex) -> bool,
 }
 
 #[derive(Debug)]
@@ -26,7 +28,13 @@ fn is_liar(validator: ValidatorIndex) -> bool {
 
 impl Network {
     fn healthy() -> Self {
-        Self { size: 600, config: Config::default(), has_ticket: |_| true, check_ms: |_| Some(300) }
+        Self {
+            size: 600,
+            config: Config::default(),
+            has_ticket: |_| true,
+            check_ms: |_| Some(300),
+            is_early: |_| false,
+        }
     }
 
     fn with_no_shows() -> Self {
@@ -51,6 +59,10 @@ impl Network {
         let levels = Levels::new(&self.config, thresholds, needs, secret.len());
         let mut collector = Collector::new(thresholds, levels, 0);
         let (mut working, mut checks) = (Vec::new(), 0);
+        for (validator, tranche) in secret.extract_if(.., |&one, _| (self.is_early)(one)) {
+            collector.on_assignment(validator, tranche);
+        }
+        collector.poll(&self.config, needs, 0);
         for now_ms in (HOP_MS..120_000).step_by(HOP_MS as usize) {
             let ceiling = levels.ceiling(&self.config, now_ms - HOP_MS);
             let mut started = Vec::new();
@@ -99,6 +111,25 @@ fn a_third_of_no_shows_are_replaced_in_a_few_rounds() {
     assert!(Network { config, ..Network::with_no_shows() }.play().longest_ms > 60_000);
 }
 
+/// If all 199 were called, under a quarter would approve, and the network would look slow.
+#[test]
+fn no_shows_gain_no_time_by_showing_tickets_above_the_ceiling() {
+    let outcome = Network { is_early: is_liar, ..Network::with_no_shows() }.play();
+    assert!(outcome.longest_ms <= 8000 && outcome.mean_checks <= 132, "{outcome:?}");
+}
+
+#[test]
+fn approvals_from_above_the_ceiling_do_not_make_slow_checkers_no_shows() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+    (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
+    (500..600).for_each(|liar| collector.on_approval(liar, 90));
+    collector.poll(&config, &needs, 0);
+    assert_eq!(collector.poll(&config, &needs, collector.due_ms()).1, Reason::Stalled);
+}
+
 #[test]
 fn when_everybody_is_slow_few_more_are_called() {
     let check_ms = |validator| Some(10_000 + 10 * u64::from(validator));
@@ -134,4 +165,24 @@ fn a_disabled_approver_is_replaced() {
     assert_eq!(collector.certificate(&needs), Some(vec![0, 1]));
     collector.remove(|validator| validator == 0);
     assert_eq!(collector.certificate(&needs), Some(vec![1, 2]));
+}
+
+#[test]
+fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+    let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
+    (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
+    collector.poll(&config, &needs, 0);
+    (0..32).for_each(|v| collector.on_approval(v, tranche(v)));
+    collector.poll(&config, &needs, 500);
+    let due_ms = collector.due_ms();
+    for (liar, now_ms) in (32..42).zip((600..due_ms).step_by(100)) {
+        collector.on_approval(liar, tranche(liar));
+        assert!(collector.poll(&config, &needs, now_ms).0.is_empty());
+    }
+    let (calls, reason) = collector.poll(&config, &needs, due_ms);
+    assert!(!calls.is_empty() && reason == Reason::NoShows);
 }
