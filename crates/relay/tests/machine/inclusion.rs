@@ -163,6 +163,7 @@ fn inclusion_waits_for_a_quorum_of_commitments_and_a_late_commitment_has_no_tick
     net.draw(0);
     assert_eq!(rejection(&net, crate::certificate(&net, 0, &[0, 1, 5])), Rejection::NoTicket(5));
     assert!(net.state.has_ticket(4, 0) && net.state.has_ticket(5, 1));
+    assert_eq!(net.block(0).tickets, 5, "the ceiling rises sooner when few have tickets");
     let second = TicketCommitment {
         pages: [PageNode::ZERO; COMMITMENT_PAGES],
         ..net.tickets[4].commitment(0)
