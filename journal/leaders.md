@@ -81,6 +81,12 @@ had to be sent again. A test then showed a view that never ended: the engine tak
 validator whose first was forged, so only the mended forger could make the certificate, and we ignored its
 certificates too. They are now checked while we are stuck, one a second from each.
 
+## Under attack
+
+A simulated minute of `hostile-leaders`, with small bundles and without `over-call`, gave a 99th percentile of 10 s.
+Sixteen views timed out, and the deadline never grew. The whole drill passed in its one run, on a machine at a load of
+180 to 530: all 900 blocks were final, with a 99th percentile of 19.8 s (the limit is 30) and a longest wait of 22.3 s.
+
 ## After an outage
 
 We guessed that a restarted validator should be sent the votes that it had missed, and should send its own first
@@ -96,9 +102,6 @@ proposes two blocks, and has cleared the backlog after about 5 s.
 The drill itself has not passed. On a machine that compilers kept at a load of 40 to 200, the full scenario took 22 s
 to recover, against its limit of 10 s, and the copy with 58 validators took 14 s at a load of 400. The full one was
 three blocks further within 4 s of the quorum's return, and then made about one a second. It must be run again on a quiet machine.
-
-A simulated minute of `hostile-leaders`, with small bundles and without `over-call`, gave a 99th percentile of 10 s.
-Sixteen views timed out, and the deadline never grew.
 
 ## The block time
 
