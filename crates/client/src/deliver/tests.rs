@@ -121,9 +121,11 @@ fn a_turn_is_taken_within_the_time_to_retry_and_by_three_backers_only() {
 fn once_one_backer_has_taken_a_block_the_busy_are_replaced_at_once() {
     let mut play = Play::new();
     play.until(20);
+    // Its next heartbeat is a while off.
+    play.frozen = vec![12];
     [10, 11].into_iter().for_each(|backer| play.fail(backer, Some(Code::Busy), Some(500)));
     assert!(!play.plan.is_overloaded(GROUP.len()));
-    assert_eq!(play.until(900), [(20, vec![13, 14])]);
+    assert_eq!(play.until(300), [(20, vec![13, 14])]);
 }
 
 #[test]

@@ -132,6 +132,7 @@ fn chains_with_slow_blocks_hold_up_only_themselves() {
     assert!(matches!(admit(&net, 0, 1), Err(Refusal::OverBudget { .. })));
     // Its second block does not wait for the first, as it would if it needed a turn.
     let first = net.include(&chain(2));
+    assert_eq!(admit(&net, 2, 1), Ok(()));
     let second = net.include(&chain(2));
     [first, second].into_iter().for_each(|serial| drop(net.approve(serial)));
     assert_eq!(admit(&net, 2, 1), Ok(()));
