@@ -69,3 +69,39 @@ whatever the load, so in steady time it was hardly late, and the budget in real 
 the stages' medians added up to 22 s. Chains were served fairly (9.2 blocks, at least 7). But 1% of the blocks waited 32 s or more for inclusion,
 we think because the budget fell after their backers had accepted them. Both are mended: a long gap counts if the one before it was long too, and
 the relay chain honours the earlier budget for a span.
+
+## Where it stands
+
+These are from da937af, with collectors.
+
+| simulated | accepted to final, p50 | p99 | longest | blocks a chain, mean and least | refusals |
+|---|---|---|---|---|---|
+| `slow-checks` | 12.4 s | 29.4 s | 36.2 s | 5.3, 4 | many |
+| `many-chains` | 16.3 s | 35.3 s | 40.8 s | 1.9, **0** | many |
+| `false-disputes` | 5.2 s | 8.4 s | 12.2 s | 10.4, 10 | none |
+| `narrow-links` (60 validators, 19 s, 250 ms) | 2.4 s | 2.7 s | 2.9 s | | none |
+
+With checks of 850 ms, `false-disputes` gives the same figures with the budget switched off (p99 10.4 s). It has 14 disputes,
+so it does not show that `full-third-malicious` is unharmed. That has not been run.
+
+**`six-hundred` on 12 cores misses its target of 30 s, and breaks the 60 s.** Each row is one run on a quiet machine, with
+the producers on the same cores: `SAME_PRIORITY=1 experiments/overload/play target/release/lattice 0-11 scenarios/six-hundred.toml`.
+
+| | final of 1,200 | accepted, p99 and longest | blocks a chain, mean and least | checks a block | relay blocks in 120 s |
+|---|---|---|---|---|---|
+| steady time, claims | 936 | not measured | 9.2, 7 | 72 | 33 |
+| as it is now, collectors | 793 | 58.9 s, **70.5 s** | 7.4, 6 | 116 | 32 |
+
+The first run's report called a block that was on its way at the end "for ever", which any lasting overload gives. It now counts its age.
+
+Service is fair, and the p99 wait for inclusion fell from 32 s to 13 s. But we expected that taking fewer blocks would let the relay chain
+speed up, and it did not: a relay block still took 3.75 s. A block waits for about five of them, and the stages' medians from saving to the proof
+add up to 21 s. The longest waits are for the beacon (p99 27 s) and the approvals (23 s). The two rows differ in approval, leaders and
+fetching too, so we cannot say what the change of clock did by itself.
+
+We have no profile and no timeline of this run, so what follows are guesses, in the order in which we would test them.
+
+- The longest waits may all be from the first 20 s, when the budget was still the genesis's, which is about 50 times what these cores approve
+  in a span. `play` prints the waits by time of acceptance. A lower `most_mib` would show it.
+- Collectors may take slow checkers for no-shows, since checks rose to 116 a block. That work grows with the delay, whatever is admitted.
+- Waiting producers ask three backers twice a second, on the same cores.
