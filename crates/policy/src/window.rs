@@ -2,12 +2,13 @@
 //!
 //! Too few leave its link idle. Too many wait in the network's queues, along with the relay chain's
 //! messages, and every check then starts late. TCP cannot find the balance, because the chunks come
-//! over hundreds of connections that each carry little. So this applies the rule of BBR to all of
-//! them together: a little more than the highest recent rate times the lowest recent delay.
+//! over hundreds of connections that each carry little. So this applies one rule to all of them
+//! together, as delay-based TCP does: a little more than the present rate times the lowest recent
+//! delay. While the link has room the delay stays low and the window grows, and then it stops.
 
 use crate::Config;
 
-/// A measurement counts for one to two of these. Fetches come in bursts, seconds apart.
+/// A delay counts for one to two of these. Fetches come in bursts, seconds apart.
 const MEMORY_MS: u64 = 30_000;
 
 /// The moment of a request.
@@ -17,26 +18,21 @@ pub struct Stamp {
     received_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Extremes {
-    bytes_per_ms: u64,
-    delay_ms: Option<u64>,
-}
-
 #[derive(Debug, Default)]
 pub struct Window {
     received_bytes: u64,
-    newer: Extremes,
-    older: Extremes,
-    newer_since: u64,
+    /// The latest rate, not the highest: a link that is shared may have been idle a moment ago.
+    bytes_per_ms: u64,
     last_delay_ms: u64,
+    /// The lowest delay since `lowest_since`, and the lowest in the span before.
+    lowest_ms: [Option<u64>; 2],
+    lowest_since: u64,
 }
 
 impl Window {
     pub fn bytes(&self, config: &Config) -> usize {
-        let bytes_per_ms = self.newer.bytes_per_ms.max(self.older.bytes_per_ms);
-        let delay_ms = self.newer.delay_ms.into_iter().chain(self.older.delay_ms).min();
-        let filling = bytes_per_ms * delay_ms.unwrap_or(0) * config.window_gain_percent / 100;
+        let delay_ms = self.lowest_ms.into_iter().flatten().min().unwrap_or(0);
+        let filling = self.bytes_per_ms * delay_ms * config.window_gain_percent / 100;
         config.least_window_bytes.max(filling as usize)
     }
 
@@ -51,20 +47,19 @@ impl Window {
 
     /// A chunk that was asked for has come, and is proven.
     pub fn on_chunk(&mut self, asked: Stamp, bytes: usize, now: u64) {
-        if now >= self.newer_since + MEMORY_MS {
-            self.older = std::mem::take(&mut self.newer);
-            self.newer_since = now;
-        }
         self.received_bytes += bytes as u64;
-        let bytes_per_ms = (self.received_bytes - asked.received_bytes) / (now - asked.at + 1);
-        self.newer.bytes_per_ms = self.newer.bytes_per_ms.max(bytes_per_ms);
+        self.bytes_per_ms = (self.received_bytes - asked.received_bytes) / (now - asked.at + 1);
     }
 
     /// The time that the middle one of a fetch's answers took. The quickest would only tell the
     /// distance to the nearest peer.
-    pub fn on_median_delay(&mut self, delay_ms: u64) {
+    pub fn on_median_delay(&mut self, delay_ms: u64, now: u64) {
+        if now >= self.lowest_since + MEMORY_MS {
+            self.lowest_ms = [None, self.lowest_ms[0]];
+            self.lowest_since = now;
+        }
         self.last_delay_ms = delay_ms;
-        self.newer.delay_ms = Some(delay_ms.min(self.newer.delay_ms.unwrap_or(u64::MAX)));
+        self.lowest_ms[0] = Some(delay_ms.min(self.lowest_ms[0].unwrap_or(u64::MAX)));
     }
 }
 
@@ -86,7 +81,7 @@ mod tests {
                 window.on_chunk(stamp, CHUNK, now);
                 (chunks, delay_ms) = (chunks + 1, now - stamp.at);
                 if chunks % 200 == 100 {
-                    window.on_median_delay(delay_ms);
+                    window.on_median_delay(delay_ms, now);
                 }
             }
             while asked.len() * CHUNK < window.bytes(config) {
@@ -102,6 +97,16 @@ mod tests {
             let (used, delay_ms) = run(&Config::default(), bytes_per_ms, round_trip_ms);
             assert!(used > 0.9 && delay_ms < round_trip_ms * 5 / 2, "{used} {delay_ms}");
         }
+    }
+
+    #[test]
+    fn it_shrinks_as_soon_as_others_take_the_link() {
+        let (config, mut window) = (Config::default(), Window::default());
+        window.on_median_delay(100, 0);
+        window.on_chunk(window.stamp(0), 20 << 20, 100);
+        assert!(window.bytes(&config) > 20 << 20);
+        window.on_chunk(window.stamp(100), 20 << 20, 700);
+        assert_eq!(window.bytes(&config), config.least_window_bytes);
     }
 
     #[test]

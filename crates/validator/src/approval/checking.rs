@@ -18,7 +18,6 @@ use std::{
     sync::Arc,
 };
 
-const WHOLE_SOURCES: usize = 2;
 const FAULT_PAUSE_MS: u64 = 1000;
 const BEGUN_KEPT: usize = 1 << 14;
 
@@ -348,7 +347,7 @@ fn whole_sources(ctx: &Context, pending: &Pending) -> Vec<ValidatorIndex> {
         (ctx.peers.peer_score(peer, ctx.now), lot)
     });
     sources.dedup();
-    sources.truncate(WHOLE_SOURCES);
+    sources.truncate(ctx.whole.sources(pending.header.body.bundle_bytes as usize, ctx.now));
     sources.reverse();
     sources
 }

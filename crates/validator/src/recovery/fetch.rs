@@ -153,7 +153,7 @@ impl Fetch {
         if let Some(asked) = asked.filter(|_| from != ctx.me) {
             ctx.window.on_chunk(asked, self.chunk_bytes, now);
             if self.given.len() == needed / 2 + 1 {
-                ctx.window.on_median_delay(now - asked.at);
+                ctx.window.on_median_delay(now - asked.at, now);
             }
         }
         (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
