@@ -21,7 +21,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_consensus::Mode;
-use lattice_protocol::{BlockId, ChainName, Header, Serial, SignedHeader, ValidatorIndex, decode};
+use lattice_protocol::{BlockId, ChainName, Header, Serial, SignedHeader, ValidatorIndex};
 use lattice_relay::State;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use tokio::sync::oneshot;
@@ -149,7 +149,7 @@ impl Duties {
     }
 
     pub fn on_bytes(&mut self, from: ValidatorIndex, bytes: &Bytes) {
-        match decode(bytes) {
+        match Message::parse(bytes) {
             Ok(message) if self.ctx.thresholds().contains(from) => {
                 self.ctx.peers.heard(from, self.ctx.now);
                 self.on_message(from, message);

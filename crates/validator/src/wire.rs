@@ -7,8 +7,9 @@ use lattice_erasure::Chunk;
 use lattice_net::Lane;
 use lattice_protocol::{
     Approval, Assignment, AvailabilityVote, Backing, Beacon, BeaconShare, BlockId, ChainName,
-    Serial, Signed, SignedHeader, ValidatorIndex,
+    Serial, Signed, SignedHeader, ValidatorIndex, decode,
 };
+use strum::VariantNames;
 
 /// Why a chunk is wanted. Each purpose has its own budget at both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -108,6 +109,21 @@ pub enum Message {
 }
 
 impl Message {
+    /// Like `decode`, but a fetched chunk shares the memory of its message. Those are nine tenths of
+    /// a validator's bytes.
+    pub fn parse(bytes: &Bytes) -> std::io::Result<Self> {
+        let kind = bytes.first().and_then(|&tag| Self::VARIANTS.get(usize::from(tag)));
+        if kind != Some(&"chunk") {
+            return decode(bytes);
+        }
+        let mut rest = &bytes[1..];
+        let (block, index, length) = <(BlockId, u16, u32)>::deserialize(&mut rest)?;
+        let parts = rest.split_at_checked(length as usize);
+        let (data, proof) = parts.ok_or(std::io::ErrorKind::UnexpectedEof)?;
+        let chunk = Chunk { index, data: bytes.slice_ref(data), proof: decode(proof)? };
+        Ok(Self::Chunk { block, chunk })
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::ChunkDelivery(_)
@@ -117,4 +133,16 @@ impl Message {
             _ => Lane::Duty,
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_chunk_is_parsed_without_a_copy_and_only_when_it_is_whole() {
+    let chunk = Chunk { index: 3, data: vec![7; 64].into(), proof: vec![[9; 32]; 2] };
+    let message = Message::Chunk { block: BlockId([1; 32]), chunk: chunk.clone() };
+    let bytes = Bytes::from(lattice_protocol::encode(&message));
+    let Ok(Message::Chunk { chunk: parsed, .. }) = Message::parse(&bytes) else { panic!() };
+    assert!(parsed == chunk && bytes.as_ptr_range().contains(&parsed.data.as_ptr()));
+    assert!((0..bytes.len()).all(|end| Message::parse(&bytes.slice(..end)).is_err()));
+    assert!(Message::parse(&[&bytes[..], &[0]].concat().into()).is_err());
 }
