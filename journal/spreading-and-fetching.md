@@ -1,5 +1,7 @@
 # Getting chunks out, and back
 
+The shares, the time-outs and the pacing below have since been replaced: see [data-path.md](data-path.md).
+
 ## Out: who sends the 600 chunks?
 
 Three backers each hold the whole encoding: 15 MB for a 5 MB bundle.
