@@ -26,7 +26,8 @@ validators and a round trip of 100 ms, in milliseconds. The simulator and the dr
 ## Real processes gained much less
 
 These are three alternating runs of 30 s of `wide-area`, before and after, on a quiet machine with 32
-cores. Each is the median, with the range, in seconds. The last two changes below are not in them.
+cores. Each is the median, with the range, in seconds. The slack was still 15%, and
+fetched chunks were still copied (see below).
 
 | p99 | before | after |
 |---|---|---|
@@ -55,7 +56,8 @@ are no longer best. The figures are the mean time until saved.
 | **in turn, shares 2:2:1** | 463 | 2,982 | The first two reach four fifths, so a dead third backer costs nothing. |
 | one copy, which the backers exchange in stripes | not built | | By arithmetic it saves up to 40 ms more when light, and about 1 s when thin. It adds a hop over cold connections, and every backer can stall the others. |
 
-The producer's encoding takes 10 to 20 ms of a quiet machine, so we did not overlap it with the upload.
+The producer's encoding takes 10 to 60 ms in these drills. We did not overlap it with the upload, since
+a backer needs the signed header before it reads a bundle.
 
 ## One window for all fetches
 
