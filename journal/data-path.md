@@ -26,8 +26,7 @@ validators and a round trip of 100 ms, in milliseconds. The simulator and the dr
 ## Real processes gained much less
 
 These are three alternating runs of 30 s of `wide-area`, before and after, on a quiet machine with 32
-cores. Each is the median, with the range, in seconds. The slack was still 15%, and
-fetched chunks were still copied (see below).
+cores. Each is the median, with the range, in seconds. Fetched chunks were still copied (see below).
 
 | p99 | before | after |
 |---|---|---|
@@ -85,9 +84,15 @@ Fetches and distribution each had their own rules for when an answer is late. Bo
 `t × needed / k`. The time-out is the lowest forecast so far plus a slack, so liars cannot stretch it by
 answering slowly. The producer's plan and the fetch of a whole bundle still have their own timers.
 
-We first chose a slack of 15%, to replace the slowest holders early. That was wrong: a replacement means
-decoding, and the slow holders were only queued. In the heavy case 50% hedged 25 times instead of 220,
-and the median time to a verdict fell from 963 to 875. The p99 was 1,620 against 1,670.
+The slack is a real trade-off. An early replacement often only duplicates a chunk that was queued, and
+forces decoding. One heavy run favoured 50%, with a median verdict of 875 against 963, and we took it
+for a while. These runs, on a later commit, brought us back to 15%, since the wait comes before bytes.
+
+| slack | heavy: time-outs | heavy: verdict, p50 / p99 | heavy: kB/s of chunks | withheld: verdict | withheld: wait, p99 |
+|---|---|---|---|---|---|
+| **15%** | 196 | 930 / 1,593 | 2,633 | 1,322 / 2,325 | 4,464 |
+| 30% | 62 | 911 / 1,594 | 2,613 | 1,377 / 2,525 | 4,682 |
+| 50% | 56 | 909 / 1,592 | 2,531 | 1,405 / 2,427 | 4,726 |
 
 We also expected the holders of data chunks to be a bottleneck, since some hold those of five blocks at
 once. Asking all holders evenly changed the light case from 331 / 610 to 322 / 621, and the thin one

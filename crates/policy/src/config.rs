@@ -160,7 +160,7 @@ impl Default for Config {
             distribution_shares: [2, 2, 1],
             straggler_ms: 1500,
             first_timeout_ms: 1000,
-            timeout_slack_percent: 50,
+            timeout_slack_percent: 15,
             least_timeout_ms: 150,
             spare_percent: 50,
             whole_timeout_ms: 400,

@@ -126,8 +126,8 @@ mod tests {
     fn silent_peers_are_replaced_soon_after_the_others_have_answered() {
         let (config, mut hedge) = (Config::default(), asked(100));
         (0..90).for_each(|peer| hedge.on_answer(peer, 200, 200));
-        assert_eq!((hedge.expire(&config, 330), hedge.wanted(&config)), (0, 0));
-        assert_eq!((hedge.expire(&config, 340), hedge.wanted(&config)), (10, 15));
+        assert_eq!((hedge.expire(&config, 220), hedge.wanted(&config)), (0, 0));
+        assert_eq!((hedge.expire(&config, 300), hedge.wanted(&config)), (10, 15));
     }
 
     #[test]
@@ -146,7 +146,7 @@ mod tests {
         (0..60).for_each(|_| timeout.on_answer(200));
         let honest_ms = timeout.ms(&config);
         (0..29).for_each(|_| timeout.on_answer(timeout.ms(&config) - 1));
-        assert!(timeout.ms(&config) <= honest_ms && honest_ms == 450);
+        assert!(timeout.ms(&config) <= honest_ms && honest_ms < 400);
     }
 
     #[test]

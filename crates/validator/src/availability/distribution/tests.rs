@@ -54,7 +54,7 @@ fn a_silent_backer_is_covered_for_at_the_pace_of_the_votes() {
     h.pass(100);
     vote(&mut h, &mut distribution, &block, &own);
     assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
-    let rest = sent_after(&mut h, &mut distribution, 100);
+    let rest = sent_after(&mut h, &mut distribution, 50);
     assert!(rest.len() == 18 && rest.iter().all(|holder| !own.contains(holder)));
     // Those chunks may be slow, so they are not sent again before some have been answered.
     assert!(sent_after(&mut h, &mut distribution, 1500).is_empty());

@@ -44,7 +44,7 @@ fn silent_holders_are_replaced_with_some_to_spare_and_their_late_chunks_still_co
     h.pass(200);
     answer(&mut h, &mut fetch, &block, &asked[2..]);
     assert!(asked_after(&mut h, &mut fetch, 0).is_empty());
-    let others = asked_after(&mut h, &mut fetch, 170);
+    let others = asked_after(&mut h, &mut fetch, 100);
     assert_eq!(others.len(), 3);
     assert!(answer(&mut h, &mut fetch, &block, &[asked[0], others[0]]));
 }
