@@ -10,7 +10,7 @@ use crate::{
     assignment::{Levels, at_least},
 };
 use lattice_protocol::{Level, Needs, TRANCHES, Thresholds, ValidatorIndex};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 /// Those who have not been called yet answer at least this often, or more than a third are faulty.
 const LEAST_ANSWER_RATE: f64 = 2.0 / 3.0;
@@ -28,8 +28,8 @@ enum Standing {
 enum Phase {
     /// Fewer than half of the assignments are in.
     Gathering,
-    /// Waiting for the rest, as the lowest tickets may be among them.
-    Settling,
+    /// Half were in after this long. The lowest tickets may be among the rest.
+    Settling { took_ms: u64 },
     /// Under a quarter of those called have approved, so the network is probably slow.
     Checking,
     /// A quarter have, after this long. If half never do, liars had a lucky draw.
@@ -59,6 +59,10 @@ pub struct Collector {
     drawn_ms: u64,
     /// When the phase next acts by itself.
     due_ms: u64,
+    /// Answers that keep coming put that off, but no further than this, or liars would drip them.
+    latest_ms: u64,
+    /// Whether an answer of the kind that the phase waits for has come since the last poll.
+    has_heard: bool,
     /// The share of those called that is expected to approve.
     answer_rate: f64,
     /// Everybody is called and they may not suffice, so new assignments are called as they come.
@@ -75,6 +79,8 @@ impl Collector {
             phase: Phase::Gathering,
             drawn_ms,
             due_ms: u64::MAX,
+            latest_ms: 0,
+            has_heard: false,
             answer_rate: 1.0,
             is_short: false,
         }
@@ -88,11 +94,15 @@ impl Collector {
 
     pub fn on_assignment(&mut self, validator: ValidatorIndex, tranche: Level) {
         let new = if tranche <= self.levels.first { Standing::Called } else { Standing::Assigned };
-        self.checkers.entry((tranche, validator)).or_insert(new);
+        if let Entry::Vacant(place) = self.checkers.entry((tranche, validator)) {
+            place.insert(new);
+            self.has_heard |= !self.has_called() && tranche <= self.levels.quorum;
+        }
     }
 
     pub fn on_approval(&mut self, validator: ValidatorIndex, tranche: Level) {
-        self.checkers.insert((tranche, validator), Standing::Approved);
+        let before = self.checkers.insert((tranche, validator), Standing::Approved);
+        self.has_heard |= self.has_called() && before != Some(Standing::Approved);
     }
 
     /// Forgets the validators who can no longer approve.
@@ -128,6 +138,7 @@ impl Collector {
         now_ms: u64,
     ) -> (Vec<ValidatorIndex>, Reason) {
         self.ceiling = self.levels.ceiling(config, now_ms.saturating_sub(self.drawn_ms));
+        self.put_off(config, now_ms);
         self.advance(config, now_ms);
         let reason = match self.phase {
             Phase::Replacing { .. } => Reason::NoShows,
@@ -139,7 +150,7 @@ impl Collector {
         }
         match self.phase {
             Phase::Gathering => (Vec::new(), reason),
-            Phase::Settling => {
+            Phase::Settling { .. } => {
                 (self.phase, self.due_ms) = (Phase::Checking, now_ms + config.team_ms);
                 let calls = self.call_enough(config, needs);
                 self.advance(config, now_ms);
@@ -151,8 +162,7 @@ impl Collector {
                 (self.call_lowest(self.thresholds.size().div_ceil(100)), Reason::Stalled)
             }
             Phase::Doubting { took_ms } | Phase::Replacing { took_ms } => {
-                self.phase = Phase::Replacing { took_ms };
-                self.due_ms = now_ms + no_show_ms(config, took_ms);
+                self.await_approvals(config, took_ms, now_ms);
                 self.note_no_shows();
                 (self.call_enough(config, needs), Reason::NoShows)
             }
@@ -167,26 +177,42 @@ impl Collector {
             Phase::Gathering => {
                 let expected = self.thresholds.quorum() * usize::from(self.levels.quorum);
                 if 2 * self.counted().count() * usize::from(TRANCHES) >= expected {
-                    self.phase = Phase::Settling;
-                    self.due_ms = now_ms + took_ms.min(config.gather_most_ms);
+                    self.phase = Phase::Settling { took_ms };
+                    self.due_ms = now_ms + gather_ms(config, took_ms);
+                    self.latest_ms = now_ms + config.team_ms / 2 + took_ms.min(config.team_ms);
                 }
             }
             Phase::Checking | Phase::Doubting { .. } => {
                 let (approved, called) = self.turnout();
                 if 2 * approved >= called {
-                    self.phase = Phase::Replacing { took_ms };
-                    self.due_ms = now_ms + no_show_ms(config, took_ms);
+                    self.await_approvals(config, took_ms, now_ms);
                 } else if 4 * approved >= called && self.phase == Phase::Checking {
                     self.phase = Phase::Doubting { took_ms };
                     self.due_ms = now_ms + config.team_ms.max(2 * took_ms);
                 }
             }
-            Phase::Settling | Phase::Replacing { .. } => {}
+            Phase::Settling { .. } | Phase::Replacing { .. } => {}
         }
     }
 
+    fn await_approvals(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
+        self.phase = Phase::Replacing { took_ms };
+        self.due_ms = now_ms + no_show_ms(config, took_ms);
+        self.latest_ms = now_ms + 2 * took_ms;
+    }
+
+    /// While answers keep coming, the missing ones are probably queued behind them.
+    fn put_off(&mut self, config: &Config, now_ms: u64) {
+        let silence_ms = match (std::mem::take(&mut self.has_heard), self.phase) {
+            (true, Phase::Settling { took_ms }) => gather_ms(config, took_ms),
+            (true, Phase::Replacing { took_ms }) => (took_ms / 2).min(config.team_ms),
+            _ => return,
+        };
+        self.due_ms = self.due_ms.max(self.latest_ms.min(now_ms + silence_ms));
+    }
+
     fn has_called(&self) -> bool {
-        !matches!(self.phase, Phase::Gathering | Phase::Settling)
+        !matches!(self.phase, Phase::Gathering | Phase::Settling { .. })
     }
 
     /// The tranches and standings of those up to the ceiling.
@@ -232,6 +258,11 @@ impl Collector {
         };
         uncalled.take(count).map(call).collect()
     }
+}
+
+/// How long a silence ends the assignments, if the first half took `took_ms`.
+fn gather_ms(config: &Config, took_ms: u64) -> u64 {
+    took_ms.min(config.no_show_least_ms).max(config.gather_least_ms)
 }
 
 /// How long the second half of the approvals may take, if the first half took `took_ms`. A slow

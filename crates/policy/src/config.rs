@@ -82,8 +82,8 @@ pub struct Config {
     pub ceiling_margin: f64,
     /// How much later the ceiling reaches the level that is as good as certain to suffice.
     pub ceiling_rise_ms: u64,
-    /// The longest wait for the second half of the assignments.
-    pub gather_most_ms: u64,
+    /// The shortest silence after which a collector takes the assignments to be complete.
+    pub gather_least_ms: u64,
     /// How many more are called than a certificate needs.
     pub spare_checkers: usize,
     /// The shortest wait for the second half of the approvals.
@@ -173,7 +173,7 @@ impl Default for Config {
             team_ms: 2000,
             ceiling_margin: 3.0,
             ceiling_rise_ms: 18_000,
-            gather_most_ms: 200,
+            gather_least_ms: 50,
             spare_checkers: 2,
             no_show_least_ms: 500,
             answer_margin: 1.0,

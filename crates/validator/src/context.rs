@@ -31,6 +31,8 @@ pub enum Effect {
     Send(To, lattice_net::Lane, Bytes),
     /// To the next leaders, until it is on the relay chain.
     Submit(Entry),
+    /// The same for a large entry that another validator should be sending: leaders get its name.
+    SubmitSpare(Entry),
     /// To this validator's own pool.
     Offer(Entry),
     Job(Job),

@@ -14,6 +14,8 @@ struct Network {
     check_ms: fn(ValidatorIndex) -> Option<u64>,
     /// Whether it shows its ticket before anybody else, however far above the ceiling that is.
     is_early: fn(ValidatorIndex) -> bool,
+    /// How much later than the collector it hears the beacon.
+    lag_ms: fn(ValidatorIndex) -> u64,
 }
 
 #[derive(Debug)]
@@ -34,6 +36,7 @@ impl Network {
             has_ticket: |_| true,
             check_ms: |_| Some(300),
             is_early: |_| false,
+            lag_ms: |_| 0,
         }
     }
 
@@ -66,7 +69,9 @@ impl Network {
         for now_ms in (HOP_MS..120_000).step_by(HOP_MS as usize) {
             let ceiling = levels.ceiling(&self.config, now_ms - HOP_MS);
             let mut started = Vec::new();
-            for (validator, tranche) in secret.extract_if(.., |_, tranche| *tranche <= ceiling) {
+            let shows =
+                |&one: &_, tranche: &mut _| *tranche <= ceiling && now_ms > (self.lag_ms)(one);
+            for (validator, tranche) in secret.extract_if(.., shows) {
                 collector.on_assignment(validator, tranche);
                 started.extend((tranche <= levels.first).then_some(validator));
             }
@@ -93,6 +98,21 @@ impl Network {
 fn a_healthy_block_takes_one_round_and_few_more_checks_than_it_needs() {
     let outcome = Network::healthy().play();
     assert!(outcome.longest_ms <= 500 && outcome.mean_checks <= 57, "{outcome:?}");
+}
+
+/// With half of the tickets in, a certificate seems to need twice the level.
+#[test]
+fn tickets_that_are_held_up_in_a_busy_network_cause_no_further_checks() {
+    let lag_ms = |validator| u64::from(validator).saturating_sub(250) * 2;
+    let outcome = Network { lag_ms, check_ms: |_| Some(1000), ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 58, "{outcome:?}");
+}
+
+#[test]
+fn while_approvals_keep_coming_the_rest_are_not_replaced() {
+    let check_ms = |validator| Some(3000 + u64::from(validator).pow(2) / 25);
+    let outcome = Network { check_ms, ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 75, "{outcome:?}");
 }
 
 #[test]
@@ -127,6 +147,7 @@ fn approvals_from_above_the_ceiling_do_not_make_slow_checkers_no_shows() {
     (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
     (500..600).for_each(|liar| collector.on_approval(liar, 90));
     collector.poll(&config, &needs, 0);
+    collector.poll(&config, &needs, config.gather_least_ms);
     assert_eq!(collector.poll(&config, &needs, collector.due_ms()).1, Reason::Stalled);
 }
 
@@ -152,6 +173,7 @@ fn a_block_is_approved_even_if_all_who_were_called_first_are_no_shows() {
         Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
     (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
     collector.poll(&config, &needs, 0);
+    collector.poll(&config, &needs, config.gather_least_ms);
     let (calls, reason) = collector.poll(&config, &needs, collector.due_ms());
     assert_eq!((calls.len(), reason), (6, Reason::Stalled));
 }
@@ -176,6 +198,7 @@ fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
     let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
     (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
     collector.poll(&config, &needs, 0);
+    collector.poll(&config, &needs, config.gather_least_ms);
     (0..32).for_each(|v| collector.on_approval(v, tranche(v)));
     collector.poll(&config, &needs, 500);
     let due_ms = collector.due_ms();

@@ -8,7 +8,11 @@ use super::{
     assignments::{MOST_TICKETS, levels},
     draw::Beacons,
 };
-use crate::{context::Context, peers::Budget, wire::Message};
+use crate::{
+    context::{Context, Effect},
+    peers::Budget,
+    wire::Message,
+};
 use lattice_net::To;
 use lattice_policy::{
     assignment,
@@ -48,6 +52,8 @@ struct Collection {
     /// How many approvals there were when they were last submitted as evidence.
     reported: usize,
     has_news: bool,
+    /// Whether it leads its team. The others send leaders only the certificate's name.
+    is_first: bool,
 }
 
 #[derive(Default)]
@@ -161,9 +167,9 @@ impl Block {
         // The sender's state may be a little ahead of ours.
         let last_team = assignment::team(&ctx.policy, ctx.state.age_ms(pending)) + 1;
         while self.collection.is_none() && self.next_team <= last_team {
-            if assignment::candidates(ctx.thresholds(), &self.draw, self.next_team)
-                .contains(&ctx.me)
-            {
+            let candidates = assignment::candidates(ctx.thresholds(), &self.draw, self.next_team);
+            let serves = |&&one: &&_| ctx.peers.connected(one) && !ctx.state.is_disabled(one);
+            if candidates.contains(&ctx.me) {
                 self.collection = Some(Box::new(Collection {
                     collector: Collector::new(
                         ctx.thresholds(),
@@ -175,6 +181,7 @@ impl Block {
                     certified: None,
                     reported: 0,
                     has_news: false,
+                    is_first: candidates.iter().find(serves) == Some(&ctx.me),
                 }));
             }
             self.next_team += 1;
@@ -222,7 +229,12 @@ impl Collection {
             signers.sort_unstable();
             let approvals = signers.iter().map(|signer| self.approvals[signer].clone()).collect();
             ctx.meters.done("collected");
-            ctx.submit(Entry::Certificate(Approvals { serial: pending.serial, approvals }));
+            let entry = Entry::Certificate(Approvals { serial: pending.serial, approvals });
+            if self.is_first {
+                ctx.submit(entry);
+            } else {
+                ctx.effects.push(Effect::SubmitSpare(entry));
+            }
             self.certified = Some(signers);
             return Vec::new();
         }
