@@ -112,7 +112,8 @@ impl Frame {
                 _ => (24, 0, 1),
             },
         };
-        // Each value that a call or a branch carries is an instruction to the compiler, on each way.
+        // Each value that a call or a branch carries is an instruction to the compiler, on each
+        // way.
         let ways = match operator {
             BrTable { .. } => branches,
             _ => u64::from(carries_values(operator)),

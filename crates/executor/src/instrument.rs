@@ -28,7 +28,8 @@ pub(crate) const START_EXPORT: &str = "lattice:start";
 
 type Result<T> = std::result::Result<T, BinaryReaderError>;
 
-/// Takes an admitted module with its frames and the offsets of its chased loads. Custom sections are dropped.
+/// Takes an admitted module with its frames and the offsets of its chased loads. Custom sections
+/// are dropped.
 pub(crate) fn rewrite(wasm: &[u8], frames: &[Frame], chased: &BTreeSet<usize>) -> Result<Vec<u8>> {
     let payloads = Parser::new(0).parse_all(wasm).collect::<Result<Vec<_>>>()?;
     let (mut stack, mut globals, mut start) = (0, &[0][..], None);

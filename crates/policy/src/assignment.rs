@@ -62,7 +62,8 @@ impl Levels {
     }
 }
 
-/// The lowest level at which `answerers` draw a certificate with `margin` standard deviations to spare.
+/// The lowest level at which `answerers` draw a certificate with `margin` standard deviations to
+/// spare.
 fn sufficient(needs: &Needs, answerers: usize, margin: f64) -> Level {
     let suffices = |&level: &Level| {
         let chance = f64::from(level) / f64::from(TRANCHES);
@@ -94,8 +95,8 @@ pub fn candidates(thresholds: Thresholds, draw: &Draw, team: u64) -> Vec<Validat
     thresholds.draw(&seed, CANDIDATES)
 }
 
-/// How long after a block's inclusion the check for this ticket takes its place in the queue. A high
-/// ticket is seldom needed, so it gives way to newer blocks, but never for ever.
+/// How long after a block's inclusion the check for this ticket takes its place in the queue. A
+/// high ticket is seldom needed, so it gives way to newer blocks, but never for ever.
 pub fn delay_ms(config: &Config, thresholds: Thresholds, tranche: Level) -> u64 {
     let below = thresholds.size() as u64 * u64::from(tranche) / u64::from(TRANCHES);
     below * config.ticket_delay_ms

@@ -1,4 +1,4 @@
-//! The chain updates of the registrar and of chains' owners.
+//! Chain updates: the signed instructions of the registrar and of chains' owners.
 
 use crate::{
     ChainName, Digest, KeySigned, Limits, PublicKey, Registration, Rules, Statement,
@@ -64,8 +64,8 @@ impl Part {
 
 /// A change to the set of chains.
 ///
-/// `sequence` counts the signer's earlier chain updates for the chain, to stop replays. The
-/// registrar and the owner count apart, or an owner could keep the registrar's chain update for
+/// `sequence` counts the signer's earlier updates of the chain, to stop replays. The
+/// registrar and the owner count apart, or an owner could keep the registrar's update for
 /// ever out of date.
 #[derive(
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
@@ -139,8 +139,7 @@ impl ChainUpdate {
         matches!(self, Self::Register(_) | Self::SetAllowance { .. } | Self::SetSuspended { .. })
     }
 
-    /// Queues keep one chain update for each place, so that nobody's chain updates displace
-    /// another's.
+    /// Queues keep one chain update for each place, so that nobody's displace another's.
     pub fn place(&self) -> Digest {
         Digest::of("order place", &(self.chain(), self.is_registrars()))
     }

@@ -1,4 +1,5 @@
-//! The consensus engine's own types. They need the feature `engine`, which a verifier can leave off.
+//! The consensus engine's own types. They need the feature `engine`, which a verifier can leave
+//! off.
 
 use crate::{Finalization, RelayHeader, ValidatorKeys, ValidatorSet};
 use commonware_codec::{Decode, Encode};

@@ -90,7 +90,7 @@ pub struct FinalityCertificate {
 }
 
 impl FinalityCertificate {
-    /// The header that it seals.
+    /// The header that it makes final.
     pub fn verify(&self, validator_set: &ValidatorSet) -> Result<&RelayHeader, ProofError> {
         let ends = self.headers.first().zip(self.headers.last());
         let (first, last) = ends.ok_or(ProofError::BrokenChain)?;

@@ -7,10 +7,10 @@
 //! approval secret ──hash──▶ ticket secret ──hash──▶ leaf ──Merkle tree──▶ page of a commitment
 //! ```
 //!
-//! The commitment is on the relay chain before the block's beacon can be known (R5). The ticket secret,
-//! hashed with the beacon, gives the validator's tranche, and an [`Assignment`] reveals it. An
-//! [`Approval`] reveals the secret before it, which makes it a one-time signature on "the block with
-//! this serial is valid".
+//! The commitment is on the relay chain before the block's beacon can be known (R5). The ticket
+//! secret, hashed with the beacon, gives the validator's tranche, and an [`Assignment`] reveals it.
+//! An [`Approval`] reveals the secret before it, which makes it a one-time signature on "the block
+//! with this serial is valid".
 
 use crate::{
     Beacon, BlockId, Digest, Level, TRANCHES, ValidatorIndex, ValidatorKeys, ValidatorSet,

@@ -11,7 +11,7 @@ fn network(seed: u64) -> (Arc<ValidatorSet>, Vec<ValidatorKeys>) {
     (ValidatorSet::new(founded.genesis).unwrap(), founded.validators)
 }
 
-/// The third of five rulings, in a relay header that only its child's finalization seals.
+/// The third of five rulings, in a relay header that only its child's finalization covers.
 fn proof(
     validator_set: &ValidatorSet,
     signers: &[ValidatorKeys],

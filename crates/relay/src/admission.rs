@@ -193,8 +193,8 @@ impl Draft<'_> {
 }
 
 impl Admission {
-    /// What was approved is the network's capacity only while blocks queue for it. At other times it
-    /// is merely the load, so the budget then grows back.
+    /// What was approved is the network's capacity only while blocks queue for it. At other times
+    /// it is merely the load, so the budget then grows back.
     fn resize(&mut self, params: &BudgetParams, is_late: bool, elapsed_ms: u64) {
         let grown = self.budget + (self.budget * elapsed_ms).div_ceil(params.span_ms.into());
         let is_queueing = is_late && self.in_flight > self.approved;
@@ -220,7 +220,8 @@ impl State {
 
     /// Gives credit to the chains that were served longest ago, for as long as the budget lasts.
     fn grant_credit(&mut self, params: &BudgetParams, mut flights: Vec<(ChainName, Flight)>) {
-        // An unused turn soon stops counting, so that idle chains and hoarders cost the rest nothing.
+        // An unused turn soon stops counting, so that idle chains and hoarders cost the rest
+        // nothing.
         let is_fresh = |one: &&Credit| one.turn_at.is_some_and(|at| !self.is_late(params, at));
         let turns = self.chains().map(|chain| &chain.credit).filter(is_fresh);
         let mut reserved: u64 = turns.map(|credit| credit.last_weight).sum();
@@ -229,8 +230,8 @@ impl State {
         self.admission.waiting = 0;
         for (name, flight) in flights {
             let Chain { credit, interval_ms, .. } = &*self.chains[&name];
-            // Workers are shared by chain, so a chain's only block waits for one block of each other
-            // chain, however many those have in flight.
+            // Workers are shared by chain, so a chain's only block waits for one block of each
+            // other chain, however many those have in flight.
             let ahead = if flight.blocks == 0 { oldest } else { self.admission.in_flight };
             // A chain whose blocks are prompt is not the queue. It keeps its registered rate, so
             // that slow chains cannot throttle it by filling the budget.

@@ -30,7 +30,7 @@ pub struct Chain {
     /// While it is suspended, the last block that may still be included.
     pub(crate) suspended_after: Option<u64>,
     pub(crate) upload: Option<Shared<Upload>>,
-    /// Its chain updates are paid for at this relay time.
+    /// Its updates are paid for at this relay time.
     pub(crate) chain_updates_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,

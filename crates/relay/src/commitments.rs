@@ -19,7 +19,8 @@ const AHEAD: u64 = 2;
 struct Filed {
     /// With its signature, as evidence for R9.
     commitment: Signed<TicketCommitment>,
-    /// Blocks before this one were included before the commitment came, so it has no tickets for them.
+    /// Blocks before this one were included before the commitment came, so it has no tickets for
+    /// them.
     first_serial: Serial,
 }
 
@@ -71,9 +72,9 @@ impl State {
         self.commitments.ticket(validator, serial).is_some()
     }
 
-    /// The numbers of the commitments that this validator should send now. A late commitment is a lost ticket,
-    /// so they are filed two ahead. The farthest falls due in order of index, so that they do not
-    /// all come at once.
+    /// The numbers of the commitments that this validator should send now. A late commitment is a
+    /// lost ticket, so they are filed two ahead. The farthest falls due in order of index, so that
+    /// they do not all come at once.
     pub fn commitments_due(&self, validator: ValidatorIndex) -> Vec<u64> {
         let current = TicketCommitment::covering(self.next_serial);
         let turn = u64::from(validator) * COMMITMENT_TICKETS / self.commitments.validators;

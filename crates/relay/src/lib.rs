@@ -6,7 +6,7 @@
 //!
 //! | stage | module |
 //! |---|---|
-//! | chains, their limits, their modules and their chain updates | `chain`, `allowance`, `modules`, `chain_updates` |
+//! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |

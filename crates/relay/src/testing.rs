@@ -250,8 +250,8 @@ impl Net {
         self.state.next_serial() - 1
     }
 
-    /// Includes and draws a block whose draw `suits` a test. Any change to the genesis changes every
-    /// draw, so a test that needs a certain kind must ask for it.
+    /// Includes and draws a block whose draw `suits` a test. Any change to the genesis changes
+    /// every draw, so a test that needs a certain kind must ask for it.
     #[track_caller]
     pub fn include_drawn(&mut self, chain: &ChainName, suits: impl Fn(&Self) -> bool) {
         let mut forks = (self.state.height()..).take(100).map(|salt| {

@@ -1,8 +1,8 @@
 //! One value that must never quietly go back to an older one: the record of votes (R10, R12).
 //!
 //! Damage that zeroes or cuts off a file's last write leaves exactly what a power cut during that
-//! write leaves, so no reading of one file can tell them apart. The value is therefore written to two
-//! files at once, and the newer one counts. The two syncs overlap, so a write takes no longer.
+//! write leaves, so no reading of one file can tell them apart. The value is therefore written to
+//! two files at once, and the newer one counts. The two syncs overlap, so a write takes no longer.
 
 use crate::{Config, Error, Key, SegmentStore};
 use bytes::Bytes;

@@ -27,7 +27,8 @@ pub enum Request {
     Append { record: Option<QueuedRecord>, sync: bool, reply: Reply<bool> },
     /// Forgets expired records, and answers with the last segment that is worth retiring.
     Expire { now_ms: u64, reply: Reply<Option<u32>> },
-    /// Retires the oldest segment unless it comes after `through`, and answers with the bytes freed.
+    /// Retires the oldest segment unless it comes after `through`, and answers with the bytes
+    /// freed.
     Retire { through: u32, reply: Reply<Option<u64>> },
 }
 

@@ -1,8 +1,8 @@
 //! The one place that decides between "unknown", "expired" and "try again".
 //!
-//! The stages only report a [`Failure`]. A client may act on "unknown" or "expired", so each needs a
-//! proof that holds whatever a third of the validators say, and however slow the rest are. There are
-//! two such proofs: finality that is older than the retention time, and enough [`Denials`].
+//! The stages only report a [`Failure`]. A client may act on "unknown" or "expired", so each needs
+//! a proof that holds whatever a third of the validators say, and however slow the rest are. There
+//! are two such proofs: finality that is older than the retention time, and enough [`Denials`].
 
 use crate::{Known, Missing, Stage, archive::ruled_ms, chunks::life_ms};
 use lattice_protocol::{Params, Signers, Thresholds, ValidatorIndex};

@@ -13,8 +13,8 @@ use lattice_protocol::{
 };
 use lattice_store::{Key, SegmentStore};
 
-/// What one validator tells another about a block. The header and the proof are checked; the timeline
-/// is only for people.
+/// What one validator tells another about a block. The header and the proof are checked; the
+/// timeline is only for people.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BlockRecord {
     pub header: SignedHeader,

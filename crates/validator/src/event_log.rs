@@ -1,8 +1,9 @@
 //! Log lines for what the relay chain decides about each block.
 //!
-//! Every line about a block, here or in a stage, has the target `lattice::block` and a `block` field
-//! with the whole id. What happens to every block is at the debug level, so that the default log does
-//! not grow with the load. A dispute is above it: somebody is disabled for each, so they are few.
+//! Every line about a block, here or in a stage, has the target `lattice::block` and a `block`
+//! field with the whole id. What happens to every block is at the debug level, so that the default
+//! log does not grow with the load. A dispute is above it: somebody is disabled for each, so they
+//! are few.
 
 use lattice_consensus::Finalized;
 use lattice_relay::Event;

@@ -1,8 +1,8 @@
 //! Whether this disk still has every chunk that the validator signed an availability vote for.
 //!
-//! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear for
-//! every restart. So a mark on the disk says that it is not needed. An empty disk has no mark, and a
-//! restart in the middle of repair finds none.
+//! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear
+//! for every restart. So a mark on the disk says that it is not needed. An empty disk has no mark,
+//! and a restart in the middle of repair finds none.
 
 use crate::{Error, chunks::read};
 use lattice_protocol::encode;

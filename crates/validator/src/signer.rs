@@ -158,7 +158,8 @@ impl Signer {
         AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), period)
     }
 
-    // Ticket commitments, assignments and shares are functions of the keys alone, so they cannot contradict.
+    // Ticket commitments, assignments and shares are functions of the keys alone, so they cannot
+    // contradict.
 
     pub fn commitment(&self, number: u64) -> Signed<TicketCommitment> {
         Signed::new(&self.validator_set, &self.identity, self.tickets.commitment(number))

@@ -1,4 +1,4 @@
-//! Opens a validator's stores, and starts its log and its stages.
+//! Opens a validator's stores, and starts consensus and its stages.
 
 use crate::{
     Error, Handle, Progress, Validation,

@@ -101,7 +101,8 @@ pub enum Message {
         blocks: Vec<BlockId>,
         next: Option<u64>,
     },
-    /// Comes before the answer to a rebuild's `Want`: the chunk is not here, or only awaits deletion.
+    /// Comes before the answer to a rebuild's `Want`: the chunk is not here, or only awaits
+    /// deletion.
     Released {
         block: BlockId,
         rebuild: u64,
@@ -109,8 +110,8 @@ pub enum Message {
 }
 
 impl Message {
-    /// Like `decode`, but a fetched chunk shares the memory of its message. Those are nine tenths of
-    /// a validator's bytes.
+    /// Like `decode`, but a fetched chunk shares the memory of its message. Those are nine tenths
+    /// of a validator's bytes.
     pub fn parse(bytes: &Bytes) -> std::io::Result<Self> {
         let kind = bytes.first().and_then(|&tag| Self::VARIANTS.get(usize::from(tag)));
         if kind != Some(&"chunk") {

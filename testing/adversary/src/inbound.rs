@@ -79,8 +79,8 @@ fn hear(outbound: &Outbound, from: ValidatorIndex, lane: Lane, message: Bytes) -
     Some(message)
 }
 
-/// Drops what an honest peer sent to it as leader, relayer, collector or fellow backer. The validator still
-/// hears enough to follow the relay chain, and so keeps its turns.
+/// Drops what an honest peer sent to it as leader, relayer, collector or fellow backer. The
+/// validator still hears enough to follow the relay chain, and so keeps its turns.
 fn censor(lane: Lane, message: Bytes) -> Option<Bytes> {
     let dropped = match lane {
         Lane::Engine => matches!(EngineMessage::decode(&message)?, EngineMessage::Vote { .. }),

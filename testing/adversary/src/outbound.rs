@@ -13,7 +13,7 @@ use lattice_validator::wire::Message;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 
-/// Each is a tick or two inside the honest validators' leader timeout.
+/// Each is a tick or two inside the honest validators' time-out.
 const SLOW_CHUNK_MS: u64 = 800;
 const SLOW_BUNDLE_MS: u64 = 250;
 /// About what it takes to find one forgery among hundreds of signatures.

@@ -61,7 +61,8 @@ fn is_due(liar_state: &LiarState, state: &State, block: &Pending, next: Move) ->
     let defends = liar_state.does(Behaviour::ApproveBlindly) && liar_state.is_allied(block);
     match next {
         Move::Approve(_) => defends && block.is_being_checked(),
-        // Defending a doomed block costs its standing, so not over a valid one that an ally accused.
+        // Defending a doomed block costs its standing, so not over a valid one that an ally
+        // accused.
         Move::Defend => {
             defends && block.dispute.as_ref().is_some_and(|one| !liar_state.is_ally(one.accuser))
         }

@@ -148,7 +148,7 @@ pub struct RelayFacts {
     pub disabled: Vec<ValidatorIndex>,
     /// All who signed on the losing side of a dispute.
     pub losers: BTreeSet<ValidatorIndex>,
-    /// Seals, signatures and commitments that did not hold.
+    /// Finality certificates, signatures and commitments that did not hold.
     pub defects: Vec<String>,
 }
 

@@ -1,8 +1,8 @@
 //! What work costs in simulated time. Code that runs adds to a meter, and whoever ran it (a worker
 //! or a validator's event loop) then reads the meter and stays busy for that long.
 //!
-//! `journal/simulated-scale.md` says where the prices come from. Only signatures, erasure coding and
-//! chains' rules have a price. Parsing, encryption and system calls are free.
+//! `journal/simulated-scale.md` says where the prices come from. Only signatures, erasure coding
+//! and chains' rules have a price. Parsing, encryption and system calls are free.
 
 use lattice_protocol::{
     Digest,

@@ -30,7 +30,8 @@ const GRAIN: Duration = Duration::from_micros(250);
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
     /// Each message takes from 1 ms to this long, so messages overtake each other. On
-    /// [`Hardware`](crate::Hardware), only what exceeds fair weather is added to the links' own delay.
+    /// [`Hardware`](crate::Hardware), only what exceeds fair weather is added to the links' own
+    /// delay.
     pub delay_ms: u64,
     pub loss: f64,
     pub repeats: f64,

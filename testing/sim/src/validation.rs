@@ -108,7 +108,8 @@ impl Charged {
                 CheckStep::Working
             }
             CheckStep::Done(Finding::Valid(bundle)) => {
-                // Equal bytes share their memory, or a large network would hold a copy for each check.
+                // Equal bytes share their memory, or a large network would hold a copy for each
+                // check.
                 let bundle = self.made.take().filter(|made| *made == bundle).unwrap_or(bundle);
                 self.valid
                     .lock()

@@ -12,7 +12,8 @@ use std::{
 };
 use tokio::sync::{Mutex, mpsc};
 
-/// Workers of each urgency, unless the hardware says otherwise. With two, jobs can end out of order.
+/// Workers of each urgency, unless the hardware says otherwise. With two, jobs can end out of
+/// order.
 const WORKERS: usize = 2;
 /// How long an urgent job takes at most, without [`Hardware`].
 const PROMPT_MS: u64 = 2;

@@ -246,7 +246,8 @@ impl World {
         }
     }
 
-    /// Waits until every honest validator is caught up, votes, and has all the chunks that it can get.
+    /// Waits until every honest validator is caught up, votes, and has all the chunks that it can
+    /// get.
     pub async fn expect_health(&mut self, limit_ms: u64) {
         let height = self.checker().height();
         let healthy = |handle: Handle| {

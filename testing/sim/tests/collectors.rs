@@ -62,7 +62,8 @@ fn collectors_who_call_everybody_do_not_get_everybody_to_check() {
         let run = simulate(&setup(behaviours), async |world| finalize(world, 20).await).unwrap();
         run.counts.get("checks_begun") as f64 / run.counts.get("relay:included") as f64
     };
-    // Only the 15 honest validators are counted, and with no invalid block the first liars are idle.
+    // Only the 15 honest validators are counted, and with no invalid block the first liars are
+    // idle.
     let (calm, attacked) =
         (checks_for_each_block(&[BackInvalid]), checks_for_each_block(&[OverCall]));
     assert!(calm < attacked && attacked < 10.0, "{calm} checks, and {attacked} under attack");

@@ -1,4 +1,5 @@
-//! The patches under `experiments/planted-bugs` quote lines of the code, and must follow when those change.
+//! The patches under `experiments/planted-bugs` quote lines of the code, and must follow when those
+//! change.
 
 use std::{fs, path::Path};
 

@@ -77,7 +77,8 @@ fn repair_is_not_done_while_no_inventory_arrives() {
     outlasts_the_loss_of(|message| matches!(message, Message::Inventory { .. }));
 }
 
-/// The liar is the first to list the real blocks, so that they would be dropped with its inventions.
+/// The liar is the first to list the real blocks, so that they would be dropped with its
+/// inventions.
 #[test]
 fn a_false_inventory_hides_no_real_block() {
     simulate(&Setup::new(9, 4), async |world| {

@@ -142,8 +142,8 @@ fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
     .unwrap();
 }
 
-/// A validator with a slow clock prunes late, so for a while it alone has a chunk. The liars' silence keeps
-/// those who lack theirs from being enough.
+/// A validator with a slow clock prunes late, so for a while it alone has a chunk. The liars'
+/// silence keeps those who lack theirs from being enough.
 #[test]
 fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
@@ -179,9 +179,9 @@ fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_da
     .unwrap();
 }
 
-/// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders' chunks
-/// are slow. One of those, who is also asked, has a clock that is a year ahead. Another's answers to
-/// an earlier rebuild, from before it had its chunk, arrive only now.
+/// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders'
+/// chunks are slow. One of those, who is also asked, has a clock that is a year ahead. Another's
+/// answers to an earlier rebuild, from before it had its chunk, arrive only now.
 #[test]
 fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];

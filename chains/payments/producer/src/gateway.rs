@@ -55,7 +55,8 @@ impl Gateway {
     }
 
     /// Moves the ledger over the final blocks that it lacks, and returns the last of them. So a
-    /// producer may be stopped at any moment, even between a block's finality and saving its ledger.
+    /// producer may be stopped at any moment, even between a block's finality and saving its
+    /// ledger.
     ///
     /// # Errors
     /// If the gateway fails, or the ledger is not this chain's.

@@ -1,7 +1,8 @@
 //! Proving who is at each end of a socket, with commonware's SAKE key exchange.
 //!
 //! A caller first sends its `greeting`, which says who it is. Of each pair the lower index
-//! connects, so that the two never race. The higher one only sends a *reconnect request*, to ask for a connection.
+//! connects, so that the two never race. The higher one only sends a *reconnect request*, to ask
+//! for a connection.
 
 use super::{Shared, cipher::Cipher, greeting};
 use commonware_codec::{DecodeExt, Encode, FixedSize};

@@ -71,7 +71,8 @@ impl<'a> Founder<'a> {
         match &letter.body {
             Body::Dealing { commitment, possession, shares } => {
                 self.dealing.take_if(|_| own);
-                // A log needs a quorum's acks on its commitment, so some honest founder checks this.
+                // A log needs a quorum's acks on its commitment, so some honest founder checks
+                // this.
                 return possession::holds(self.plan, letter.author, commitment, possession)
                     && self.accept(letter.author, commitment, shares).is_some();
             }

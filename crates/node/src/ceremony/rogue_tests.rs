@@ -25,7 +25,8 @@ struct Rogue<'a> {
     plan: &'a Plan,
     seeds: &'a [Seed],
     me: ValidatorIndex,
-    /// The polynomial whose shares it hands out. It wants the constant term for the network's secret.
+    /// The polynomial whose shares it hands out. It wants the constant term for the network's
+    /// secret.
     chosen: Vec<Scalar>,
 }
 

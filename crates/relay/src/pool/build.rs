@@ -150,8 +150,8 @@ impl Pool {
         waiting
     }
 
-    /// Puts accusations first, and then lets the senders take turns. Each one's longest votes mostly
-    /// leave its others with nothing to add, so they go first and are checked as one batch.
+    /// Puts accusations first, and then lets the senders take turns. Each one's longest votes
+    /// mostly leave its others with nothing to add, so they go first and are checked as one batch.
     fn prepare_votes(&self, state: &State, waiting: &mut [Pooled]) {
         waiting.sort_by_key(|&(from, _, entry)| match entry {
             Entry::Votes(votes) => (from, Reverse(votes.body.verdicts.len())),
@@ -178,7 +178,8 @@ impl Pool {
     }
 
     /// Puts parents first and suspects last, and checks the saved certificates as one batch. The
-    /// fullest certificates go first: they tend to have the same signers, and so to share a pairing.
+    /// fullest certificates go first: they tend to have the same signers, and so to share a
+    /// pairing.
     fn prepare_candidates(&self, state: &State, waiting: &mut [Pooled]) {
         waiting.sort_by_cached_key(|(_, _, entry)| {
             let Candidate { header, saved, .. } = candidate(entry)?;

@@ -1,8 +1,8 @@
 //! This validator's tickets: it reveals them to each block's collectors, checks when it is drawn or
 //! called, and sends them its approval.
 //!
-//! All of it follows from the final state, the keys and the recorded verdicts, so a restart needs no
-//! memory. A collector is sent each thing once. What is lost, the next team is sent.
+//! All of it follows from the final state, the keys and the recorded verdicts, so a restart needs
+//! no memory. A collector is sent each thing once. What is lost, the next team is sent.
 
 use super::draw::Beacons;
 use crate::{context::Context, wire::Message};

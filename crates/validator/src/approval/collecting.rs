@@ -1,4 +1,5 @@
-//! Collecting: gather a block's assignments and approvals, call checkers, and submit the certificate.
+//! Collecting: gather a block's assignments and approvals, call checkers, and submit the
+//! certificate.
 //!
 //! Only the certificate reaches the relay chain, so however many checkers a block needs, the relay
 //! chain's work for it is bounded. Nobody trusts a collector: it can only delay a block until the
@@ -162,7 +163,8 @@ impl Collecting {
 }
 
 impl Block {
-    /// `None` unless this validator is a candidate, or liars could make it keep every block's tickets.
+    /// `None` unless this validator is a candidate, or liars could make it keep every block's
+    /// tickets.
     fn collection(&mut self, ctx: &Context, pending: &Pending) -> Option<&mut Collection> {
         // The sender's state may be a little ahead of ours.
         let last_team = assignment::team(&ctx.policy, ctx.state.age_ms(pending)) + 1;

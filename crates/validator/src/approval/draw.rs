@@ -1,4 +1,5 @@
-//! The draw (R5): keep ticket commitments on the relay chain, and make each including height's beacon.
+//! The draw (R5): keep ticket commitments on the relay chain, and make each including height's
+//! beacon.
 //!
 //! Shares go to a few collectors, who tell everybody the beacon. It proves itself, so checkers
 //! start without waiting for it to be on the relay chain.

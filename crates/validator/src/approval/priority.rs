@@ -15,8 +15,8 @@ use std::{
 
 /// What a place in the disputes' queue adds to a rank.
 const QUEUE_PLACE_MS: u64 = 1000;
-/// Blocks that look invalid go first. Then earlier rounds, blocks without a certificate, and earlier
-/// places, in that order. These two are more than there can be of each.
+/// Blocks that look invalid go first. Then earlier rounds, blocks without a certificate, and
+/// earlier places, in that order. These two are more than there can be of each.
 const ROUNDS: u64 = 16;
 const QUEUE_PLACES: u64 = 4096;
 

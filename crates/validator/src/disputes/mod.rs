@@ -1,4 +1,4 @@
-//! Disputes (R7): who takes part. The checks and the votes go through `approval`.
+//! Disputes (R7): accusing, voting, and who takes part. The checks go through `approval`.
 
 pub mod participation;
 pub mod voting;

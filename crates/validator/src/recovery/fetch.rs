@@ -98,7 +98,8 @@ impl Fetch {
 
     /// Whether so many holders said that they have nothing that it cannot succeed.
     pub fn hopeless(&self, ctx: &Context) -> bool {
-        // A holder's "released" may come just after its "lack", and makes a client's answer certain.
+        // A holder's "released" may come just after its "lack", and makes a client's answer
+        // certain.
         if ctx.now < self.began_at + RELEASED_MS && matches!(self.purpose, Purpose::Client(_)) {
             return false;
         }

@@ -4,8 +4,9 @@
 //! is read again for as long as a chunk lives. So it is also the list of what to retry, which no
 //! flood can overflow.
 //!
-//! A sample of the lists finds nearly every block. After a loss of data that is not enough, and more
-//! are read until an honest holder of every saved block must be among those that left no doubt.
+//! A sample of the lists finds nearly every block. After a loss of data that is not enough, and
+//! more are read until an honest holder of every saved block must be among those that left no
+//! doubt.
 
 #[cfg(test)]
 mod tests;

@@ -1,7 +1,8 @@
 //! Lookups: ask peers about a block whose ruling this validator missed, or that it never saw.
 //!
-//! One proof ends a search, so it starts with a few peers. Showing that there is no such block takes
-//! over two thirds of all validators, so the last wave asks everybody, and has a budget of its own.
+//! One proof ends a search, so it starts with a few peers. Showing that there is no such block
+//! takes over two thirds of all validators, so the last wave asks everybody, and has a budget of
+//! its own.
 
 #[cfg(test)]
 mod tests;

@@ -22,8 +22,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// Besides two pages for each inventory that is being read.
 const MOST_MISSING: usize = 4096;
-/// Blocks restored at once. One that was never saved costs only waiting, so each of those makes room
-/// for one more, or a producer could hold repair up for as long as it had been flooding.
+/// Blocks restored at once. One that was never saved costs only waiting, so each of those makes
+/// room for one more, or a producer could hold repair up for as long as it had been flooding.
 const RESTORING: RangeInclusive<usize> = 6..=32;
 /// The repair budget: 20 MB of bundles, or 100 small ones, a second.
 const BYTES_PER_MS: u64 = 20_000;
@@ -220,7 +220,8 @@ impl Repair {
         self.restore(ctx);
     }
 
-    /// These peers listed a block that nobody knows, so for now their lists are not worth the budget.
+    /// These peers listed a block that nobody knows, so for now their lists are not worth the
+    /// budget.
     fn disbelieve(&mut self, liars: &[ValidatorIndex]) {
         self.inventories.abandon(liars);
         self.gaps.retain(|_, gap| {

@@ -1,4 +1,5 @@
-//! A scenario's `[network]`: each validator and producer sits behind a link with a rate and a delay.
+//! A scenario's `[network]`: each validator and producer sits behind a link with a rate and a
+//! delay.
 //!
 //! The link wraps TCP streams, below every queue of the mesh and of HTTP, and changes no byte. A
 //! sender waits for its turn on its own link before it writes. A receiver waits for a turn on its

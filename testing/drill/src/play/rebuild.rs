@@ -98,8 +98,8 @@ fn is_gone(error: &Error) -> bool {
     matches!(code(error), Some(Expired | UnknownBlock))
 }
 
-/// When a validator first could not give a block. A block that is lost must not be excused by asking
-/// until its retention is over.
+/// When a validator first could not give a block. A block that is lost must not be excused by
+/// asking until its retention is over.
 #[derive(Default)]
 struct FirstRefusal(Option<u64>);
 

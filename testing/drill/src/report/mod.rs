@@ -111,7 +111,8 @@ pub struct Tail {
 pub struct Service {
     pub least: Figure,
     pub mean: Figure,
-    /// The worst chain's service, as a share of the mean or of all that it asked for, if that is less.
+    /// The worst chain's service, as a share of the mean or of all that it asked for, if that is
+    /// less.
     pub fairness: Figure,
 }
 

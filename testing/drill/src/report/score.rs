@@ -239,8 +239,8 @@ fn approvals(evidence: &Evidence, block: &Included) -> usize {
     block.approvers.iter().filter(|&&validator| evidence.plan.is_honest(validator)).count()
 }
 
-/// A validator that is killed takes its last few checks with it, but its approvals stay on the relay
-/// chain.
+/// A validator that is killed takes its last few checks with it, but its approvals stay on the
+/// relay chain.
 fn checks(evidence: &Evidence, block: &Included) -> usize {
     let counts = evidence.records.iter().filter_map(|r| r.checks.get(block.serial as usize));
     counts.map(|&count| usize::from(count)).sum::<usize>().max(approvals(evidence, block))
