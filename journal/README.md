@@ -1,0 +1,82 @@
+# The journal
+
+Each file records one decision: the problem, the options with their figures, and our wrong guesses. A file
+describes the code as it was then, and we do not rewrite it when the code moves on. [The documents](../docs) describe
+the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
+[the glossary](../docs/glossary.md) translates them.
+
+## The first round, up to commit f62fe12
+
+It built the whole system, and ran it with 600 validators.
+
+| file | the decision | since then |
+|---|---|---|
+| **Aims** | | |
+| [main-job](main-job.md) | We judge a design by the 99th percentile of a producer's wait for its finality proof. | |
+| [libraries](libraries.md) | We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries. | |
+| **Approval and disputes** | | |
+| [approval-rule](approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. | |
+| [announced-checkers](announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. | |
+| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | |
+| [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
+| [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
+| [against-polkadot](against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
+| [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. | |
+| [dispute-flood](dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. | |
+| **Bundles** | | |
+| [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. | |
+| [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. | |
+| [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | Its prices are **replaced** by [tenants](tenants.md). |
+| [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Uploads now go [in turn](data-path.md). |
+| [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
+| [repair](repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](answers.md). |
+| **The relay chain and the node** | | |
+| [engine](engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](leaders.md). |
+| [restarts](restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. | |
+| [mesh](mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. | |
+| [store](store.md) | Data lies in append-only files and not in a database. | |
+| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) |
+| [operating](operating.md) | A validator never founds an empty directory by itself, and stops at any panic. | |
+| **Load** | | |
+| [baseline](baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. | |
+| [cpu-at-600](cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. | |
+| [full-load](full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](data-path.md). |
+| [overload](overload.md) | A backer that is short of CPU throttles hand-ins. | **Replaced** by [admission](admission.md). |
+| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
+| **Tests and reviews** | | |
+| [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
+| [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. | |
+| [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. | |
+| [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. | |
+| [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers both rounds. |
+| [review](review.md) | Newcomers read the code, and we list what they found and [what is still open](review.md#still-open). | |
+
+## The second round
+
+It began with a review of f62fe12, closed the holes that this found, and rebuilt the parts that did not scale.
+
+| file | the decision |
+|---|---|
+| **Closing the holes** | |
+| [review-of-f62fe12](review-of-f62fe12.md) | Each finding is listed with its fix and its test. |
+| [thresholds](thresholds.md) | Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise. |
+| [answers](answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |
+| [retention](retention.md) | Neither a second saving nor a jump of the clocks may cut a block's 24 hours short. |
+| [formats](formats.md) | Every format has a version, and another version is refused and never taken for damage. |
+| [halts](halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |
+| [forgeries](forgeries.md) | After one forged signature has spoilt an aggregate, only proven ones are combined. |
+| [orders](orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |
+| [tenants](tenants.md) | Workers, memory and the compiler are shared by chain, and cache misses cost fuel. |
+| [strangers](strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |
+| **Seeing the scale** | |
+| [emulated-links](emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |
+| [simulated-scale](simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |
+| [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |
+| **Rebuilding the pipeline** | |
+| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. This replaces the first round's file. |
+| [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |
+| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. |
+| [data-path](data-path.md) | A producer uploads its copies in turn, and all fetches share one window and one learned time-out. |
+| **Keeping the code simple** | |
+| [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |
+| [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |
