@@ -1,7 +1,8 @@
 """How long hostile leaders can make a block wait for its honest views.
 
-It follows crates/policy/src/deadline.rs, with each leader hostile one time in three. The attack has
-lasted long before the block arrives. Run it with `python3 experiments/leader-runs.py`.
+It follows crates/policy/src/deadline.rs as of commit 36a5fd6, with each leader hostile one time in
+three. The attack has lasted long before the block arrives.
+Run it with `python3 experiments/leader-runs.py`.
 """
 
 from collections import defaultdict

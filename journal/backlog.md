@@ -30,7 +30,7 @@ the checks that one honest validator finished.
 | | p50 | p99 | longest | finished |
 |---|---|---|---|---|
 | before (124428d), checks a fifth slower | 27.8, 32.9 | 44.2, 54.2 | 47.1, 58.0 | 302 |
-| tickets above the *forecast* go last (1aef7a5), as slow | 30.0 | 44.9 | 49.5 | 273 |
+| tickets above the *forecast* go last (a draft that is not in the history), as slow | 30.0 | 44.9 | 49.5 | 273 |
 | and they are never noted as quiet | 29.2 | 45.3 | 47.8 | 273 |
 | and the quiet time grows to 22 s, not 15 | 27.1 | 38.0 | 39.5 | 257 |
 | that, with 0.3 s for a spare tranche, not 1 s | 24.5 | 34.4 | 42.9 | 266 |
@@ -79,7 +79,7 @@ three blocks in 40 s, and the longest wait was 85 s. It is kept as `discount.pat
 ## Found on the way
 
 Each claim had its own quiet time. So liars who claimed one after another could put off a raise for as long as they had
-tickets. All of a step's claims now have one last deadline, and `relay/escalation` holds it.
+tickets. All of a step's claims now have one last deadline, and the test `relay/escalation` held it, until collectors replaced both.
 
 ## What is left
 

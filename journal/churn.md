@@ -4,8 +4,8 @@
 
 `scenarios/churn-hour.toml` runs 25 validators, three of them liars, and twelve uneven chains, two
 of them malicious. Every minute has a kill, four pauses and two validators cut off. Every five
-minutes have a wipe and a rollback. This ran on one 8-core virtual machine, on commit 21a393d, and
-so before juries and the fixes in [simulator.md](simulator.md#ten-thousand-seeds).
+minutes have a wipe and a rollback. This ran on one 8-core virtual machine, on a commit that a rebase has since replaced,
+before juries and the fixes in [simulator.md](simulator.md#ten-thousand-seeds).
 
     lattice drill scenarios/churn-hour.toml --dir run --record record.json &
     experiments/churn/sample.py run 3620 > samples.csv; wait
@@ -45,7 +45,7 @@ grows with what is retained.
 
 ### What failed
 
-The first hour, on 02d6b2c, **failed**: after 55 minutes a restarted validator found its port taken,
+The first hour, on another such commit, **failed**: after 55 minutes a restarted validator found its port taken,
 and stopped. The drill chose ports from 16,384 up, and that machine gives those to outgoing
 connections. Four shorter drills had failed to start for the same reason. Ports now lie below
 16,384. That hour's blocks all became final too, and its table was within 7 MB of this one.
@@ -184,5 +184,5 @@ with its disk faults, found what they did not. These are the last runs, on 0c6d3
 | `split-jury` | 79 | the same, large enough for waves of jurors, with a full third lying | 300 of 300 | 15.9 s | 6.6 s |
 | `crashes`, on three machines at once | 61 | | 868 of 868 each | 48.3 to 49.5 s | 16.1 to 20.7 s |
 
-`crashes` also passed three times in a row on one such machine, on 21a393d. Its waits include 40 s
+`crashes` also passed three times in a row on one such machine, on the same commit as [the hour](#the-hour). Its waits include 40 s
 without a quorum.

@@ -22,7 +22,7 @@ noted each confirmation.
 
 | | confirmed saved | lost |
 |---|---|---|
-| three machines cut, restarted, and about 10 s later all ten (commit 02d6b2c) | 2,311 blocks, 320 MB | 0 |
+| three machines cut, restarted, and about 10 s later all ten (a commit before e1ab49b, since rebased away) | 2,311 blocks, 320 MB | 0 |
 | the same network after 15 s more of load; every block must now have a proof too | 3,215 blocks, 450 MB | 0 |
 | both steps again, on a new network (commit e1ab49b) | 1,600 blocks, then 2,524 | 0 |
 | control without syncs, all ten cut | 883 blocks, 130 MB | 883 |

@@ -1,5 +1,7 @@
 # Checkers in reserve
 
+The reserve has been replaced by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). Commit f62fe12 has the code and the tests that are named here.
+
 ## The problem
 
 At 600 validators a first level of 54 checkers falls short for one block in three. The log then had to

@@ -7,7 +7,7 @@ scarce, and the one who makes the work does not pay for it. [docs/resources.md](
 lists every such thing with its payer.
 
 The journal and the commits refer to the findings by the names below. Most of the review's figures come from
-single runs of four validators on two cores. Paths without a prefix are under `crates/`.
+single runs of four validators on two cores. Paths that do not begin with `testing/` are under `crates/`.
 
 ## Wrong answers
 
@@ -23,8 +23,8 @@ single runs of four validators on two cores. Paths without a prefix are under `c
 |---|---|---|---|
 | L1 | Liars who notarized and never finalized made validators drop blocks that finality needed. The halt outlasted the fault. | [After 32 such views, leaders propose the parent again.](halts.md) | `consensus/tests/consensus/unfinalized.rs` |
 | L2 | Seven hostile leaders in a row stopped the chain for 70 s in every rotation, and a founder could arrange such a run. | [The beacon shuffles the leaders, and a view has one deadline that they cannot stretch.](leaders.md) | `consensus/tests/consensus/leaders.rs`, `testing/sim/tests/leaders.rs` |
-| L3 | Junk entries within the byte budget took all the importer's time. Two liars of seven stopped finality for 99 s. | Entries are read only near one's own turn, and each is charged to its sender, useless ones most ([relay-blocks.md](relay-blocks.md)). | `consensus/tests/consensus/entries.rs`, and the liar `junk-entries` |
-| L4 | Relayers forwarded a leader's junk to any list that it named, which turned 156 MiB into 4,990 MiB. | Relayers and their groups follow from the view. A relayer checks size and hash, and passes on one message in a view ([relay-blocks.md](relay-blocks.md)). | `consensus/tests/consensus/blocks.rs` |
+| L3 | Junk entries within the byte budget took all the importer's time. Two liars of seven stopped finality for 99 s. | [A validator reads entries only near its own turn, and charges each to its sender, useless ones most.](relay-blocks.md#entries) | `consensus/tests/consensus/entries.rs`, and the liar `junk-entries` |
+| L4 | Relayers forwarded a leader's junk to any list that it named, which turned 156 MiB into 4,990 MiB. | [Relayers and their groups follow from the view.](relay-blocks.md) A relayer checks size and hash, and passes on one message in a view. | `consensus/tests/consensus/blocks.rs` |
 | L5 | One liar could replay a validator's old nonces, and so keep it from ever voting again after a lost disk. | [Nonces are numbered.](halts.md#replayed-nonces) | `testing/sim/tests/halts.rs` |
 | L6 | A stranger's empty connections pushed out members' handshakes, and left a validator without peers for 90 s. | [A member proves itself in its first bytes.](strangers.md#the-mesh) | `net/tests/mesh.rs` |
 | L7 | Clocks that were an hour ahead for 8 s stopped the chain for an hour. | [Timers are monotonic, and a jump is believed only after a minute.](halts.md#clocks) | `consensus/tests/consensus/clocks.rs` |
@@ -35,7 +35,7 @@ single runs of four validators on two cores. Paths without a prefix are under `c
 
 | | finding | fix | test |
 |---|---|---|---|
-| V1 | The cap on checkers assumed that 401 honest validators had committed to tickets, and inclusion guarantees 201. Approval took up to 28 minutes. | The cap counts late commitments. | `relay/tests/machine/escalation.rs` |
+| V1 | The cap on checkers assumed that 401 honest validators had committed to tickets, and inclusion guarantees 201. Approval took up to 28 minutes. | The cap was made to count late commitments (3d961ca). Collectors have since replaced it. Their ceiling is computed from the number of tickets, and with the fewest it reaches everybody in 20 s. | `policy/src/assignment.rs`, `relay/tests/machine/approval.rs` |
 | V2 | Liars took turns to send one bad signature before each try at an aggregate. A certificate took 19 s, and a beacon 22 s. | [After one failure, only proven signatures are combined.](forgeries.md) | `protocol/tests/signatures.rs` |
 | V3 | A replayed chunk earned a signature without using its sender's budget. | It costs what a request for that signature costs. | `testing/sim/tests/floods.rs` |
 | V4 | We had written that each try at an invalid block costs two new backers. But 39 liars can cover all 60 groups. | [The text is corrected.](../docs/protocol.md) The odds of one try stand. | None, since no code changed. |
@@ -58,5 +58,5 @@ single runs of four validators on two cores. Paths without a prefix are under `c
 | | finding | fix | test |
 |---|---|---|---|
 | S1 | The simulator ran at most 13 validators, too few for the draw to matter. With R6 broken, all its tests passed. | [It has large seeds and a low soundness setting.](simulated-scale.md) Two broken forms of R6 are planted bugs. | `testing/sim/tests/draw.rs` |
-| S2 | Seventeen heuristics could be switched off together, and no test failed. | In part. [A batch of seeds fails if a listed mechanism never acted](simulated-scale.md#counting-mechanisms), but not all are listed. | `testing/sim/tests/seeds.rs` |
-| S3 | Tuning was hashed into the state root, so two builds could fork. Nothing logged that, and nothing pinned the formats. | In part. [Golden vectors pin the roots](../docs/formats.md#golden-vectors), and a root that differs is logged and counted. The state still holds tuning. | `relay/src/golden/protocol.rs`, `consensus/src/import/block.rs` |
+| S2 | Seventeen heuristics could be switched off together, and no test failed. | In part. Escalation and the throttle are deleted, with their heuristics. [A batch of seeds fails if a listed mechanism never acted](simulated-scale.md#counting-mechanisms), but not all are listed, and acting is not the same as being needed. Nobody has switched off each remaining one in turn. | `testing/sim/tests/seeds.rs`, `testing/sim/mechanisms.txt` |
+| S3 | Tuning was hashed into the state root, so two builds could fork. Nothing logged that, and nothing pinned the formats. | [Golden vectors pin the roots](../docs/formats.md#golden-vectors), and a root that differs is logged and counted. Escalation and its tuning have left the state. What remains there is admission, whose three values are in the genesis, and [one constant](constants.md#the-count) for the relay chain's timers. | `relay/src/golden/protocol.rs`, `consensus/src/import/block.rs` |

@@ -145,8 +145,8 @@ three new ones, a short fuzz and the scripted tests take 43 CPU-seconds in `carg
 
 ## Ten thousand seeds
 
-After 2,200 clean seeds we expected 10,000 to be a formality. Seeds 100000 to 109999, on commit
-02d6b2c, failed 22 times. Any change can make a seed another run, so the remedies were first tried
+After 2,200 clean seeds we expected 10,000 to be a formality. Seeds 100000 to 109999, on a commit that a
+rebase has since replaced, failed 22 times. Any change can make a seed another run, so the remedies were first tried
 on that commit, where all but the two double votes and one of the repairs then passed.
 
 | seeds | what happened | remedy |
@@ -168,9 +168,9 @@ bad copies whose bytes can be mixed into a sound one count as damage, and fence 
 
 | commit | seeds | failed |
 |---|---|---|
-| 02d6b2c | 100000 to 109999 | 22 |
+| that commit | 100000 to 109999 | 22 |
 | fb60aad, with all remedies but that for spot checks | the same | 1, the spot checks |
-| d7525d9 | 200000 to 209999 | 0 |
+| a later one, also rebased away | 200000 to 209999 | 0 |
 | 7bfd66c, with juries | 300000 to 309999 and 400000 to 409999 | 1: seed 406633 |
 | e1ab49b | 500000 to 509999 | 1: seed 501912 |
 | 0c6d301, with its remedy | the same | 0 |
