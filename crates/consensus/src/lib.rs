@@ -4,7 +4,7 @@
 //!
 //! - the *bridge* (`engine/`) records this validator's votes before they leave, routes them to
 //!   collectors, and decides whether it may sign at all;
-//! - the *importer* (`follow/`) builds, spreads, fetches and applies the blocks behind the digests;
+//! - the *importer* (`import/`) builds, spreads, fetches and applies the blocks behind the digests;
 //! - the *archiver* (`archiver.rs`) stores what is final, and hands it to the validator.
 
 mod archive;

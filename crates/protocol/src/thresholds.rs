@@ -117,7 +117,7 @@ impl Signers {
         (0..end).filter(|&validator| self.contains(validator))
     }
 
-    /// Whether the set names nobody outside `thresholds`, and is no longer than it need be.
+    /// Whether the set names only validators that exist, and is no longer than it need be.
     pub fn fits(&self, thresholds: Thresholds) -> bool {
         self.0.len() <= thresholds.size().div_ceil(8)
             && self.iter().all(|validator| thresholds.contains(validator))

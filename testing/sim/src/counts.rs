@@ -19,7 +19,7 @@ pub enum Scale {
     Large,
 }
 
-/// Sums by name. A label's value follows the name after a colon, as in `done:availability_vote`.
+/// Sums by name. A label's value follows the name after a colon, as in `done:collected`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Counts(pub BTreeMap<String, u64>);
 

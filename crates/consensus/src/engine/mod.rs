@@ -1,5 +1,4 @@
-//! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a signer on
-//! signing.
+//! Commonware's Simplex, and what makes it fit: routing, a record of votes, and a guard on signing.
 
 mod announcer;
 mod bridge;

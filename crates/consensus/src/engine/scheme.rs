@@ -37,7 +37,7 @@ struct Inner {
     signs_from: AtomicU64,
 }
 
-/// Clones share the keys and the signer. The engine makes one for every view.
+/// Clones share the keys and the permission to sign. The engine makes one for every view.
 #[derive(Clone)]
 pub struct Voice(Arc<Inner>);
 
@@ -56,7 +56,7 @@ impl Voice {
         mine.then(|| Self(Arc::new(Inner { multisig, validator_set, keys, signs_from })))
     }
 
-    /// Lets it sign in `view` and later (R11, R12). The signer is here, and not at the network,
+    /// Lets it sign in `view` and later (R11, R12). The check is here, and not at the network,
     /// because the engine puts its own votes into the certificates that it assembles.
     pub fn open_from(&self, view: u64) {
         self.0.signs_from.store(view, Ordering::SeqCst);

@@ -17,7 +17,7 @@ use lattice_relay::State;
 impl<E: Runtime> Importer<E> {
     /// Answers `question` if it can, and otherwise gives it back.
     pub(super) fn try_answer(&mut self, question: Question, asked_ms: u64) -> Option<Question> {
-        // A vote that is cast before the signer opens is lost.
+        // A vote that is cast before signing is allowed is lost.
         if self.standing == Standing::Starting {
             return Some(question).filter(|question| !question.is_closed());
         }

@@ -76,7 +76,8 @@ impl CatchUp {
     }
 
     /// Whether a missing block at `height` is to be pulled by digest. After a power cut that may
-    /// be the only way: blocks are synced before they are final, but seals are not.
+    /// be the only way: blocks are synced before they are final, but their
+    /// finality certificates are not.
     pub fn pulls(&self, height: u64, tip: u64) -> bool {
         let near = self.known <= tip + NEAR_HEIGHTS;
         self.replayed && (near || height > self.known || self.failures >= 3)

@@ -55,7 +55,7 @@ impl Offers {
         }
         let known: BTreeSet<_> = named.1.iter().map(|offer| offer.name).collect();
         named.1.extend(offers.into_iter().filter(|offer| !known.contains(&offer.name)));
-        // The sort is stable, so each kind stays in its sender's chain update.
+        // The sort is stable, so each kind stays in its sender's order.
         named.1.sort_by_key(|offer| offer.name.kind);
         named.1.truncate(MAX_OFFERS);
     }

@@ -92,7 +92,7 @@ impl Outbox {
         }
         if !self.names.insert(waiting.name) {
             // A later entry may be better, as a wider certificate is. Chain updates must keep their
-            // chain update.
+            // order.
             let replaced = |old: &Waiting| {
                 old.name == waiting.name
                     && old.name.kind != Kind::ChainUpdate

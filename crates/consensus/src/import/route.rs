@@ -57,7 +57,7 @@ impl Shape {
 /// One view's shuffle of the validators.
 pub struct Route {
     chain_update: Vec<ValidatorIndex>,
-    /// Each validator's place in `chain_update`.
+    /// Each validator's place in the shuffle.
     places: Vec<u16>,
 }
 

@@ -1,7 +1,7 @@
 //! A dealer's proof that it knows the constant term of the polynomial that it commits to (R5).
 //!
 //! The library counts on a quorum of checked shares to pin each polynomial, but when three divides
-//! the validator set the honest founders are one short of a quorum. A dealer could spend the free
+//! the number of founders, the honest ones are one short of a quorum. A dealer could spend the free
 //! coefficient on cancelling everybody else's secret. The constant term is the missing point.
 
 use super::Plan;

@@ -19,7 +19,7 @@ pub const MAX_CHAIN_UPDATE_BYTES: usize = PART_BYTES + (16 << 10);
 /// What a chain update costs beyond its length, for its signature.
 const CHAIN_UPDATE_FEE_BYTES: u64 = 1024;
 
-/// What the orders of a relay block have used.
+/// What the chain updates of a relay block have used.
 #[derive(Default)]
 pub(crate) struct Used {
     bytes: usize,

@@ -1,4 +1,4 @@
-//! A short run in which every promise holds: a real, relay chain, and a record to match.
+//! A short run in which every promise holds: a real relay chain, and a record to match.
 //!
 //! Of its three blocks the first is approved, the second is accused falsely and upheld, and the
 //! third is invalid.

@@ -211,7 +211,7 @@ impl Witness {
                 .any(|(owner, disk)| *owner == validator && disk.contains(bytes))
     }
 
-    /// Checks what needed the final `consensus`: verdicts on serials, and the timing of shares.
+    /// Checks what needed the final relay chain: verdicts on serials, and the timing of shares.
     pub fn review(
         &self,
         consensus: &[RelayHeader],
