@@ -22,21 +22,23 @@ another's. The same goes for repair's six tries, which limit what a liar's block
 
 It counts named numeric constants outside tests. Numbers written into expressions are not counted, so the
 true figures are higher. `client` includes `http` and `gateway`, which were split from it meanwhile. The
-figures go from 79b9e25, before the pipeline was rebuilt, to 45c0d60, when the rebuilding was partly done.
+figures go from 79b9e25, before the pipeline was rebuilt, to 49d444f, after it.
 
-| crate | rules and formats | resource bounds | tuning | all |
-|---|---|---|---|---|
-| `validator` | 9 → 9 | 56 → 55 | 58 → 25 | 123 → 89 |
-| `consensus` | 7 → 8 | 38 → 44 | 27 → 31 | 72 → 83 |
-| `net` | 10 → 10 | 13 → 13 | 9 → 9 | 32 → 32 |
-| `relay` | 17 → 18 | 1 → 1 | 16 → 16 | 34 → 35 |
-| `client` | 7 → 7 | 21 → 21 | 46 → 46 | 74 → 74 |
-| all | 50 → 52 | 129 → 134 | 156 → 127 | 335 → 313 |
+| crate | tuning | all, with rules and bounds |
+|---|---|---|
+| `validator` | 58 → 16 | 123 → 82 |
+| `consensus` | 27 → 23 | 71 → 74 |
+| `net` | 9 → 9 | 31 → 31 |
+| `relay` | 16 → 3 | 34 → 19 |
+| `client` | 46 → 47 | 74 → 75 |
+| `policy` | 0 → 4 | 0 → 4 |
+| all | 156 → 102 | 333 → 285 |
 
-`Config` had 5 values at the first commit and 30 at the second. **So the aim is not met at 45c0d60:** 127 tuning
-constants are still outside it. They are listed at the end. To list all the constants again:
+`Config` had 5 values at the first commit and has 49 at the second. **So the aim is not met:** 102 tuning
+constants are still outside it, and with them there are 151 values where we wanted 60. They are listed at the end.
+Halfway, at 45c0d60, there were 30 inside and 127 outside. To list all the constants again:
 
-    git grep -E 'const [A-Z_0-9]+: ' -- crates/{validator,consensus,net,relay,client,http,gateway}/src
+    git grep -E 'const [A-Z_0-9]+: ' -- crates/{validator,consensus,net,relay,client,http,gateway,policy}/src
 
 ## Peer scores, the beacon, serving and recovery: 24 constants became 10 values
 
@@ -72,12 +74,12 @@ backing, one at a time. Each break failed a test, and each test failed for some 
 
 ## The tuning that is still outside `Config`
 
-The constants of `relay` here are in the replicated state, where no tuning should be. Those of `client` and
+Of those in `relay`, only `SLACK_MS` affects the replicated state, through the clock by which blocks age. Those of `client` and
 `gateway` run in the producer's process, which has no `Config` yet.
 
 | file | constants |
 |---|---|
-| `client/deliver` | TICKS, DOUBLING_BYTES, SLOW_WITNESSES, SLOW_FOR |
+| `client/deliver` | TICKS, DOUBLING_BYTES, SLOW_WITNESSES, SLOW_FOR, WARY_FOR |
 | `client/deliver/plan` | AT_WORK, WIDEN_BY, BRISK_STEPS, LONGEST_STEP, REBROADCAST_TO, REBROADCASTS_PER_ROUND, FIRST_REST, LONGEST_REST, LONGEST_RETRY_AFTER, BUSY_PAUSE |
 | `client/groups` | PROBE_EVERY, PROBED, WARM, REFRESHES_PER_PERIOD |
 | `client/peers` | DOWN_FOR, STRIKE_FOR, MAX_STRIKES, INFORMANTS, SAMPLES |
@@ -88,41 +90,39 @@ The constants of `relay` here are in the replicated state, where no tuning shoul
 | `consensus/budget` | FIRST_MS, LONGEST_MS |
 | `consensus/engine/bridge` | HANDSHAKE_TICK_MS |
 | `consensus/engine/restart` | GRACE_MS, ASK_AGAIN_MS, ASK_AGAIN_MS_PER_PEER, ASK_AGAIN_MOST_MS |
-| `consensus/engine/router` | ECHOES, RETRY_LEAST_MS, TIMER_SLACK_MS, MAX_RISES, LONGEST_LEADER_MS |
 | `consensus/import/catch_up` | NEAR_HEIGHTS, JUMP_HEIGHTS, USUAL_PIECES, RETRY_MS |
 | `consensus/import/entries` | SPARE_TURNS, GATHER_MS |
 | `consensus/import/finality` | SLACK_HEIGHTS |
 | `consensus/import/outbox` | BATCH_MS |
 | `consensus/import/propagation` | FEW_PEERS |
-| `consensus/import/pull` | PIECES_TIMEOUT, QUICK_ROUNDS |
+| `consensus/import/pull` | PIECES_TIMEOUT, QUICK_ROUNDS, KEEP_ROUNDS |
 | `consensus/import/route` | SPARE_CANDIDATES |
 | `consensus/import/size_limit` | REMEMBERED_VIEWS |
-| `consensus/schedule` | NOTICE_VIEWS, ALL_TO_ALL, COLLECTORS, ROVING |
-| `consensus/timing` | SLOW_PACE_MS, CLAIMS_MS |
+| `consensus/schedule` | ALL_TO_ALL, LAST_RESORT |
 | `gateway/accept` | DOUBT_TIME |
 | `gateway/follow` | LOOK_EVERY, LOOK_TIME, SETTLING_HEIGHTS |
 | `gateway/ledger` | STALLED_AFTER |
 | `gateway/reads` | DETAIL_TIME, CATCH_UP_TIME |
 | `gateway/routes` | START_TIME, LOOK_TIME |
-| `http/events` | POLL, GIVE_UP_AFTER |
 | `http/problem` | DEFAULT_RETRY_MS |
+| `http/server/events` | POLL, GIVE_UP_AFTER |
 | `net/mesh/connection` | UNACKNOWLEDGED, SPARE_PROBES |
 | `net/mesh/listener` | PAUSE_AFTER_ERROR |
 | `net/mesh/outbox` | STALLED_AFTER |
 | `net/mesh/peer` | CONNECT_TIMEOUT, SHORTEST_PAUSE, MIDDLE_PAUSE, LONGEST_PAUSE |
 | `net/workers` | CHECK_NICENESS |
+| `policy/assignment` | CERTAIN, CANDIDATES |
+| `policy/collector` | LEAST_ANSWER_RATE |
+| `policy/window` | MEMORY_MS |
 | `relay/clock` | SLACK_MS |
-| `relay/escalation` | LEAST_DRAWN, SURE, CAP_MARGIN, FETCHED_BYTES_PER_MS, QUIET_HEIGHTS, MOST_GRACE_MS |
-| `relay/inclusion` | BACKLOG_RETRY_MS |
 | `relay/pool` | BAN_HEIGHTS |
-| `relay/reserve` | LANDED_PERCENT |
-| `relay/turnout` | MEMORY_BLOCKS, RECENT_BLOCKS, SUDDEN, ANSWERS_OWED, ANSWER_STEPS, LONGEST_ANSWER_MS |
-| `validator/approval/checking` | WHOLE_SOURCES, FAULT_PAUSE_MS |
-| `validator/approval/priority` | TRANCHE_MS, SPARE_TRANCHE_MS, QUEUE_PLACE_MS |
-| `validator/approval/voting` | REPEAT_MS, LOOK_MS |
+| `relay/rejection` | RETRY_MS |
+| `validator/approval/checking` | FAULT_PAUSE_MS |
+| `validator/approval/priority` | QUEUE_PLACE_MS |
 | `validator/availability/distribution` | OUTAGE_MS, REAGGREGATE_FROM_VALIDATORS, MOST_REAGGREGATIONS |
-| `validator/backing` | WORKERS_BEHIND_MS |
+| `validator/backing/limits` | RETRY_MS |
+| `validator/disputes/voting` | REPEAT_MS |
 | `validator/driver` | TICK_MS, LONGEST_STEP_MS |
+| `validator/duties` | RECONCILE_MS |
 | `validator/recovery/fetch` | RELEASED_MS |
 | `validator/recovery/whole` | FAR_BYTES, NEAR_BYTES, LEAST_BYTES, NEAR_MS, MEMORY_MS |
-| `validator/throttle` | SPAN, LEAST_ALLOWANCE, UNINCLUDED_HEIGHTS, LOOP_LAG_MS, STRAINED_MS, RETRY_MS |

@@ -52,14 +52,13 @@ only on what they find, do not confirm.
 ## Still open
 
 Six items of this list could give a wrong answer, lose data or fill a disk. [answers.md](answers.md) tells
-how each was reproduced and fixed. These remain, and none of them gives a wrong answer within the fault bound.
+how each was reproduced and fixed. A seventh, that no-shows could put off more checkers for 28 s, concerned
+escalation, which collectors have replaced. These remain, and none of them gives a wrong answer within the fault bound.
 
 - After a lost disk, silent validators can keep repair from saying "done" while a block is held by a few
   and was perhaps never saved. [No rule can be both prompt and safe there.](answers.md#repairs-done)
 - While a third are silent, a block that was never included answers 503 until the last honest holder's
   deadline. That is 49 hours at most after the holder was last sent it.
-- When answers usually take 8 s, no-shows put off a raise for 20 s, and for 28 s if two liars backed the block and
-  overstated its cost. This was found by reading, and not reproduced.
 - A client with many addresses gets many shares of the places for rebuilding, and all clients share one
   budget for lookups.
 - Damage that zeroes or cuts off the last votes in *both* of their files, straight after a power cut,
