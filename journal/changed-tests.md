@@ -59,5 +59,20 @@ Someone who wrote none of them compared each old test with its new form.
 | **Tests of leaders and deadlines** (9b835d1). | Yes, the mechanism was replaced. | The 1.2 s deadline, the bound of 10 s and the certificate's assertions are kept. **Retries may take 13 tries to reach 100 validators, not 10,** which we have only from its author's account. | Nothing. |
 | **The backing test's outsider** (13c6b26), after it failed under a new genesis hash. | Yes: its "outsider" was in the last period's group, which may back. | Yes, no assertion changed. | Nothing. |
 
-The checker's own changes, which only add checks and load, have had no second reader: seed 12, "done" in seeds
-without liars, hostile owners in random plans, and the bound in the test of a liar who never finalizes.
+## Collectors and admission
+
+Another reader, who wrote none of these, compared them in the same way.
+
+| change | was it justified? | is the new one as strict? | what was done |
+|---|---|---|---|
+| **The first reader's own changes** (59fef74): seed 12, "done" in seeds without liars, hostile owners in random plans, and the bound on a liar who never finalizes. | Yes. | Yes. They only add checks and load, and the owners are drawn last. | Nothing. |
+| **The relay chain's tests of approval, disputes and pools** were rewritten for certificates (fea989f). | Yes. | Yes. One approval too few, a signer counted twice, a ticket from above the level and a disabled signer are all still refused. They now also try six forgeries as evidence, and a signer who is disabled in the same relay block. The larger bound on the state follows the commitment's size. | Nothing. |
+| **The tests of escalation and of the reserve** went with their mechanisms (fea989f). | Yes. | **Not quite.** Most have a successor among the collectors' tests. Two did not: that liars who answer one by one cannot put off their replacement, and that a block which many commitments missed knows how few tickets it has. | Both are tested again, the second at the point where the count is made. |
+| **A block whose answers have stopped keeps the relay chain ticking** was deleted (fea989f). | Yes. A block's age now moves with the idle heartbeat, so it can lag by a second. | `the_next_team_makes_up_for_lost_tickets` fails if age stands still on an idle relay chain, by our reading. | Nothing. |
+| **Honest validators in the relay chain's hostile histories** all accuse an invalid block, and not only those who were drawn (fea989f). | Yes, the relay chain no longer knows who was drawn. | Slightly weaker at 24 validators, where a dispute now gets its votes at once. The assertions are the same. | Nothing. |
+| **A third that also holds the network** counts the liars' approvals on the wire (fea989f). | Yes, loose approvals no longer reach the relay chain. | Stricter: every liar must have approved. Both planted bugs in R6 were run against the new code and caught. A threshold one too low made an invalid block final, and counting every tranche as the first left a final block without a certificate. | Nothing. |
+| **Only the planted bugs must still apply** to the newest code (fea989f). | Yes. The other five patches change code that is gone. | They name commit f62fe12, and all five apply to it. No test checks that. | Nothing. |
+| **The explorer, the metrics, the witness and the order of checks** (fea989f). | Yes. | Yes. They lost only the words and the metric that went, and the witness also hears approvals on their new lane. | Nothing. |
+| **The tests of the throttle, of overdue blocks and of the backlog** went with their mechanisms (da937af). | Yes. | Yes. That an outage is no overload, that a slow chain holds up only itself and that disputes do not count are all asserted again, and the new tests add fairness. The count of a large block's copies is still exact. | Nothing. |
+| **A drill's wait from acceptance** counts an unfinished block by its age at the end (da937af). | Yes, for runs that are overloaded on purpose. | **Weaker by itself:** a block that is stuck shows as a finite wait. The main wait still counts it as endless and fails the run. | Nothing. Read the two figures together. |
+

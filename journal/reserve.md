@@ -1,5 +1,7 @@
 # Checkers in reserve
 
+[Collectors](collectors.md) have since replaced this mechanism.
+
 The reserve has been replaced by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). Commit f62fe12 has the code and the tests that are named here.
 
 ## The problem
