@@ -75,4 +75,6 @@ Another reader, who wrote none of these, compared them in the same way.
 | **The explorer, the metrics, the witness and the order of checks** (fea989f). | Yes. | Yes. They lost only the words and the metric that went, and the witness also hears approvals on their new lane. | Nothing. |
 | **The tests of the throttle, of overdue blocks and of the backlog** went with their mechanisms (da937af). | Yes. | Yes. That an outage is no overload, that a slow chain holds up only itself and that disputes do not count are all asserted again, and the new tests add fairness. The count of a large block's copies is still exact. | Nothing. |
 | **A drill's wait from acceptance** counts an unfinished block by its age at the end (da937af). | Yes, for runs that are overloaded on purpose. | **Weaker by itself:** a block that is stuck shows as a finite wait. The main wait still counts it as endless and fails the run. | Nothing. Read the two figures together. |
+| **The hedge's expected times** moved with its slack (81f391f). | Yes, the value changed by measurement. | Yes. The hedge's own window shrank from 80 ms to 10, and its time-out is now asserted exactly. Two other tests wait 50 and 70 ms longer for the same assertions. | Nothing. |
+| **Three tests of a collector poll once more** before they begin, as gathering now has a least duration. | Yes. | Yes, no assertion changed. | Nothing. |
 

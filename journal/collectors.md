@@ -19,7 +19,7 @@ wrote the multiproofs and made the runs.
 ## The comparison
 
 Each cell gives **claims / collectors**. The runs are in the simulator, so a busy machine does not change them.
-The collectors are those of fea989f, before admission by credit, and the block time is 250 ms.
+The collectors are those of fea989f, before admission by credit and later changes to their timers, and the block time is 250 ms.
 
 | run | blocks | wait p50, s | wait p99, s | approval p99, s | checks | relay kB | sent kB | messages |
 |---|---|---|---|---|---|---|---|---|
