@@ -4,7 +4,7 @@
 //! Slow runs could so hold the budget for minutes. A check that finds no room therefore evicts
 //! another chain's run that has already had its time, and that check must begin again.
 
-use super::{LEAD_MS, Owner, Scheduler, Slot};
+use super::{LEAD_MS, Owner, Scheduler, Share, Slot};
 use lattice_executor::RUN_OVERHEAD_BYTES;
 use lattice_protocol::Limits;
 use std::collections::BTreeMap;
@@ -102,14 +102,18 @@ impl Scheduler {
     /// A quick chain may evict any slow one.
     /// Two rules make sure that slow checks still end. The run that has come furthest is spared.
     /// And a chain that lost a run evicts only runs of twice that length, so that chains which
-    /// evict each other get further each time.
+    /// evict each other get further each time. That does not hold for backing, where an evicted
+    /// block is declined and the next one begins from nothing. But a backer limits the time of a
+    /// run, so a slow chain can wait for it to end.
     fn victim_for(&self, waiting: &Slot) -> Option<Owner> {
         let runs = || self.slots.iter().filter(|(_, slot)| slot.started);
         let (furthest, _) = runs().max_by_key(|(_, slot)| slot.ran_ms)?;
         let account = self.accounts.get(&waiting.payer());
         let has_had_its_time = |slot: &Slot| {
             if account.is_slow() {
-                slot.ran_ms > LEAD_MS.max(2 * account.lost_ms)
+                let may_wait =
+                    slot.task.share == Share::Backing && waiting.task.share != Share::Dispute;
+                !may_wait && slot.ran_ms > LEAD_MS.max(2 * account.lost_ms)
             } else {
                 self.accounts.get(&slot.payer()).is_slow()
             }

@@ -203,6 +203,18 @@ fn slow_checks_that_evict_each_other_all_end() {
 }
 
 #[test]
+fn slow_chains_take_turns_at_backing_and_waste_no_run() {
+    let mut bench = Bench::new(CAPS.memory_bytes);
+    for chain in 0..4 {
+        bench.add(Share::Backing, chain, 2 * LEAD_MS);
+        bench.run(2 * LEAD_MS);
+    }
+    (0..8).for_each(|n| _ = bench.add(Share::Backing, n % 4, 5000));
+    bench.run(8 * 5000);
+    assert_eq!(bench.ended_at.len(), 4 + 8);
+}
+
+#[test]
 fn too_many_bundles_cost_the_chain_that_holds_most() {
     let mut bench = Bench::new(0);
     bench.limits.bundle_bytes = CAPS.bundle_bytes;
