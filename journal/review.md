@@ -68,8 +68,8 @@ escalation, which collectors have replaced. These remain, and none of them gives
 
 These are resources that [the table](../docs/resources.md) does not yet share fairly, or does not bound.
 
-- Arriving bundles take up to 20 MiB for each chain at a backer, with no total. In a network of up to ten, every
-  validator backs every chain, so 75 chains could take 1.5 GB. This is a calculation.
+- Arriving bundles share 256 MiB at a backer. Over 50 hostile chains at one backer that renew their uploads every
+  10 s can [keep out bundles that are larger than an equal share](tenants.md#arriving-bundles). This is a calculation.
 - The compiler's working memory has no limit of its own. Only admission's estimate of its work holds it down, to
   [221 MiB for the shapes that we tried](tenants.md#compiling).
 - Chains that each need all the memory that a chain may have evict each other's runs. Quick chains are spared,

@@ -41,6 +41,18 @@ has come furthest is spared, and a slow chain evicts only runs twice as long as 
 so slow checks still end. An evicted approval fetches its bundle again. Keeping the bundle would have
 needed a second bound, for bundles of evicted runs.
 
+## Arriving bundles
+
+Each chain could have 20 MiB on its way to a backer, with no total. In a network of up to ten every validator backs
+every chain, so 75 hostile chains could have taken 1.5 GB. There is now a total of 256 MiB. It is shared by chain and
+not by address, since an owner can have many addresses. The chain that holds most gives up its oldest bundle.
+
+That rule alone would let 75 chains with 3.4 MiB each keep out an honest bundle of 5 MiB for a minute at a time, since
+the honest chain would be the one that holds most. So any bundle that has been arriving for 10 s gives way too. Evicting
+the oldest at once was rejected without a trial: on a full link it would cut off the uploads that are nearly done.
+Over 50 hostile chains that renew their uploads every 10 s, at about 13 MB/s for each backer, can still keep out the
+largest bundles. The unit tests in `api/places.rs` cover the total and the 10 s, and no drill does.
+
 ## Fuel
 
 A flat price that covers a cache miss would put a SHA-256 of 5 MiB beyond the default fuel, by our

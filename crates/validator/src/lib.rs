@@ -42,7 +42,7 @@ mod validation;
 pub mod wire;
 
 pub use archive::BlockRecord;
-pub use backing::limits::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES, Limit};
+pub use backing::limits::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES, Limit, UPLOAD_BYTES};
 pub use handle::Handle;
 pub use start::{Config, found, start};
 pub use types::{Declined, Error, HandIn, Known, Missing, Progress, Stage, Status};

@@ -3,6 +3,9 @@
 //! A plain limit lets a few slow clients shut everyone else out. So when the permits are full, the
 //! address that holds most gives up its oldest: at once for an address that holds less, and
 //! otherwise after a fair time. Whatever is cut off this way can be asked for again.
+//!
+//! Permits can also be shared between tenants, which the server knows and numbers, in place of
+//! addresses.
 
 use super::Caller;
 use crate::{Code, Problem};
@@ -32,6 +35,7 @@ struct Room {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Account {
     Of(Caller),
+    Tenant(usize),
     /// Permits that some other limit bounds, and that are never evicted.
     Reserved,
 }
@@ -86,8 +90,14 @@ impl Room {
             let held = if account == asker { wanted } else { holding.taken };
             Some((held, Reverse(number), account, sitter.since))
         });
-        let (held, Reverse(number), account, since) = oldest.max()?;
-        (held > wanted || since.elapsed() >= fair_time).then_some((account, number))
+        let gives_way =
+            |&(held, .., since): &(_, _, _, Instant)| held > wanted || since.elapsed() >= fair_time;
+        let (_, Reverse(number), account, _) = match asker {
+            // Many tenants that each hold a little must not keep out one that needs more for ever.
+            Account::Tenant(_) => oldest.filter(gives_way).max()?,
+            _ => oldest.max().filter(gives_way)?,
+        };
+        Some((account, number))
     }
 }
 
@@ -130,28 +140,45 @@ impl Permits {
     }
 
     pub(super) fn take_for(&self, caller: Caller, size: usize) -> Result<Permit, Problem> {
-        let (mut room, account) = (self.0.room.lock(), Account::Of(caller));
+        self.take_on(Account::Of(caller), size)
+    }
+
+    fn take_on(&self, account: Account, size: usize) -> Result<Permit, Problem> {
+        let mut room = self.0.room.lock();
         self.make_room(&mut room, account, size)?;
         let (stay, leave) = watch::channel(());
         let place = room.admit_last(account, Sitter { since: Instant::now(), size, _stay: stay });
-        Ok(Permit { permits: self.clone(), caller, place: Mutex::new(place), leave })
+        Ok(Permit { permits: self.clone(), account, place: Mutex::new(place), leave, outer: None })
     }
 }
 
 /// Dropping it frees the permit.
 pub struct Permit {
     permits: Permits,
-    caller: Caller,
+    account: Account,
     place: Mutex<Place>,
     leave: watch::Receiver<()>,
+    /// The same amount under a wider limit.
+    outer: Option<Box<Permit>>,
 }
 
 impl Permit {
+    /// Whatever this permit grows by also counts against `total`, on the account of `tenant`.
+    pub fn within(mut self, total: &Permits, tenant: usize) -> Result<Self, Problem> {
+        self.outer = Some(Box::new(total.take_on(Account::Tenant(tenant), 0)?));
+        Ok(self)
+    }
+
     pub(super) fn capacity(&self) -> usize {
         self.permits.0.capacity
     }
 
     pub(super) fn grow(&self, by: usize) -> Result<(), Problem> {
+        self.grow_alone(by)?;
+        self.outer.as_ref().map_or(Ok(()), |outer| outer.grow_alone(by))
+    }
+
+    fn grow_alone(&self, by: usize) -> Result<(), Problem> {
         let (place, room) = (*self.place.lock(), &mut *self.permits.0.room.lock());
         self.permits.make_room(room, place.0, by)?;
         let sitter = room.unseat(place).ok_or_else(|| self.evicted())?;
@@ -161,7 +188,7 @@ impl Permit {
 
     /// Counts as newly seated, and is no longer reserved.
     pub(super) fn renew(&self) {
-        self.move_to(Account::Of(self.caller));
+        self.move_to(self.account);
     }
 
     /// It is not evicted until it is renewed.
@@ -182,10 +209,12 @@ impl Permit {
 
     /// Runs `work`, unless the permit is needed first.
     pub async fn hold<T>(&self, work: impl Future<Output = T>) -> Result<T, Problem> {
-        let mut leave = self.leave.clone();
+        let outer = self.outer.as_deref().unwrap_or(self);
+        let (mut leave, mut leave_outer) = (self.leave.clone(), outer.leave.clone());
         tokio::select! {
             biased;
             _ = leave.changed() => Err(self.evicted()),
+            _ = leave_outer.changed() => Err(outer.evicted()),
             value = work => Ok(value),
         }
     }

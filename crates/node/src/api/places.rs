@@ -6,7 +6,7 @@ use lattice_http::{
     server::{Caller, Permit, Permits},
 };
 use lattice_protocol::ChainName;
-use lattice_validator::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES};
+use lattice_validator::{CHAIN_REQUESTS, CHAIN_UPLOAD_BYTES, UPLOAD_BYTES};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -20,10 +20,22 @@ const FAIR_TIME: Duration = Duration::from_secs(10);
 const SCREENING_TIME: Duration = Duration::from_secs(60);
 
 /// Only chains that are registered get an entry, since the header is checked first.
-#[derive(Default)]
-pub struct HandIns(Mutex<BTreeMap<ChainName, Places>>);
+pub struct HandIns {
+    chains: Mutex<BTreeMap<ChainName, Places>>,
+    /// Shared by chain, since one owner can have many addresses and honest chains can share one.
+    all_bytes: Permits,
+}
+
+impl Default for HandIns {
+    fn default() -> Self {
+        let all_bytes = Permits::new("upload_bytes of all chains", UPLOAD_BYTES, FAIR_TIME);
+        Self { chains: Mutex::default(), all_bytes }
+    }
+}
 
 struct Places {
+    /// The chain's account in `all_bytes`.
+    tenant: usize,
     requests: Permits,
     bytes: Permits,
     wrong_bundle_at: Option<Instant>,
@@ -34,28 +46,31 @@ impl HandIns {
     /// send it again, so a chain's permits too are shared out by address.
     pub fn take(&self, chain: &ChainName) -> Result<(Permit, Permit), Problem> {
         let limit = |name, most| Permits::new(format!("{name} of chain {chain}"), most, FAIR_TIME);
-        let mut chains = self.0.lock();
+        let mut chains = self.chains.lock();
+        let tenant = chains.len();
         let places = chains.entry(chain.clone()).or_insert_with(|| Places {
+            tenant,
             requests: limit("hand-ins", CHAIN_REQUESTS),
             bytes: limit("upload_bytes", CHAIN_UPLOAD_BYTES),
             wrong_bundle_at: None,
         });
-        Ok((places.requests.take(1)?, places.bytes.take(0)?))
+        let upload = places.bytes.take(0)?.within(&self.all_bytes, places.tenant)?;
+        Ok((places.requests.take(1)?, upload))
     }
 
     pub fn under_way(&self, chain: &ChainName) -> usize {
-        self.0.lock().get(chain).map_or(0, |places| places.requests.taken())
+        self.chains.lock().get(chain).map_or(0, |places| places.requests.taken())
     }
 
     pub fn note_wrong_bundle(&self, chain: &ChainName) {
-        if let Some(places) = self.0.lock().get_mut(chain) {
+        if let Some(places) = self.chains.lock().get_mut(chain) {
             places.wrong_bundle_at = Some(Instant::now());
         }
     }
 
     /// Whether someone may be replaying this chain's headers with other bytes.
     pub fn is_screened(&self, chain: &ChainName) -> bool {
-        let at = self.0.lock().get(chain).and_then(|places| places.wrong_bundle_at);
+        let at = self.chains.lock().get(chain).and_then(|places| places.wrong_bundle_at);
         at.is_some_and(|at| at.elapsed() < SCREENING_TIME)
     }
 }
@@ -82,7 +97,54 @@ impl Turns {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
+    use axum::body::Body;
+    use bytes::Bytes;
+    use futures::{FutureExt, StreamExt, stream};
+    use lattice_http::server::receive_on;
+    use std::convert::Infallible;
+    use tokio::task::JoinHandle;
+
+    const BUNDLE_BYTES: usize = CHAIN_UPLOAD_BYTES / 4;
+
+    /// Begins a bundle that takes `bytes` of memory, and that never ends.
+    async fn stall(places: &HandIns, chain: usize, bytes: usize) -> JoinHandle<()> {
+        let (_, upload) = places.take(&format!("hostile-{chain}").parse().unwrap()).unwrap();
+        let half = stream::iter([Ok::<_, Infallible>(Bytes::from(vec![0; bytes / 2]))]);
+        let body = Body::from_stream(half.chain(stream::pending()));
+        let task = tokio::spawn(async move { _ = receive_on(&upload, body, bytes).await });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        task
+    }
+
+    async fn honest_bundle(places: &HandIns) -> Result<Bytes, Problem> {
+        let (_, upload) = places.take(&"honest".parse().unwrap())?;
+        let pieces = vec![Bytes::from(vec![0; BUNDLE_BYTES / 5]); 5];
+        let body = Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>));
+        receive_on(&upload, body, BUNDLE_BYTES).await
+    }
+
+    #[tokio::test]
+    async fn arriving_bundles_have_a_total_and_the_chain_that_holds_most_gives_way() {
+        let (places, mut uploads) = (HandIns::default(), Vec::new());
+        for upload in 0..20 * 4 {
+            uploads.push(stall(&places, upload / 4, BUNDLE_BYTES).await);
+        }
+        let held = uploads.iter().filter(|upload| !upload.is_finished()).count();
+        assert_eq!(held, UPLOAD_BYTES / BUNDLE_BYTES);
+        honest_bundle(&places).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn many_chains_that_each_hold_less_than_a_bundle_give_way_after_a_fair_time() {
+        let fair_time = Duration::from_secs(2);
+        let all_bytes = Permits::new("all", UPLOAD_BYTES, fair_time);
+        let places = HandIns { all_bytes, ..HandIns::default() };
+        for chain in 0..75 {
+            stall(&places, chain, UPLOAD_BYTES / 75).await;
+        }
+        tokio::time::sleep(fair_time).await;
+        honest_bundle(&places).await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_chain_fills_only_its_own_places() {

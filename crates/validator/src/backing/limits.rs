@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | [`Limit::Stalled`] | a relay chain that has stopped, from a backlog | before the bundle is read |
 //! | [`Limit::Relay`]: the window, the budget | the wait of every accepted block | the same |
-//! | [`CHAIN_REQUESTS`], [`CHAIN_UPLOAD_BYTES`] | the HTTP server, which applies them | the same |
+//! | [`CHAIN_REQUESTS`], [`CHAIN_UPLOAD_BYTES`], [`UPLOAD_BYTES`] | the HTTP server, which applies them | the same |
 //! | [`Limit::Queue`] | the wait of blocks that the relay chain cannot see yet | the same |
 //! | [`Limit::Room`] | this backer's memory | the same |
 //! | [`Limit::Rate`] | the holders' disks | before its check |
@@ -20,6 +20,8 @@ use std::collections::BTreeMap;
 pub const CHAIN_REQUESTS: usize = 2 * WINDOW as usize;
 /// Bytes of one chain's bundles that are still arriving.
 pub const CHAIN_UPLOAD_BYTES: usize = 4 * MAX_BUNDLE_BYTES as usize;
+/// The same for all chains together. An equal share of it holds the largest bundle for 51 chains.
+pub const UPLOAD_BYTES: usize = 256 << 20;
 
 /// Small bundles count as this large, which bounds their number.
 const LEAST_BYTES: usize = 128 << 10;
