@@ -41,6 +41,11 @@ has come furthest is spared, and a slow chain evicts only runs twice as long as 
 so slow checks still end. An evicted approval fetches its bundle again. Keeping the bundle would have
 needed a second bound, for bundles of evicted runs.
 
+That argument was wrong for backing. A backer declines a block whose run was evicted, so the doubling was paid for
+with whole blocks, and the backers of one block lost different ones. Four chains that each reserve the cap saved 16
+blocks in six simulated runs of `costly_rules`. A backer ends every run after 12 s, so a slow chain now waits for
+another's backing run. The same six runs save 53 blocks, and between 5 and 10 each. Quick chains and disputes still evict.
+
 ## Arriving bundles
 
 Each chain could have 20 MiB on its way to a backer, with no total. In a network of up to ten every validator backs
