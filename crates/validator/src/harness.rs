@@ -117,6 +117,10 @@ impl Harness {
         self.disconnected.lock().insert(peer);
     }
 
+    pub fn reconnect(&mut self, peer: ValidatorIndex) {
+        self.disconnected.lock().remove(&peer);
+    }
+
     /// A child of the chain's newest included block. Each length gives another block.
     pub fn block(&self, chain: &ChainName, bytes: usize) -> Block {
         let mut bundle: Vec<u8> = (0..bytes).map(|index| (index % 251) as u8).collect();

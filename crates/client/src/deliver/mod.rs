@@ -221,6 +221,7 @@ impl<'a> Delivery<'a> {
             return Err(Undelivered::Orphaned);
         }
         let chain = &self.draft.header.body.chain;
+        self.plan.retime(self.client.timeout(self.draft));
         for step in self.plan.step(&self.client.group(chain), parent, self.start.elapsed()) {
             match step {
                 DeliveryStep::HandIn { to, team } => {

@@ -18,7 +18,7 @@ const BRISK_STEPS: u32 = 3;
 const LONGEST_STEP: Duration = Duration::from_secs(8);
 /// Validators that are offered a saved block at each rebroadcast.
 pub(super) const REBROADCAST_TO: usize = 3;
-/// A saved block is offered to the relay chain this often before it is handed in again.
+/// Claims that a block is included are believed for this many rebroadcasts.
 const REBROADCASTS_PER_ROUND: u32 = 4;
 
 const FIRST_REST: Duration = Duration::from_millis(250);
@@ -88,6 +88,8 @@ pub(crate) struct Plan {
     /// When a block that waits for its parent was last offered.
     offered_at: Duration,
     failures: usize,
+    /// Backers that were taken for frozen, and then spoke.
+    misjudged: BTreeSet<ValidatorIndex>,
     saved_at: Duration,
     phase: Phase,
     /// When the phase began or last took a step, and how many it has taken.
@@ -108,6 +110,7 @@ impl Plan {
             doubters: BTreeSet::new(),
             offered_at: Duration::ZERO,
             failures: 0,
+            misjudged: BTreeSet::new(),
             saved_at: Duration::ZERO,
             phase: Phase::Handing,
             stepped_at: Duration::ZERO,
@@ -118,9 +121,25 @@ impl Plan {
         }
     }
 
-    pub fn heard(&mut self, backer: ValidatorIndex, now: Duration) {
-        let until = now + crate::wire::HEARTBEAT + self.timeout.silence * 2;
-        if let Some(backer) = self.backers.get_mut(&backer)
+    /// The client goes on measuring while a block is under way.
+    pub fn retime(&mut self, timeout: Timeouts) {
+        self.timeout = timeout;
+    }
+
+    /// A backer that is brought in on a slow network makes it slower. So waits double with each
+    /// sign of that: a backer that only seemed frozen, or a whole team that fell silent.
+    fn stretched(&self, span: Duration) -> Duration {
+        let silent = self.backers.values().filter(|backer| backer.doing == Doing::Silent).count();
+        let signs = self.misjudged.len() + silent / AT_WORK;
+        doubled(span, signs as u32).min(LONGEST_STEP.max(span))
+    }
+
+    pub fn heard(&mut self, validator: ValidatorIndex, now: Duration) {
+        if self.backers.get(&validator).is_some_and(|backer| backer.doing == Doing::Silent) {
+            self.misjudged.insert(validator);
+        }
+        let until = now + crate::wire::HEARTBEAT + self.stretched(self.timeout.silence * 2);
+        if let Some(backer) = self.backers.get_mut(&validator)
             && !matches!(backer.doing, Doing::Resting(_))
         {
             (backer.doing, backer.accepted) = (Doing::Working(until), true);
@@ -285,6 +304,7 @@ impl Plan {
         let mut wanted = AT_WORK.saturating_sub(team.len());
         let slack = self.steps.saturating_sub(BRISK_STEPS - 1);
         let span = doubled(self.timeout.saving, slack).min(LONGEST_STEP.max(self.timeout.saving));
+        let span = self.stretched(span);
         // A block queued behind its parent is not overdue, and more copies would not help it.
         if now >= self.stepped_at + span && parent != Fate::Unsaved {
             (self.stepped_at, self.steps) = (now, self.steps + 1);
@@ -297,10 +317,11 @@ impl Plan {
         let mut to: Vec<_> = group.iter().copied().filter(free).collect();
         to.sort_by_key(|index| self.backers.get(index).map_or(0, |backer| backer.asked));
         to.truncate(wanted);
+        let silence = self.stretched(self.timeout.silence);
         for &index in &to {
             let old = self.backers.get(&index);
             let backer = Backer {
-                doing: Doing::Working(now + self.timeout.silence),
+                doing: Doing::Working(now + silence),
                 asked: old.map_or(0, |backer| backer.asked) + 1,
                 asked_at: now,
                 accepted: false,
@@ -338,7 +359,10 @@ impl Plan {
             return Vec::new();
         }
         (self.stepped_at, self.steps) = (now, self.steps + 1);
-        if self.steps <= REBROADCASTS_PER_ROUND {
+        // A certificate stands until validators say that it has lapsed. A slow relay chain is not
+        // helped by distributing the block again.
+        let stands = self.sponsors > 0 && self.doubters.len() < 2;
+        if stands || self.steps <= REBROADCASTS_PER_ROUND {
             let neglected = self.steps == 1 && !self.seems_included();
             return neglected
                 .then_some(DeliveryStep::Neglected)
@@ -346,7 +370,7 @@ impl Plan {
                 .chain([DeliveryStep::Rebroadcast])
                 .collect();
         }
-        // Its certificate or its backers may have lapsed, and its witnesses may have lied.
+        // Its witnesses may have lied.
         self.witnesses.clear();
         self.enter(Phase::Handing, now);
         Vec::new()

@@ -140,16 +140,18 @@ fn one_backer_can_neither_pause_a_delivery_nor_start_an_diagnosis() {
 }
 
 #[test]
-fn a_saved_block_is_nudged_before_it_is_sent_again() {
+fn a_saved_block_is_nudged_and_sent_again_only_once_it_has_lapsed() {
     let mut play = Play::new();
     play.parent = Fate::Saved;
     play.until(100);
     GROUP.into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
     assert_eq!(play.until(3000), []);
     play.parent = Fate::Included;
-    let again = play.until(11_500);
-    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [3790, 4590, 6190, 7790]);
-    assert_eq!(again, [(10_990, vec![13, 14, 15])]);
+    assert_eq!(play.until(11_500), []);
+    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [3790, 4590, 6190, 7790, 10_990]);
+    assert_eq!(play.until(60_000), []);
+    [1, 2].into_iter().for_each(|witness| play.plan.lapsed(witness, ms(60_000)));
+    assert_eq!(play.until(60_010), [(60_000, vec![13, 14, 15])]);
 }
 
 #[test]
@@ -215,4 +217,24 @@ fn a_lapsed_candidate_is_handed_in_again_while_its_parent_is_still_waiting() {
     assert!(play.until(4300).is_empty(), "one may be lying");
     play.plan.lapsed(2, ms(4300));
     assert_eq!(play.until(4400).len(), 1);
+}
+
+#[test]
+fn two_false_witnesses_do_not_keep_a_lapsed_block_from_being_sent_again() {
+    let mut play = Play::new();
+    play.until(100);
+    (10..13).for_each(|backer| play.plan.saved(backer, ms(100)));
+    [1, 2].into_iter().for_each(|liar| play.plan.included(liar));
+    [3, 4].into_iter().for_each(|witness| play.plan.lapsed(witness, ms(100)));
+    assert_eq!(play.until(20_500), [(20_100, vec![13, 14, 15])]);
+}
+
+#[test]
+fn backers_that_are_only_slow_to_be_heard_are_not_outnumbered() {
+    let mut play = Play::new();
+    play.frozen = GROUP.into();
+    let mut asked = play.until(500);
+    play.frozen.clear();
+    asked.extend(play.until(7000));
+    assert_eq!(asked, [(0, vec![10, 11, 12]), (200, vec![13, 14, 15])]);
 }

@@ -2,23 +2,24 @@
 //! certificate.
 //!
 //! The backers split the validators between them, and every availability vote goes to all of them.
-//! When the votes are late, each sends a chunk to whoever it has no vote from.
+//! So each can see whether another has failed. [`deliveries`] decides who is sent a chunk.
+
+mod deliveries;
 
 use crate::{
     context::{Context, Job},
     wire::{ChunkDelivery, Message},
 };
+use deliveries::Deliveries;
 use lattice_erasure::Encoding;
 use lattice_net::To;
-use lattice_policy::hedge::Timeout;
 use lattice_protocol::{
     AvailabilityVote, AvailabilityVotes, BlockId, SavedCertificate, Sifted, SignedHeader, Signers,
     ValidatorIndex,
 };
-use std::{iter::repeat_n, sync::Arc};
+use std::sync::Arc;
 
-/// A gap this long in the relay chain was an outage, and the wait before resending has grown for
-/// nothing.
+/// A gap this long in the relay chain was an outage.
 const OUTAGE_MS: u64 = 4000;
 /// Aggregating again costs each backer what it saves about fifteen validators.
 const REAGGREGATE_FROM_VALIDATORS: usize = 64;
@@ -40,24 +41,30 @@ pub struct Distribution {
     reaggregations: u8,
     saved: Option<SavedCertificate>,
     began_at: u64,
-    /// When chunks were last sent, or the block was saved.
-    waiting_since: u64,
-    timeout: Timeout,
-    resends: u32,
+    /// When the block was first known to be saved or included.
+    saved_at: Option<u64>,
+    deliveries: Deliveries,
     /// Relay time at the last tick.
     relay_ms: u64,
 }
 
 impl Distribution {
-    /// `backers` is in the producer's order, and includes this validator.
+    /// `backers` is in the producer's order, and includes this validator. `early` is the votes that
+    /// came before the bundle did.
     pub fn start(
         ctx: &mut Context,
         header: SignedHeader,
         encoding: Arc<Encoding>,
         backers: Vec<ValidatorIndex>,
+        early: &[(ValidatorIndex, &AvailabilityVote)],
     ) -> Self {
         let block = header.body.id();
-        let distribution = Self {
+        // Nobody need wait to find out that a backer without a connection sends nothing.
+        let is_ours = |&backer: &ValidatorIndex| backer == ctx.me || !ctx.peers.connected(backer);
+        let is_ours: Vec<_> = backers.iter().map(is_ours).collect();
+        let place = backers.iter().position(|&backer| backer == ctx.me).unwrap_or(0);
+        let size = ctx.thresholds().size();
+        let mut distribution = Self {
             header,
             block,
             encoding: Some(encoding),
@@ -69,17 +76,15 @@ impl Distribution {
             reaggregations: 0,
             saved: None,
             began_at: ctx.now,
-            waiting_since: ctx.now,
-            timeout: timeout(ctx, 0, 0),
-            resends: 0,
+            saved_at: None,
+            deliveries: Deliveries::new(ctx.policy.clone(), size, place, &is_ours, ctx.now),
             relay_ms: ctx.state.time_ms(),
         };
-        // Nobody need wait to find out that a backer without a connection sends nothing.
-        let mut is_mine = Vec::new();
-        for (&backer, share) in distribution.backers.iter().zip(ctx.policy.distribution_shares) {
-            is_mine.extend(repeat_n(backer == ctx.me || !ctx.peers.connected(backer), share));
+        for (from, availability_vote) in early {
+            distribution.on_availability_vote(ctx, *from, availability_vote);
         }
-        distribution.send(ctx, |holder| is_mine[usize::from(holder) % is_mine.len()]);
+        distribution.deliveries.begin(!distribution.certifying, |one| ctx.peers.connected(one));
+        distribution.send_due(ctx);
         distribution
     }
 
@@ -96,19 +101,16 @@ impl Distribution {
         self.encoding.is_some()
     }
 
-    fn send(&self, ctx: &mut Context, to: impl Fn(ValidatorIndex) -> bool) {
+    fn send_due(&mut self, ctx: &mut Context) {
         let Some(encoding) = &self.encoding else { return };
-        let thresholds = ctx.thresholds();
-        for holder in thresholds.indices().filter(|&holder| to(holder)) {
-            if ctx.peers.connected(holder) {
-                let delivery = ChunkDelivery {
-                    header: self.header.clone(),
-                    period: self.period(),
-                    backers: self.backers.clone(),
-                    chunk: encoding.chunk(thresholds.chunk_of(&self.block, holder)),
-                };
-                ctx.send(To::One(holder), &Message::ChunkDelivery(Box::new(delivery)));
-            }
+        for holder in self.deliveries.take_due(|holder| ctx.peers.connected(holder)) {
+            let delivery = ChunkDelivery {
+                header: self.header.clone(),
+                period: self.period(),
+                backers: self.backers.clone(),
+                chunk: encoding.chunk(ctx.thresholds().chunk_of(&self.block, holder)),
+            };
+            ctx.send(To::One(holder), &Message::ChunkDelivery(Box::new(delivery)));
         }
     }
 
@@ -119,15 +121,15 @@ impl Distribution {
         availability_vote: &AvailabilityVote,
     ) {
         let first = self.heard.insert(from);
+        if first {
+            self.deliveries.on_vote(from, ctx.now);
+        }
         self.availability_votes.add(from, availability_vote);
         if ctx.peers.has_forged(from) {
             self.availability_votes.signatures.defer(from);
         }
         if self.saved.is_some() {
             return self.certify(ctx);
-        }
-        if first {
-            self.timeout.on_answer(ctx.now - self.waiting_since);
         }
         if availability_vote.period == self.period() {
             self.certify(ctx);
@@ -179,7 +181,7 @@ impl Distribution {
                 if self.saved.replace(saved).is_none() {
                     ctx.meters.done("saved");
                     ctx.meters.saving.took(ctx.now - self.began_at);
-                    self.waiting_since = ctx.now;
+                    self.saved_at.get_or_insert(ctx.now);
                 }
                 self.certify(ctx);
             }
@@ -204,52 +206,53 @@ impl Distribution {
         }
         let relay_ms = std::mem::replace(&mut self.relay_ms, ctx.state.time_ms());
         // When the relay chain moves again after an outage, enough holders are back.
-        let is_back = self.relay_ms >= relay_ms + OUTAGE_MS && self.resends > 1;
-        if is_back {
-            self.resends = 0;
+        if self.relay_ms >= relay_ms + OUTAGE_MS {
+            self.deliveries.forget_repeats();
         }
         if ctx.is_loop_lagging() || self.encoding.is_none() {
             return;
         }
-        let waited_ms = ctx.now - self.waiting_since;
         if self.saved.is_some() || included {
-            if waited_ms >= ctx.policy.straggler_ms {
-                // A chunk sent now is far cheaper than the rebuild that its holder would need later.
-                self.send(ctx, |holder| !self.heard.contains(holder));
-                self.encoding = None;
+            self.finish(ctx);
+        } else if !self.certifying {
+            self.pursue(ctx);
+        }
+    }
+
+    /// Goes after the votes that a certificate still needs.
+    fn pursue(&mut self, ctx: &mut Context) {
+        let signatures = &mut self.availability_votes.signatures;
+        let has_covered = self.deliveries.cover(ctx.now);
+        let is_stuck = self.deliveries.is_stuck(ctx.now);
+        if is_stuck {
+            let missing = |holder| !signatures.contains(holder) && ctx.peers.connected(holder);
+            self.deliveries.repeat(ctx.now, missing);
+        }
+        if has_covered || is_stuck {
+            ctx.meters.done(if is_stuck { "chunks_repeated" } else { "covered" });
+            if signatures.admit_deferred() {
+                self.certify(ctx);
             }
-        } else if !self.certifying && (is_back || waited_ms >= self.timeout_ms(ctx)) {
-            self.resend(ctx);
         }
+        self.send_due(ctx);
     }
 
-    fn timeout_ms(&self, ctx: &Context) -> u64 {
-        let is_spare = !self.backers.iter().take(2).any(|&backer| backer == ctx.me);
-        if is_spare && self.resends == 0 && !self.timeout.is_measured() {
-            // The first two had the bundle earlier, so their silence is probably a fault.
-            2 * ctx.policy.least_timeout_ms
-        } else {
-            self.timeout.ms(&ctx.policy)
+    /// Serves the holders that the other backers have left out, and lets go of the chunks. A chunk
+    /// sent now is far cheaper than the rebuild that its holder would need later.
+    fn finish(&mut self, ctx: &mut Context) {
+        let saved_at = *self.saved_at.get_or_insert(ctx.now);
+        // The last third may well take as long as the first two did.
+        let slow_ms = self.deliveries.patience_ms().unwrap_or(saved_at - self.began_at);
+        if ctx.now < saved_at + ctx.policy.straggler_ms.max(slow_ms) {
+            return;
         }
-    }
-
-    fn resend(&mut self, ctx: &mut Context) {
-        ctx.meters.done("covered");
-        self.send(ctx, |one| !self.availability_votes.signatures.contains(one));
-        if self.availability_votes.signatures.admit_deferred() {
-            self.certify(ctx);
+        // The votes do not come to a backer that joined late, so it cannot tell who was left out.
+        if self.heard.len() >= ctx.thresholds().two_thirds() {
+            self.deliveries.cover_all();
+            self.send_due(ctx);
         }
-        self.timeout = timeout(ctx, self.availability_votes.signatures.count(), self.resends);
-        self.resends += 1;
-        self.waiting_since = ctx.now;
+        self.encoding = None;
     }
-}
-
-/// For the votes that are still missing. One backer's holders must be enough to show the pace, even
-/// if a third of them are silent. Without such a measure, each wait is twice the one before.
-fn timeout(ctx: &Context, votes: usize, resends: u32) -> Timeout {
-    let missing = ctx.thresholds().two_thirds().saturating_sub(votes);
-    Timeout::new(missing, missing.div_ceil(3), ctx.policy.first_timeout_ms << (1 + resends.min(8)))
 }
 
 #[cfg(test)]

@@ -294,15 +294,11 @@ impl Backer {
         }
         let Opening { header, backers, waiters, .. } = opening;
         self.buckets.charge(ctx.now, chain);
-        let mut distribution = Distribution::start(ctx, header.clone(), encoding, backers);
-        for (&from, availability_votes) in &self.early_availability_votes {
-            for availability_vote in availability_votes
-                .iter()
-                .filter(|availability_vote| availability_vote.block == block)
-            {
-                distribution.on_availability_vote(ctx, from, availability_vote);
-            }
-        }
+        let early = self.early_availability_votes.iter().filter_map(|(&from, votes)| {
+            votes.iter().rfind(|vote| vote.block == block).map(|vote| (from, vote))
+        });
+        let early: Vec<_> = early.collect();
+        let distribution = Distribution::start(ctx, header.clone(), encoding, backers, &early);
         let (check, began_at) = (Some(check), ctx.now);
         let work = Work {
             header,
@@ -451,12 +447,14 @@ impl Backer {
                 lapsed.push(block);
             }
             let stale = work.distribution.period() + 1 < ctx.state.period();
+            // A candidate only waits for the relay chain. Forgotten, it would be distributed afresh.
+            let is_idle = work.check.is_none() && work.candidate.is_none();
             if (included || passed) && !work.distribution.is_active() {
                 over.push((
                     block,
                     admit(&ctx.validator_set, &ctx.state, ctx.me, &work.header).err(),
                 ));
-            } else if stale || ctx.now > work.began_at + life_ms && work.check.is_none() {
+            } else if stale || ctx.now > work.began_at + life_ms && is_idle {
                 over.push((block, None));
             }
         }

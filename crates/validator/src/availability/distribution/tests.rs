@@ -7,7 +7,7 @@ const VALIDATORS: ValidatorIndex = 30;
 fn start(h: &mut Harness, backers: [ValidatorIndex; 3]) -> (Distribution, Block) {
     let block = h.block(&chain(0), 1000);
     let (header, encoding) = (block.header.clone(), block.encoding.clone());
-    (Distribution::start(&mut h.ctx, header, encoding, backers.into()), block)
+    (Distribution::start(&mut h.ctx, header, encoding, backers.into(), &[]), block)
 }
 
 /// Lets time pass, and gives those who have been sent a chunk since the last call.
@@ -78,4 +78,66 @@ fn without_any_votes_chunks_are_sent_ever_more_seldom() {
     h.sent();
     let resent = (1..20).filter(|_| !sent_after(&mut h, &mut distribution, 1000).is_empty());
     assert_eq!(resent.collect::<Vec<_>>(), [2, 4, 8, 16]);
+}
+
+/// Plays a network on which everybody is honest and each vote takes `latency_ms` or up to twice that.
+/// Gives the number of chunks that the backer in `place` sends.
+fn sent_on_a_slow_network(place: usize, latency_ms: u64) -> usize {
+    let mut h = Harness::of(Net::new(200, 1), place as ValidatorIndex);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    let mut sent = sent_after(&mut h, &mut distribution, 0).len();
+    for _ in 0..latency_ms / 100 {
+        sent += sent_after(&mut h, &mut distribution, 100).len();
+    }
+    for holder in 0..200 {
+        vote(&mut h, &mut distribution, &block, &[holder]);
+        sent += sent_after(&mut h, &mut distribution, latency_ms / 200).len();
+    }
+    sent
+}
+
+#[test]
+fn a_slow_network_is_no_reason_to_cover_for_anybody() {
+    assert_eq!([0, 1, 2].map(|place| sent_on_a_slow_network(place, 1800)), [80, 80, 40]);
+    // Before the first vote, a backer cannot tell this from an outage, and tries two samples.
+    assert_eq!([0, 1, 2].map(|place| sent_on_a_slow_network(place, 7000)), [128, 128, 88]);
+}
+
+#[test]
+fn a_backer_that_trickles_is_covered_for_all_the_same() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    let own = sent_after(&mut h, &mut distribution, 0);
+    vote(&mut h, &mut distribution, &block, &own);
+    let mut sent = Vec::new();
+    for holder in [2, 3, 7, 8, 12] {
+        vote(&mut h, &mut distribution, &block, &[holder]);
+        sent.push(sent_after(&mut h, &mut distribution, 100).len());
+    }
+    assert_eq!(sent, [0, 6, 0, 0, 7]);
+}
+
+#[test]
+fn holders_whose_votes_came_before_the_bundle_are_sent_nothing() {
+    let mut h = Harness::new(VALIDATORS);
+    let block = h.block(&chain(0), 1000);
+    let (keys, period) = (&h.net.keys[5], h.ctx.state.period());
+    let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, period);
+    let (backers, early) = (vec![0, 1, 2], [(5, &vote)]);
+    let mut distribution =
+        Distribution::start(&mut h.ctx, block.header, block.encoding, backers, &early);
+    let sent = sent_after(&mut h, &mut distribution, 0);
+    assert!(sent.len() == 11 && !sent.contains(&5));
+}
+
+#[test]
+fn a_chunk_is_sent_again_after_a_reconnection() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, _) = start(&mut h, [0, 1, 2]);
+    h.sent();
+    h.disconnect(5);
+    assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
+    h.reconnect(5);
+    assert_eq!(sent_after(&mut h, &mut distribution, 50), [5]);
+    assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
 }

@@ -1,0 +1,1 @@
+# Sending no more when the network is slow
