@@ -176,6 +176,7 @@ impl Duties {
                 self.backer.on_availability_vote(ctx, from, availability_vote)
             }
             Message::Backing(backing) => self.backer.on_backing(ctx, from, backing),
+            Message::Saved { block, saved } => self.backer.on_saved(ctx, from, block, *saved),
             Message::Share(share) => self.beacons.on_share(ctx, from, share),
             Message::Beacon(beacon) => {
                 if self.beacons.on_beacon(ctx, from, beacon) {

@@ -7,7 +7,7 @@ use lattice_erasure::Chunk;
 use lattice_net::Lane;
 use lattice_protocol::{
     Approval, Assignment, AvailabilityVote, Backing, Beacon, BeaconShare, BlockId, ChainName,
-    Serial, Signed, SignedHeader, ValidatorIndex, decode,
+    SavedCertificate, Serial, Signed, SignedHeader, ValidatorIndex, decode,
 };
 use strum::VariantNames;
 
@@ -106,6 +106,11 @@ pub enum Message {
     Released {
         block: BlockId,
         rebuild: u64,
+    },
+    /// For a backer that joined late, to which the availability votes did not go.
+    Saved {
+        block: BlockId,
+        saved: Box<SavedCertificate>,
     },
 }
 

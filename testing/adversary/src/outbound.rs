@@ -261,7 +261,7 @@ impl Outbound {
                 signature.0[0] ^= SIGN_BIT;
                 return self.trickle(to, lane, encode(&message).into());
             }
-            Message::Backing(_) if does(Behaviour::Censor) => {
+            Message::Backing(_) | Message::Saved { .. } if does(Behaviour::Censor) => {
                 let peers =
                     self.receivers(to).into_iter().filter(|&one| self.liar_state.is_ally(one));
                 return self.links.send(To::Some(peers.collect()), lane, bytes);

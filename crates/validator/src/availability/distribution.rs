@@ -34,6 +34,8 @@ pub struct Distribution {
     availability_votes: AvailabilityVotes,
     /// Those who signed for any period.
     heard: Signers,
+    /// Backers that get the availability votes, or have been sent the certificate.
+    informed: Signers,
     certifying: bool,
     /// How many availability votes there were at the last tick, and how often the certificate was
     /// aggregated again.
@@ -68,6 +70,7 @@ impl Distribution {
             header,
             block,
             encoding: Some(encoding),
+            informed: backers.iter().copied().collect(),
             backers,
             availability_votes: AvailabilityVotes::new(block, ctx.state.period()),
             heard: Signers::default(),
@@ -140,6 +143,22 @@ impl Distribution {
                 &Message::AskAvailabilityVote { block: self.block, period: self.period() },
             );
         }
+    }
+
+    /// Spares a backer that joined late from collecting all the votes again.
+    pub fn inform(&mut self, ctx: &mut Context, backer: ValidatorIndex) {
+        if let Some(saved) = &self.saved
+            && self.informed.insert(backer)
+        {
+            let (block, saved) = (self.block, Box::new(saved.clone()));
+            ctx.send(To::One(backer), &Message::Saved { block, saved });
+        }
+    }
+
+    /// Whether another backer's certificate would be of use. One of an earlier period would lapse
+    /// while this backer still counted on it.
+    pub fn wants(&self, saved: &SavedCertificate) -> bool {
+        self.saved.is_none() && !self.certifying && saved.period == self.period()
     }
 
     /// Makes a certificate as soon as there can be one, and again when everybody has signed.

@@ -35,7 +35,7 @@ pub const MOST_BACKERS: usize = 10;
 const EARLY_AVAILABILITY_VOTES: usize = 32;
 const EARLY_BACKINGS: usize = 128;
 const INVALID_KEPT: usize = 1024;
-const BACKING_PRICE_US: u64 = 2000;
+const SIGNATURE_PRICE_US: u64 = 2000;
 
 pub type Reply = oneshot::Sender<Result<Candidate, Declined>>;
 
@@ -342,13 +342,42 @@ impl Backer {
         backing: Signed<Backing>,
     ) {
         if backing.body.validator != from
-            || !ctx.peers.spend(from, Budget::Signatures, BACKING_PRICE_US, ctx.now)
+            || !ctx.peers.spend(from, Budget::Signatures, SIGNATURE_PRICE_US, ctx.now)
             || backing.check(&ctx.validator_set).is_err()
         {
             return ctx.meters.dropped("bad_backing");
         }
         let block = backing.body.block;
         push_bounded(self.backings.entry(from).or_default(), backing, EARLY_BACKINGS);
+        self.inform_late_backers(ctx, block);
+        self.complete(ctx, block);
+    }
+
+    fn inform_late_backers(&mut self, ctx: &mut Context, block: BlockId) {
+        let Some(work) = self.works.get_mut(&block) else { return };
+        for (&backer, backings) in &self.backings {
+            if backings.iter().any(|backing| backing.body.block == block) {
+                work.distribution.inform(ctx, backer);
+            }
+        }
+    }
+
+    /// Another backer's certificate.
+    pub fn on_saved(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        block: BlockId,
+        saved: SavedCertificate,
+    ) {
+        let work = self.works.get_mut(&block);
+        let Some(work) = work.filter(|work| work.distribution.wants(&saved)) else { return };
+        if !ctx.peers.spend(from, Budget::Signatures, 2 * SIGNATURE_PRICE_US, ctx.now)
+            || saved.check(&ctx.validator_set, &block).is_err()
+        {
+            return ctx.meters.dropped("bad_certificate");
+        }
+        work.distribution.on_certified(ctx, Ok(saved));
         self.complete(ctx, block);
     }
 
@@ -380,6 +409,7 @@ impl Backer {
                 work.candidate = None;
             }
             work.distribution.on_certified(ctx, result);
+            self.inform_late_backers(ctx, block);
             self.complete(ctx, block);
         }
     }

@@ -141,3 +141,34 @@ fn a_validator_that_was_fenced_meanwhile_signs_no_backing() {
     bench.sync_verdict();
     assert!(!bench.has_sent_a_backing());
 }
+
+#[test]
+fn another_backers_certificate_counts_only_if_it_is_sound() {
+    let mut bench = Bench::new();
+    let mut answer = bench.hand_in();
+    bench.sync_verdict();
+    let (other, block) = (bench.group[1], bench.block.id);
+    bench.backed_by(other);
+    let saved = |bench: &Bench, bytes| {
+        bench.h.net.candidate(bench.h.block(&chain(0), bytes).header.body).saved
+    };
+    let (another_blocks, sound) = (saved(&bench, 999), saved(&bench, 1000));
+    bench.backer.on_saved(&mut bench.h.ctx, other, block, another_blocks);
+    assert!(answer.is_empty());
+    bench.backer.on_saved(&mut bench.h.ctx, other, block, sound.clone());
+    assert_eq!(answer.try_recv().unwrap().unwrap().saved, sound);
+}
+
+#[test]
+fn a_saved_block_is_not_distributed_again_however_slow_the_relay_chain_is() {
+    let mut bench = Bench::new();
+    bench.hand_in();
+    bench.sync_verdict();
+    bench.save();
+    bench.backed_by(bench.group[1]);
+    bench.h.pass(2 * bench.h.ctx.policy.backing_life_ms);
+    bench.backer.on_tick(&mut bench.h.ctx);
+    bench.h.sent();
+    assert!(matches!(bench.hand_in().try_recv(), Ok(Ok(_))));
+    assert!(!bench.h.sent().iter().any(|(_, sent)| matches!(sent, Message::ChunkDelivery(_))));
+}
