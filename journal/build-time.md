@@ -56,3 +56,9 @@ was half of them, and verification used it only to decode a finalization. Withou
 We could have checked finalizations with our own BLS code, which needs only `blst`. We kept the library's check
 and restated only the signed message, so that a verifier and the engine cannot differ on an odd signature.
 The remaining packages come mostly with that library, which also defines which Ed25519 signatures are valid.
+
+## The test command
+
+At 7ae6f02, `taskset -c 30,31 cargo test --workspace` passed its 567 tests on two cores of a busy machine. Once built,
+it took 4.8 CPU-minutes and 4 min 53 s. The explorer's test skipped itself in that run for want of Chromium, and then
+passed alone on two cores in 5 s.

@@ -122,6 +122,10 @@ quick chains were put first.
 504,000 connections and one lying backer. It ran twice with `--checkers 2`, in development builds on a busy machine.
 All 30 honest blocks were final each time. The slowest took 0.81 s and the largest validator had 1,005 MB. After
 relay blocks, leaders and fetching had been rewritten, and at about twice the load, the figures were 2.93 s and 951 MB.
+Admission by a budget then replaced the throttle, so it ran twice more, in release builds on a busy machine, and
+passed with 30 of 30 final each time. With slow chains taking turns at backing, the figures were 1.17 s and 920 MB.
+With the total for arriving bundles as well (7ae6f02), they were 0.53 s and 905 MB. The load differed between the
+two runs, so the second figure is no gain from that total.
 
 The last version ran `hostile-owners` twice. We ended the first run during its audit, by a time limit
 of our own, and it gave no figures. The honest validators had 0.75 cores each in the run that failed
