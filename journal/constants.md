@@ -120,6 +120,7 @@ Of those in `relay`, only `SLACK_MS` affects the replicated state, through the c
 | `validator/approval/checking` | FAULT_PAUSE_MS |
 | `validator/approval/priority` | QUEUE_PLACE_MS |
 | `validator/availability/distribution` | OUTAGE_MS, REAGGREGATE_FROM_VALIDATORS, MOST_REAGGREGATIONS |
+| `validator/availability/distribution/deliveries` | MOST_STRETCH |
 | `validator/backing/limits` | RETRY_MS |
 | `validator/disputes/voting` | REPEAT_MS |
 | `validator/driver` | TICK_MS, LONGEST_STEP_MS |
