@@ -2,8 +2,8 @@
 
 use crate::probe::{self, Work};
 use crate::{
-    BadSignature, BlsSignature, Digest, Partials, Sifted, Signers, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, bls,
+    BadSignature, BlsSignature, Digest, PartialSignature, Partials, Sifted, Signers,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,14 +45,14 @@ impl Beacon {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BeaconShare {
     pub height: u64,
-    pub signature: BlsSignature,
+    pub signature: PartialSignature,
 }
 
 impl BeaconShare {
     /// `None` if the share in `keys` is no scalar.
     pub fn new(validator_set: &ValidatorSet, keys: &ValidatorKeys, height: u64) -> Option<Self> {
         let key = bls::SecretKey::from_bytes(&keys.share.0).ok()?;
-        Some(Self { height, signature: bls::sign(&key, &message(validator_set, height)) })
+        Some(Self { height, signature: bls::sign(&key, &message(validator_set, height)).into() })
     }
 }
 

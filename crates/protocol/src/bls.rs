@@ -17,6 +17,9 @@ pub(crate) const DST: &[u8] = b"LATTICE-RELAY-V1_BLS12381G1_XMD:SHA-256_SSWU_RO_
 /// The strength of the weights that stop bad signatures from cancelling each other.
 const WEIGHT_BITS: usize = 128;
 
+/// In the first byte of a compressed point.
+const SIGN_BIT: u8 = 0x20;
+
 hex_bytes!(
     /// A compressed BLS12-381 public key.
     BlsKey,
@@ -26,6 +29,12 @@ hex_bytes!(
     /// A compressed BLS12-381 signature, or a sum of them.
     BlsSignature,
     48
+);
+hex_bytes!(
+    /// One validator's BLS12-381 signature on its way to whoever combines hundreds of them. It is
+    /// not compressed, because undoing that takes a square root, which would be most of the work.
+    PartialSignature,
+    96
 );
 
 impl BlsKey {
@@ -38,6 +47,32 @@ impl BlsSignature {
     pub(crate) fn point(&self) -> Option<Signature> {
         probe::spend(Work::BlsParse);
         Signature::uncompress(&self.0).ok()
+    }
+}
+
+impl PartialSignature {
+    /// Checks that it is on the curve, but not that it is in the group.
+    pub(crate) fn point(&self) -> Option<Signature> {
+        Signature::deserialize(&self.0).ok()
+    }
+
+    /// The opposite point. It is a forgery that only a pairing can tell, for tests and liars.
+    pub fn negated(&self) -> Option<Self> {
+        let mut compressed = self.point()?.compress();
+        compressed[0] ^= SIGN_BIT;
+        Some(Signature::uncompress(&compressed).ok()?.into())
+    }
+}
+
+impl From<Signature> for PartialSignature {
+    fn from(point: Signature) -> Self {
+        Self(point.serialize())
+    }
+}
+
+impl From<Signature> for BlsSignature {
+    fn from(point: Signature) -> Self {
+        Self(point.compress())
     }
 }
 
@@ -67,17 +102,16 @@ impl Hashed {
 
 /// What [`SecretKey::sign`] does after hashing.
 #[allow(unsafe_code)]
-pub(crate) fn sign(key: &SecretKey, message: &Hashed) -> BlsSignature {
+pub(crate) fn sign(key: &SecretKey, message: &Hashed) -> Signature {
     probe::spend(Work::BlsSign);
     let (mut point, key) = (blst_p1_affine::default(), <&blst_scalar>::from(key));
     // SAFETY: the pointers are to live values, and a null one asks for no bytes to be written.
     unsafe { blst::blst_sign_pk2_in_g2(std::ptr::null_mut(), &mut point, &message.0, key) };
-    BlsSignature(Signature::from(point).compress())
+    point.into()
 }
 
 /// With this as its key, a signature goes on the same side of the equation as its message.
 static MINUS_GENERATOR: LazyLock<PublicKey> = LazyLock::new(|| {
-    const SIGN_BIT: u8 = 0x20;
     let one = SecretKey::from_bytes(&std::array::from_fn::<_, 32, _>(|at| u8::from(at == 31)));
     let mut generator = one.expect("one is a scalar").sk_to_pk().compress();
     generator[0] ^= SIGN_BIT;
@@ -224,7 +258,7 @@ mod tests {
     fn group(seed: u8, count: u8) -> ByOneKey {
         let key = SecretKey::key_gen(&[seed; 32], &[]).unwrap();
         let messages = (0..count).map(|index| Hashed::of(&Digest([index; 32])));
-        (key.sk_to_pk(), messages.map(|m| (m, sign(&key, &m).point().unwrap())).collect())
+        (key.sk_to_pk(), messages.map(|m| (m, sign(&key, &m))).collect())
     }
 
     #[test]

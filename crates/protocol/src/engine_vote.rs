@@ -8,7 +8,7 @@ use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
 impl BlsSignature {
     /// Sending this is voting. A validator does so only through the relay chain's signer (R10).
     pub fn vote(validator_set: &ValidatorSet, keys: &ValidatorKeys, message: &[u8]) -> Self {
-        bls::sign(&keys.seed.voting(), &validator_set.hashed_under(MinSig::MESSAGE, message))
+        bls::sign(&keys.seed.voting(), &validator_set.hashed_under(MinSig::MESSAGE, message)).into()
     }
 
     /// The sum of some votes, unless there are none or one is no point of the curve.

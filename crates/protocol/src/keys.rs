@@ -1,7 +1,7 @@
 //! Secret keys, and the Ed25519 signatures that most statements carry.
 
 use crate::{
-    BlsKey, BlsSignature, Digest, Member, bls,
+    BlsKey, Digest, Member, bls,
     digest::hex_bytes,
     probe::{self, Work},
 };
@@ -92,7 +92,7 @@ impl Seed {
     pub fn member(&self, beacon: BlsKey, address: String, api: String) -> Member {
         let (identity, secret) = (self.identity().public(), self.voting());
         let voting = BlsKey(secret.sk_to_pk().compress());
-        let possession: BlsSignature = bls::sign(&secret, &Member::possession(&identity, &voting));
+        let possession = bls::sign(&secret, &Member::possession(&identity, &voting)).into();
         Member { identity, voting, possession, beacon, address, api }
     }
 }

@@ -34,7 +34,7 @@ mod timeline;
 mod validator_set;
 
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
-pub use bls::{BlsKey, BlsSignature};
+pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
     BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
     Registration, Rules, SignedHeader, Tip, WINDOW,

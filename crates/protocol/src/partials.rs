@@ -4,7 +4,7 @@
 //! tried first. But liars could then spoil one try after another, each with one new forgery. So
 //! after the first failure only proven signatures are combined, and each is checked once.
 
-use crate::{BlsSignature, Signers, ValidatorIndex, bls};
+use crate::{PartialSignature, Signers, ValidatorIndex, bls};
 use std::collections::BTreeMap;
 
 /// The result of checking signatures that could not be combined.
@@ -25,7 +25,7 @@ enum Trust {
 
 #[derive(Clone, Debug, Default)]
 pub struct Partials {
-    signatures: BTreeMap<ValidatorIndex, (BlsSignature, Trust)>,
+    signatures: BTreeMap<ValidatorIndex, (PartialSignature, Trust)>,
     usable: usize,
     is_spoiled: bool,
 }
@@ -33,7 +33,7 @@ pub struct Partials {
 impl Partials {
     /// A signer's first signature counts, unless it was forged or set aside. A bare quorum needs
     /// everybody, even one whose key file was wrong a moment ago.
-    pub(crate) fn add(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
+    pub(crate) fn add(&mut self, signer: ValidatorIndex, signature: PartialSignature) {
         if !self.contains(signer) {
             self.signatures.insert(signer, (signature, Trust::Unchecked));
             self.usable += 1;

@@ -1,8 +1,8 @@
 //! Availability votes for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, Partials, Sifted, Signers, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, bls,
+    BadSignature, BlockId, BlsSignature, PartialSignature, Partials, Sifted, Signers,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +17,7 @@ fn message(validator_set: &ValidatorSet, block: &BlockId, period: u64) -> bls::H
 pub struct AvailabilityVote {
     pub block: BlockId,
     pub period: u64,
-    pub signature: BlsSignature,
+    pub signature: PartialSignature,
 }
 
 impl AvailabilityVote {
@@ -28,7 +28,7 @@ impl AvailabilityVote {
         period: u64,
     ) -> Self {
         let signature = bls::sign(&keys.seed.voting(), &message(validator_set, &block, period));
-        Self { block, period, signature }
+        Self { block, period, signature: signature.into() }
     }
 }
 

@@ -73,7 +73,22 @@ fn bad_availability_votes_are_named() {
     let (validator_set, keys) = network(9, 3);
     let mut all = availability_votes(&validator_set, &keys[..7], BLOCK);
     all.add(7, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
-    all.add(8, &AvailabilityVote { block: BLOCK, period: 3, signature: BlsSignature::ZERO });
+    all.add(8, &AvailabilityVote { block: BLOCK, period: 3, signature: PartialSignature::ZERO });
+    assert_eq!(all.certify(&validator_set).unwrap_err().bad, [8, 7]);
+}
+
+#[test]
+fn an_availability_vote_off_the_curve_or_of_the_opposite_sign_is_named() {
+    let (validator_set, keys) = network(9, 3);
+    let mut all = availability_votes(&validator_set, &keys[..7], BLOCK);
+    let [mut opposite, mut off_curve] =
+        [7, 8].map(|signer| AvailabilityVote::new(&validator_set, &keys[signer], BLOCK, 3));
+    opposite.signature = opposite.signature.negated().unwrap();
+    // Only the second coordinate is wrong, so a reader that ignored it would take the vote.
+    off_curve.signature.0[95] ^= 1;
+    assert_eq!(off_curve.signature.negated(), None);
+    all.add(7, &opposite);
+    all.add(8, &off_curve);
     assert_eq!(all.certify(&validator_set).unwrap_err().bad, [8, 7]);
 }
 

@@ -258,7 +258,7 @@ impl Outbound {
             | Message::Share(BeaconShare { signature, .. })
                 if does(Behaviour::TrickleForgeries) =>
             {
-                signature.0[0] ^= SIGN_BIT;
+                *signature = signature.negated().unwrap_or(*signature);
                 return self.trickle(to, lane, encode(&message).into());
             }
             Message::Backing(_) | Message::Saved { .. } if does(Behaviour::Censor) => {
