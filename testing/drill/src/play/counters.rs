@@ -52,5 +52,15 @@ async fn read(stage: &Stage, validator: ValidatorIndex) -> Option<(u32, Counters
 fn counter(line: &str) -> Option<(String, u64)> {
     let (series, value) = line.strip_prefix("lattice_")?.rsplit_once(' ')?;
     let count = value.parse().ok().filter(|&count| count > 0)?;
-    series.split('{').next()?.ends_with("_total").then(|| (series.to_owned(), count))
+    // The engine counts by peer, which would be thousands of series in a large network.
+    let is_by_peer = ["peer=", "leader="].iter().any(|label| series.contains(label));
+    let is_kept = series.split('{').next()?.ends_with("_total") && !is_by_peer;
+    is_kept.then(|| (series.to_owned(), count))
+}
+
+#[cfg(test)]
+#[test]
+fn counters_by_peer_are_left_out() {
+    assert!(counter(r#"lattice_done_total{stage="saved"} 3"#).is_some());
+    assert!(counter(r#"lattice_messages_total{instance="1",peer="00ab"} 3"#).is_none());
 }
