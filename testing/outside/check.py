@@ -17,13 +17,15 @@ import plans
 import record
 import selftest
 from drive import drive
-from history import Verifier
+from history import History, Verifier
 from judge import CHECKS, figures, judge
+from judge_limits import limit_figures
 
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--short", action="store_true", help="a minute, in place of five")
+    parser.add_argument("--wide", action="store_true", help="40 validators, a small budget and a hostile owner")
     parser.add_argument("--bin", type=pathlib.Path, default="target/release", help="holds lattice and lattice-rogue")
     parser.add_argument("--dir", type=pathlib.Path, help="a new folder for the record and the logs, which is kept")
     parser.add_argument("--judge", type=pathlib.Path, metavar="RECORD", help="only judge this record")
@@ -35,7 +37,7 @@ def passes(path, lattice):
     events = record.load(path)
     verify = Verifier(lattice, events[0]["genesis"])
     violations = judge(events, verify)
-    for name, value in figures(events).items():
+    for name, value in {**figures(events), **limit_figures(History(events))}.items():
         print(f"{name}: {json.dumps(value)}")
     for number, found in violations.items():
         print(f"VIOLATION of promise {number}, {CHECKS[number].__name__}, {len(found)} times:")
@@ -43,7 +45,7 @@ def passes(path, lattice):
     if 0 in violations:
         return False
     missed = list(selftest.unnoticed(events, verify, violations))
-    total = len(selftest.TAMPERINGS)
+    total = len(selftest.tamperings(events))
     print(f"self-test: {total - len(missed)} of {total} tamperings were caught", *missed, sep="; missed: ")
     return not violations and not missed
 
@@ -58,7 +60,7 @@ def main():
         folder = (options.dir or pathlib.Path(tempfile.mkdtemp(prefix="lattice-outside-"))).resolve()
         folder.mkdir(parents=True, exist_ok=not options.dir)
         print(f"the record and the logs are in {folder}", flush=True)
-        drive(binaries, folder, plans.SHORT if options.short else plans.FULL)
+        drive(binaries, folder, plans.SHORT if options.short else plans.WIDE if options.wide else plans.FULL)
         signal.alarm(0)
         path = folder / "record.jsonl"
     if options.record_only:

@@ -98,6 +98,13 @@ def read(net, server, saved):
                 height = answer["got"][-1]["header"]["height"]
 
 
+def ask_readiness(net):
+    """Of those that the plan cuts off, as a load balancer would."""
+    while not net.load_over.wait(1):
+        for i in net.plan.cuttable():
+            net.record.http(net.validators[i], "/readyz", timeout=2)
+
+
 class Listener:
     """Follows a chain's events, resuming at another server every few seconds."""
 

@@ -9,6 +9,7 @@ import traceback
 
 import attackers
 import clients
+import owners
 from impostors import NO_BLOCK, Impostors, lies_about
 from network import Network, at_once
 from record import Record
@@ -110,6 +111,9 @@ def play(net):
     attacks = [spawn(net, attackers.forge, net)]
     time.sleep(plan.calm_s)
     attacks += [spawn(net, a, net) for a in (attackers.cheat, attackers.equivocate, attackers.flood)]
+    if plan.wide:
+        attacks += [spawn(net, work, net) for work in owners.ALL]
+        spawn(net, clients.ask_readiness, net)
     for action, victims, for_s, rest_s in plan.faults:
         print(f"{net.record.now():6.1f} s  {action} {victims or ''}", flush=True)
         inflict(net, action, victims, for_s)
@@ -209,7 +213,7 @@ def sweep(net):
             return status["status"] == 200 and status["got"]["height"] >= height
 
         until(f"{validator.name} to reach height {height}", level)
-        paths = ["/v1/status", "/v1/disputes", "/v1/offences"]
+        paths = ["/v1/status", "/v1/disputes", "/v1/offences", "/readyz"]
         paths += [f"/v1/relay/headers?from={h}&to={h + 999}" for h in range(1, height + 1, 1000)]
         paths += [f"/v1/blocks/{d['id']}{part}" for d in disputes for part in ("", "/ruling", "/bundle")]
         for path in paths:

@@ -3,6 +3,7 @@
 import collections
 import copy
 import fractions
+import functools
 import math
 
 import rules
@@ -84,20 +85,21 @@ def saved_blocks_are_rebuilt(h, verify):
         yield from (f"{block} was not rebuilt at the end" for block in saved - fetched)
 
 
-def least_approvals(faulty):
-    """The smallest need(L) of R6, which is at level 1."""
-    p, bound = fractions.Fraction(1, 100), fractions.Fraction(1, 100 << 30)
+@functools.lru_cache(maxsize=None)
+def need(faulty, level):
+    """need(L) of R6. It is smallest at level 1."""
+    p, bound = fractions.Fraction(level, 100), fractions.Fraction(1, 100 << 30)
     odds = [math.comb(faulty, k) * p**k * (1 - p) ** (faulty - k) for k in range(faulty + 1)]
     return next(t for t in range(faulty + 2) if sum(odds[t:]) <= bound)
 
 
 @promise(2)
 def final_means_backed_saved_approved(h, verify):
-    need, seen = least_approvals(h.faulty), set()
+    least, seen = need(h.faulty, 1), set()
     for e, status in h.statuses:
         if status["stage"] == "final" and (line := status.get("timeline")):
             seen.add(status["id"])
-            approved = line["approvals"] >= need or line["votes_valid"] >= h.two_thirds
+            approved = line["approvals"] >= least or line["votes_valid"] >= h.two_thirds
             if len(set(line["backers"])) < 2 or line["receipts"] < h.two_thirds or not approved:
                 yield f"{status['id']} is final at {e['at']} with only {line}"
     if h.of["finished"]:

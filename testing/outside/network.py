@@ -10,10 +10,13 @@ import threading
 import time
 
 import rules
+from taps import tap
 from wires import Wires
 
 # Every run has a loopback address of its own, so the ports can be fixed.
-MESH, API, GATEWAYS, LINKS = 18000, 18100, 18200, 18300
+MESH, API, GATEWAYS, LINKS, TAPS = 18000, 18100, 18200, 18300, 17900
+# Less than two blocks from every chain weigh, so chains must take turns.
+SMALL_BUDGET = ("--budget-mib", 32)
 # With this, a process dies with the check even if the check is killed.
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 
@@ -62,7 +65,7 @@ class Network:
             raise RuntimeError(f"{command}: {done.stderr}")
         return done.stdout.strip()
 
-    def cli(self, *arguments, timeout=60, **notes):
+    def cli(self, *arguments, timeout=60, kind="cli", **notes):
         """A client's command, on the record."""
         command = [*TIED, self.lattice, *arguments, "--json", "--genesis", self.genesis]
         t0 = self.record.now()
@@ -73,23 +76,24 @@ class Network:
             result = dict(code=done.returncode, out=done.stdout, err=done.stderr)
         except subprocess.TimeoutExpired:
             result = dict(code=None, out="", err="timed out")
-        return self.record.add("cli", t0=t0, arguments=arguments, **result, **notes)
+        return self.record.add(kind, t0=t0, arguments=arguments, **result, **notes)
 
     def found(self):
         everyone = range(self.plan.validators)
         for i in everyone:
             card = self.must(
                 "keygen", f"home{i}/seed.key", "--validator", f"{self.host}:{MESH + i}",
-                "--api", f"http://{self.host}:{API + i}",
+                "--api", f"http://{self.host}:{(TAPS if i in self.plan.tapped else API) + i}",
             )
             (self.folder / f"home{i}/card").write_text(card)
         registrar = self.must("keygen", "registrar.key")
         self.producer = self.must("keygen", "producer.key")
-        self.must("keygen", "stranger.key")
+        self.stranger = self.must("keygen", "stranger.key")
         cards = [f"home{i}/card" for i in everyone]
-        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *cards)
+        budget = SMALL_BUDGET if self.plan.wide else ()
+        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *budget, *cards)
         meeting = ("--folder", "shared", "--plan", plan)
-        at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"home{i}/seed.key"), everyone)
+        at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"home{i}/seed.key"), everyone, 64)
         genesis = self.must("ceremony", "verify", *meeting)
         (self.folder / "genesis.json").write_text(genesis)
         at_once(lambda i: self.must("init", f"home{i}"), everyone)
@@ -118,6 +122,8 @@ class Network:
         (home / "config.toml").write_text("\n".join(lines) + "\n")
         command = [self.lattice, "validator", "--config", str(home / "config.toml")]
         self.validators.append(Server(f"v{i}", (self.host, API + seat), command, home, self.record))
+        if seat in self.plan.tapped:
+            tap(self.record, self.validators[i], (self.host, TAPS + seat))
         return routes
 
     def corrupt(self, i):
@@ -134,6 +140,7 @@ class Network:
         self.must(
             "chain", "register", name, "rules.wat", "--genesis", self.genesis,
             "--key", "registrar.key", "--producer", self.producer, "--interval-ms", interval_ms,
+            *(("--owner", self.stranger) if name == "hostile" else ()),
         )
 
     def write_rules(self):

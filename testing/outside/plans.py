@@ -1,4 +1,4 @@
-"""The two forms of the check: who lies, what is produced, and what fails when."""
+"""The three forms of the check: who lies, what is produced, and what fails when."""
 
 import dataclasses
 
@@ -30,6 +30,10 @@ class Plan:
     # Whether the machine is taken to be fast enough for "well within 6 s".
     timed: bool
     seed: int = 7
+    # Adds a small budget, the registrar, a hostile owner and questions about readiness.
+    wide: bool = False
+    # The validators whose answers to hand-ins are recorded, by their place among the founders' cards.
+    tapped: tuple = ()
 
     def cuttable(self):
         return {i for action, victims, *_ in self.faults if action == "isolate" for i in victims}
@@ -41,7 +45,8 @@ class Plan:
         return [f"forged{i}" for i in range(10 if self.validators > 10 else 1)]
 
     def chain_names(self):
-        return [chain.name for chain in self.chains] + ["cheat", "twins", "flood"]
+        others = ["cheat", "twins", "flood"] + (["paused", "hostile"] if self.wide else [])
+        return [chain.name for chain in self.chains] + others
 
     def orders(self, i, clock):
         from_s, behaviours = self.liars[i]
@@ -115,4 +120,36 @@ SHORT = Plan(
     gone_at_last=[7],
     read_every_s=1.5,
     timed=False,
+)
+
+# 40 validators: 13 may be faulty, and a quorum is 27. Ten lie, so three more may fail. Only about
+# 14 check a block unasked, so collectors must call others in place of those who do not answer.
+WIDE = Plan(
+    validators=40,
+    liars={
+        **{i: (10, FORGER + ["no-show", "withhold-proposal"]) for i in range(30, 35)},
+        **{i: (10, ["no-show", "over-call", "never-finalize", "withhold-chunks"]) for i in range(35, 37)},
+        **{i: (10, ["no-show", "censor", "trickle-forgeries"]) for i in range(37, 39)},
+        39: (10, ["late-approval", "junk-entries", "false-dispute"]),
+    },
+    chains=[
+        Chain("mixed", 3, (1, MAX_BYTES), 1000, SAVED),
+        Chain("upgraded", 2, (100, 200000), 1000, upgrade_from=20),
+    ],
+    calm_s=8,
+    forge_at_s=12,
+    faults=[
+        ("kill", [0, 1, 2], 10, 3),
+        ("isolate", [3, 4, 5], 18, 3),
+        ("gateways", ["g-mixed", "g-paused"], 2, 2),
+        ("wipe", [6, 7], 2, 0),
+        ("rollback", [8, 9], 6, 0),
+        ("pause", [10, 11, 12], 10, 2),
+        ("blackout", [], 3, 15),
+    ],
+    gone_at_last=[13, 14, 15],
+    read_every_s=2,
+    timed=False,
+    wide=True,
+    tapped=tuple(range(0, 40, 4)),
 )

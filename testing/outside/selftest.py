@@ -99,6 +99,31 @@ def old_block_denied(events):
     events.append({**block, "status": 404, "t0": events[-1]["t"], "t": events[-1]["t"]})
 
 
+def hostile_chain(events):
+    return last(events, "/chains/hostile$", at=r"v\d")["got"]
+
+
+def busy(events):
+    return next(e["got"] for e in of(events, "refusal") if e["got"]["code"] == "busy" and int(e["at"][1:]) < 30)
+
+
+def refused_yet_saved(events):
+    post = next(e for e in answers(events, r"/blocks\?", at="g-cheat|g-flood") if not e.get("bad"))
+    post.update(status=403, got={"code": "suspended"})
+
+
+def taken_while_suspended(events):
+    for e in of(events, "http"):
+        if e["status"] == 403:
+            e.update(status=202, got=last(events, r"/blocks\?", at="g-paused")["got"])
+
+
+def always_ready(events):
+    for e in of(events, "http"):
+        if e["path"] == "/readyz":
+            e["status"] = 200
+
+
 TAMPERINGS = [
     (0, "the run stops early", lambda r: r.remove(of(r, "finished")[0])),
     (1, "other bytes", lambda r: last(r, "/bundle").update(sha256=OTHER)),
@@ -134,14 +159,33 @@ TAMPERINGS = [
     (32, "a disabled validator backs", disabled_backer),
     (38, "a failed rebuild passes for gone", lambda r: marked(r, "starved")[-1].update(status=404)),
     (39, "an old final block is denied", old_block_denied),
+    (41, "too few approvals for the level", lambda r: timelines(r)[-1].update(level=100, approvals=3, votes_valid=0)),
+    (42, "a refused block is saved", refused_yet_saved),
+    (43, "suspended by nobody", refused_yet_saved),
+    (44, "over the quota", lambda r: last(r, r"/chains/\w+$", at="v0|v1")["got"].update(module_bytes=1 << 30)),
+    (45, "not ready at the end", lambda r: last(r, "/readyz").update(status=503)),
 ]
+# These need what only the wide form is sure to provoke.
+WIDE_TAMPERINGS = [
+    (42, "no time to retry", lambda r: busy(r).pop("retry_after_ms")),
+    (42, "a limit without its value", lambda r: busy(r).update(detail="too many")),
+    (43, "taken while suspended", taken_while_suspended),
+    (43, "lost in a suspension", lambda r: last(r, r"/blocks\?", at="g-paused")["got"].update(id=OTHER)),
+    (44, "an owner raises its limits", lambda r: hostile_chain(r)["limits"].update(fuel=1 << 40)),
+    (44, "a forbidden update is taken", lambda r: next(e for e in of(r, "update") if e.get("bad")).update(code=0)),
+    (45, "ready while cut off", always_ready),
+]
+
+
+def tamperings(events):
+    return TAMPERINGS + (WIDE_TAMPERINGS if events[0]["plan"].get("wide") else [])
 
 
 def unnoticed(events, verify, violations):
     """The tamperings that add no violation to those which the record already has."""
     assert {number for number, *_ in TAMPERINGS} == CHECKS.keys()
     text = json.dumps(events)
-    for number, name, tamper in TAMPERINGS:
+    for number, name, tamper in tamperings(events):
         tampered = json.loads(text)
         tamper(tampered)
         if not set(judge(tampered, verify, number).get(number, ())) - set(violations.get(number, ())):
