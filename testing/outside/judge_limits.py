@@ -28,8 +28,8 @@ def certificates(h):
 
 def first_level(h):
     """The highest that it can be, which is when no liar has a ticket. Above it, honest validators wait for a call."""
-    tickets = len(h.honest)
-    return next(l for l in range(1, 101) if tickets * l >= 100 * max(FIRST_CHECKERS, need(h.faulty, l)))
+    wanted = {level: max(FIRST_CHECKERS, need(h.faulty, level)) for level in range(1, 101)}
+    return next((level for level in wanted if len(h.honest) * level >= 100 * wanted[level]), 100)
 
 
 @promise(41)
@@ -37,7 +37,8 @@ def a_certificate_has_its_need(h, verify):
     for block, line in certificates(h):
         if not 1 <= line["level"] <= 100 or line["approvals"] < need(h.faulty, line["level"]):
             yield f"{block} is final with too few approvals for its level: {line}"
-    called = [line for _, line in certificates(h) if line["level"] > first_level(h)]
+    first = first_level(h)
+    called = [line for _, line in certificates(h) if line["level"] > first]
     yield from lacks(h, a_certificate_from_called_checkers=called)
 
 
@@ -143,9 +144,9 @@ def the_cut_off_are_not_ready(h, verify):
 
 def limit_figures(h):
     levels = {block: line["level"] for block, line in certificates(h)}
-    count = collections.Counter
+    count, first = collections.Counter, first_level(h)
     return {
-        "certificates, those above the first level": [len(levels), sum(l > first_level(h) for l in levels.values())],
+        "certificates, those above the first level": [len(levels), sum(l > first for l in levels.values())],
         "refusals": count(re.sub(r"\d+", "N", e["got"]["detail"]) for e in refusals(h)),
         "suspensions, posts refused in them": [len(suspensions(h)), sum(e["status"] == 403 for e in h.posts)],
         "the hostile owner's updates": count(
