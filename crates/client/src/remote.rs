@@ -145,8 +145,7 @@ impl Client {
         wait: Duration,
     ) -> Result<T, Error> {
         let path = format!("{path}wait_ms={}", wait.as_millis());
-        let slack = if wait.is_zero() { QUICK } else { self.0.peers.lock().silence() * 3 };
-        parse(&self.get_bytes(from, &path, MAX_JSON_BYTES, wait + slack).await?)
+        parse(&self.get_bytes(from, &path, MAX_JSON_BYTES, self.poll_limit(wait)).await?)
     }
 
     pub(crate) async fn post(

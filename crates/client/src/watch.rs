@@ -1,6 +1,6 @@
 //! Waiting for something provable, by long polls at a few validators at once.
 
-use crate::{Client, Error};
+use crate::{Client, Error, remote::QUICK};
 use futures::future::select_all;
 use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
@@ -16,6 +16,18 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 impl Client {
+    /// How long a poll that a validator may hold for `wait` is kept open.
+    ///
+    /// The rover gives up soon, so that frozen validators cost little. The others must outlast a
+    /// queue of seconds on our own link: behind one, every answer would come just too late.
+    pub(crate) fn poll_limit(&self, wait: Duration) -> Duration {
+        match wait {
+            Duration::ZERO => QUICK,
+            _ if wait <= WAITS[ROVER] => wait + self.silence() * 3,
+            _ => wait + QUICK * 2,
+        }
+    }
+
     /// The first answer that `ask`, which must verify it, accepts. It never gives up.
     pub(crate) async fn watch<T, F: Future<Output = Result<T, Error>>>(
         &self,

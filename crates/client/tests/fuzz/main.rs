@@ -2,6 +2,7 @@
 //! `docs/simulator.md` says how to run these for longer.
 
 mod answers;
+mod delays;
 mod mutate;
 mod requests;
 mod validators;
