@@ -49,6 +49,8 @@ pub enum Reason {
 pub struct Collector {
     thresholds: Thresholds,
     levels: Levels,
+    /// How many validators seem to be up.
+    live: usize,
     /// Lowest ticket first.
     checkers: BTreeMap<(Level, ValidatorIndex), Standing>,
     /// Only liars show a ticket above the ceiling. If theirs were counted, they would outnumber the
@@ -70,10 +72,11 @@ pub struct Collector {
 }
 
 impl Collector {
-    pub fn new(thresholds: Thresholds, levels: Levels, drawn_ms: u64) -> Self {
+    pub fn new(thresholds: Thresholds, levels: Levels, live: usize, drawn_ms: u64) -> Self {
         Self {
             thresholds,
             levels,
+            live,
             checkers: BTreeMap::new(),
             ceiling: levels.quorum,
             phase: Phase::Gathering,
@@ -102,7 +105,8 @@ impl Collector {
 
     pub fn on_approval(&mut self, validator: ValidatorIndex, tranche: Level) {
         let before = self.checkers.insert((tranche, validator), Standing::Approved);
-        self.has_heard |= self.has_called() && before != Some(Standing::Approved);
+        self.has_heard |=
+            self.has_called() && tranche <= self.ceiling && before != Some(Standing::Approved);
     }
 
     /// Forgets the validators who can no longer approve.
@@ -178,8 +182,8 @@ impl Collector {
                 let expected = self.thresholds.quorum() * usize::from(self.levels.quorum);
                 if 2 * self.counted().count() * usize::from(TRANCHES) >= expected {
                     self.phase = Phase::Settling { took_ms };
-                    self.due_ms = now_ms + gather_ms(config, took_ms);
                     self.latest_ms = now_ms + config.team_ms / 2 + took_ms.min(config.team_ms);
+                    self.await_assignments(config, took_ms, now_ms);
                 }
             }
             Phase::Checking | Phase::Doubting { .. } => {
@@ -195,6 +199,20 @@ impl Collector {
         }
     }
 
+    /// A silence ends the assignments. On a busy machine they come in clumps, and calling between
+    /// two would call twice as many. So if fewer have come than chance explains, the silence must be
+    /// longer, by the square of the standard deviations that are missing.
+    fn await_assignments(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
+        let chance = f64::from(self.levels.quorum) / f64::from(TRANCHES);
+        let seen = self.counted().filter(|&(tranche, _)| tranche <= self.levels.quorum).count();
+        let usual = at_least(self.live, chance, config.ceiling_margin);
+        let deviation = usual - at_least(self.live, chance, config.ceiling_margin + 1.0);
+        let missing = ((usual - seen as f64) / deviation.max(1.0)).max(0.0);
+        let least_ms = took_ms.min(config.no_show_least_ms).max(config.gather_least_ms);
+        let silence_ms = least_ms * (1.0 + missing).powi(2) as u64;
+        self.due_ms = self.latest_ms.min(now_ms + silence_ms);
+    }
+
     fn await_approvals(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
         self.phase = Phase::Replacing { took_ms };
         self.due_ms = now_ms + no_show_ms(config, took_ms);
@@ -203,12 +221,14 @@ impl Collector {
 
     /// While answers keep coming, the missing ones are probably queued behind them.
     fn put_off(&mut self, config: &Config, now_ms: u64) {
-        let silence_ms = match (std::mem::take(&mut self.has_heard), self.phase) {
-            (true, Phase::Settling { took_ms }) => gather_ms(config, took_ms),
-            (true, Phase::Replacing { took_ms }) => (took_ms / 2).min(config.team_ms),
-            _ => return,
-        };
-        self.due_ms = self.due_ms.max(self.latest_ms.min(now_ms + silence_ms));
+        match (std::mem::take(&mut self.has_heard), self.phase) {
+            (true, Phase::Settling { took_ms }) => self.await_assignments(config, took_ms, now_ms),
+            (true, Phase::Replacing { took_ms }) => {
+                let silence_ms = (took_ms / 2).min(config.team_ms);
+                self.due_ms = self.due_ms.max(self.latest_ms.min(now_ms + silence_ms));
+            }
+            _ => {}
+        }
     }
 
     fn has_called(&self) -> bool {
@@ -258,11 +278,6 @@ impl Collector {
         };
         uncalled.take(count).map(call).collect()
     }
-}
-
-/// How long a silence ends the assignments, if the first half took `took_ms`.
-fn gather_ms(config: &Config, took_ms: u64) -> u64 {
-    took_ms.min(config.no_show_least_ms).max(config.gather_least_ms)
 }
 
 /// How long the second half of the approvals may take, if the first half took `took_ms`. A slow

@@ -60,7 +60,7 @@ impl Network {
         let holders = thresholds.indices().filter(|&v| (self.has_ticket)(v));
         let mut secret: BTreeMap<_, _> = holders.map(|v| (v, tranche(v))).collect();
         let levels = Levels::new(&self.config, thresholds, needs, secret.len());
-        let mut collector = Collector::new(thresholds, levels, 0);
+        let mut collector = Collector::new(thresholds, levels, secret.len(), 0);
         let (mut working, mut checks) = (Vec::new(), 0);
         for (validator, tranche) in secret.extract_if(.., |&one, _| (self.is_early)(one)) {
             collector.on_assignment(validator, tranche);
@@ -109,6 +109,13 @@ fn tickets_that_are_held_up_in_a_busy_network_cause_no_further_checks() {
 }
 
 #[test]
+fn tickets_that_come_in_clumps_cause_no_further_checks() {
+    let lag_ms = |validator| u64::from(validator) / 300 * 400;
+    let outcome = Network { lag_ms, check_ms: |_| Some(1000), ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 58, "{outcome:?}");
+}
+
+#[test]
 fn while_approvals_keep_coming_the_rest_are_not_replaced() {
     let check_ms = |validator| Some(3000 + u64::from(validator).pow(2) / 25);
     let outcome = Network { check_ms, ..Network::healthy() }.play();
@@ -143,7 +150,7 @@ fn approvals_from_above_the_ceiling_do_not_make_slow_checkers_no_shows() {
     let (config, thresholds) = (Config::default(), Thresholds::new(600));
     let needs = Needs::new(200, SOUNDNESS_BITS);
     let mut collector =
-        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
     (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
     (500..600).for_each(|liar| collector.on_approval(liar, 90));
     collector.poll(&config, &needs, 0);
@@ -170,7 +177,7 @@ fn a_block_is_approved_even_if_all_who_were_called_first_are_no_shows() {
     let (config, thresholds) = (Config::default(), Thresholds::new(600));
     let needs = Needs::new(200, SOUNDNESS_BITS);
     let mut collector =
-        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
     (0..132).for_each(|v| collector.on_assignment(v, 1 + v as Level / 6));
     collector.poll(&config, &needs, 0);
     collector.poll(&config, &needs, config.gather_least_ms);
@@ -182,7 +189,8 @@ fn a_block_is_approved_even_if_all_who_were_called_first_are_no_shows() {
 fn a_disabled_approver_is_replaced() {
     let (config, thresholds) = (Config::default(), Thresholds::new(4));
     let needs = Needs::new(1, SOUNDNESS_BITS);
-    let mut collector = Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 4), 0);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 4), 4, 0);
     (0..3).for_each(|validator| collector.on_approval(validator, 50));
     assert_eq!(collector.certificate(&needs), Some(vec![0, 1]));
     collector.remove(|validator| validator == 0);
@@ -194,7 +202,7 @@ fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
     let (config, thresholds) = (Config::default(), Thresholds::new(600));
     let needs = Needs::new(200, SOUNDNESS_BITS);
     let mut collector =
-        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 0);
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
     let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
     (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
     collector.poll(&config, &needs, 0);

@@ -18,6 +18,7 @@ use lattice_net::To;
 use lattice_policy::{
     assignment,
     collector::{Collector, Reason},
+    peer_score::PeerScore,
 };
 use lattice_protocol::{
     Approval, Approvals, Assignment, Draw, Entry, Level, Serial, ValidatorIndex, Verdict,
@@ -162,6 +163,16 @@ impl Collecting {
     }
 }
 
+/// How many of a block's ticket holders seem to be up and in good standing.
+fn live(ctx: &Context, pending: &Pending) -> usize {
+    let is_live = |&one: &ValidatorIndex| {
+        ctx.peers.peer_score(one, ctx.now) == PeerScore::Reliable
+            && !ctx.state.is_disabled(one)
+            && ctx.state.has_ticket(one, pending.serial)
+    };
+    ctx.thresholds().indices().filter(is_live).count()
+}
+
 impl Block {
     /// `None` unless this validator is a candidate, or liars could make it keep every block's
     /// tickets.
@@ -176,6 +187,7 @@ impl Block {
                     collector: Collector::new(
                         ctx.thresholds(),
                         levels(ctx, pending),
+                        live(ctx, pending),
                         self.drawn_ms,
                     ),
                     tranches: BTreeMap::new(),
