@@ -13,9 +13,9 @@ struct Shuffles {
 impl Shuffles {
     fn new(thresholds: Thresholds, seed: Digest) -> Self {
         let shuffle = |role| {
-            let mut chain_update: Vec<_> = thresholds.indices().collect();
-            chain_update.sort_by_cached_key(|index| Digest::of(role, &(seed, index)));
-            chain_update
+            let mut order: Vec<_> = thresholds.indices().collect();
+            order.sort_by_cached_key(|index| Digest::of(role, &(seed, index)));
+            order
         };
         Self { leaders: shuffle("leader"), collectors: shuffle("vote collector") }
     }

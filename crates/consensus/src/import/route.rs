@@ -56,7 +56,7 @@ impl Shape {
 
 /// One view's shuffle of the validators.
 pub struct Route {
-    chain_update: Vec<ValidatorIndex>,
+    order: Vec<ValidatorIndex>,
     /// Each validator's place in the shuffle.
     places: Vec<u16>,
 }
@@ -64,14 +64,14 @@ pub struct Route {
 impl Route {
     pub fn new(thresholds: Thresholds, view: u64) -> Self {
         let mut rng = ChaCha8Rng::from_seed(Digest::of("relayers", &view).0);
-        let mut chain_update: Vec<_> = thresholds.indices().collect();
+        let mut order: Vec<_> = thresholds.indices().collect();
         // Written out, because all releases must agree on it, and a library's shuffle may change.
-        for last in (1..chain_update.len()).rev() {
-            chain_update.swap(last, rng.next_u32() as usize % (last + 1));
+        for last in (1..order.len()).rev() {
+            order.swap(last, rng.next_u32() as usize % (last + 1));
         }
-        let mut places = vec![0; chain_update.len()];
-        (0..).zip(&chain_update).for_each(|(place, &peer)| places[usize::from(peer)] = place);
-        Self { chain_update, places }
+        let mut places = vec![0; order.len()];
+        (0..).zip(&order).for_each(|(place, &peer)| places[usize::from(peer)] = place);
+        Self { order, places }
     }
 
     pub fn group_of(&self, shape: Shape, member: ValidatorIndex) -> usize {
@@ -79,7 +79,7 @@ impl Route {
     }
 
     pub fn members(&self, shape: Shape, group: usize) -> impl Iterator<Item = ValidatorIndex> {
-        self.chain_update.iter().copied().skip(group).step_by(shape.groups)
+        self.order.iter().copied().skip(group).step_by(shape.groups)
     }
 
     /// Those among whom the leader picks this group's relayers.
