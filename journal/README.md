@@ -78,6 +78,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. |
 | [data-path](data-path.md) | A producer uploads its copies in turn, and all fetches share one window and one learned time-out. |
 | [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
+| [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |
 | **Keeping the code simple** | |
 | [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |
 | [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |

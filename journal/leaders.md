@@ -101,7 +101,8 @@ proposes two blocks, and has cleared the backlog after about 5 s.
 
 The drill itself has not passed. On a machine that compilers kept at a load of 40 to 200, the full scenario took 22 s
 to recover, against its limit of 10 s, and the copy with 58 validators took 14 s at a load of 400. The full one was
-three blocks further within 4 s of the quorum's return, and then made about one a second. It must be run again on a quiet machine.
+three blocks further within 4 s of the quorum's return, and then made about one a second. On a quiet machine it
+[misses too](slowest-blocks.md#why-second-crash-misses).
 
 ## The block time
 
