@@ -18,8 +18,8 @@ It built the whole system, and ran it with 600 validators.
 | [approval-rule](approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. | |
 | [announced-checkers](announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. | |
 | [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | |
-| [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
-| [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
+| [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](collectors.md). |
+| [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](collectors.md). |
 | [against-polkadot](against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
 | [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. | |
 | [dispute-flood](dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. | |
@@ -42,7 +42,7 @@ It built the whole system, and ran it with 600 validators.
 | [cpu-at-600](cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. | |
 | [full-load](full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](data-path.md). |
 | [overload](overload.md) | A backer that is short of CPU throttles hand-ins. | **Replaced** by [admission](admission.md). |
-| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). |
+| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](collectors.md). |
 | **Tests and reviews** | | |
 | [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
 | [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. | |
@@ -73,11 +73,14 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [simulated-scale](simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |
 | [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |
 | **Rebuilding the pipeline** | |
+| [collectors](collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |
 | [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. This replaces the first round's file. |
 | [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |
 | [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. |
 | [data-path](data-path.md) | A producer uploads its copies in turn, and all fetches share one window and one learned time-out. |
 | [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
+| **Load** | |
+| [cpu-second-round](cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |
 | [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |
 | **Keeping the code simple** | |
 | [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |

@@ -22,20 +22,20 @@ another's. The same goes for repair's six tries, which limit what a liar's block
 
 It counts named numeric constants outside tests. Numbers written into expressions are not counted, so the
 true figures are higher. `client` includes `http` and `gateway`, which were split from it meanwhile. The
-figures go from 79b9e25, before the pipeline was rebuilt, to 49d444f, after it.
+figures go from 79b9e25, before the pipeline was rebuilt, to 9b55d1b, after it.
 
 | crate | tuning | all, with rules and bounds |
 |---|---|---|
-| `validator` | 58 → 16 | 123 → 82 |
+| `validator` | 58 → 17 | 123 → 84 |
 | `consensus` | 27 → 23 | 71 → 74 |
 | `net` | 9 → 9 | 31 → 31 |
 | `relay` | 16 → 3 | 34 → 19 |
 | `client` | 46 → 47 | 74 → 75 |
 | `policy` | 0 → 4 | 0 → 4 |
-| all | 156 → 102 | 333 → 285 |
+| all | 156 → 103 | 333 → 287 |
 
-`Config` had 5 values at the first commit and has 49 at the second. **So the aim is not met:** 102 tuning
-constants are still outside it, and with them there are 151 values where we wanted 60. They are listed at the end.
+`Config` had 5 values at the first commit and has 49 at the second. **So the aim is not met:** 103 tuning
+constants are still outside it, and with them there are 152 values where we wanted 60. They are listed at the end.
 Halfway, at 45c0d60, there were 30 inside and 127 outside. To list all the constants again:
 
     git grep -E 'const [A-Z_0-9]+: ' -- crates/{validator,consensus,net,relay,client,http,gateway,policy}/src

@@ -1,8 +1,6 @@
 # How many checkers, and when to add more
 
-[Collectors](collectors.md) have since replaced this mechanism.
-
-Escalation has been replaced by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). Commit f62fe12 has its code.
+Escalation has been replaced by [collectors](collectors.md). Commit f62fe12 has its code.
 The figures here are from before [the reserve](reserve.md), which has taken over most first raises.
 
 ## The problem

@@ -1,8 +1,6 @@
 # Checkers in reserve
 
-[Collectors](collectors.md) have since replaced this mechanism.
-
-The reserve has been replaced by [collectors](../docs/protocol.md#adding-checkers-without-a-cascade). Commit f62fe12 has the code and the tests that are named here.
+The reserve has been replaced by [collectors](collectors.md). Commit f62fe12 has the code and the tests that are named here.
 
 ## The problem
 
