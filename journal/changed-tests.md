@@ -78,3 +78,21 @@ Another reader, who wrote none of these, compared them in the same way.
 | **The hedge's expected times** moved with its slack (81f391f). | Yes, the value changed by measurement. | Yes. The hedge's own window shrank from 80 ms to 10, and its time-out is now asserted exactly. Two other tests wait 50 and 70 ms longer for the same assertions. | Nothing. |
 | **Three tests of a collector poll once more** before they begin, as gathering now has a least duration. | Yes. | Yes, no assertion changed. | Nothing. |
 
+
+## The last changes of the second round
+
+A third reader, who wrote none of these, compared the commits and ran no tests. That reader agrees with the verdicts above
+on the thin link, on the memory hogs (still weaker for any one run) and on the wait from acceptance (weaker by itself).
+
+| change | was it justified? | is the new one as strict? |
+|---|---|---|
+| **A saved block is handed in again only once it has lapsed** (2aea4a8). | Yes, the old test required the resending that was removed. | Yes. The times are still exact, it forbids a hand-in for 60 s, and a new test covers false witnesses. |
+| **The count of chunks on a slow network** (812b3cf). | Yes, it now shares its set-up with a test of late backers. | Yes. It allows the same 100 to 110 chunks, and counts for longer. The block has 1.5 s more in which to be saved. |
+| **Three tests of a collector poll once more** (5510ae8). | Yes. | Two are. **The test that liars cannot put off their replacement now shows less,** although its assertions are the same. That commit lets approvals put off a replacement, up to a limit. In the test, half approve after 500 ms, and there the limit equals the ordinary wait. From about 1.15 s on, liars do gain time (1.5 s if half took 2 s), and this test does not reach that case. |
+| **Four set-ups keep a block time of 250 ms** (35b4698, 391b7e1, 36a5fd6), as the default fell to 100. | Yes, their times were worked out for 250 ms. | Yes, they run as before. But most tests of the relay chain's state, and those of admission, now miss the default. So do the simulator's random seeds, which use 400 ms or more. |
+| **The test of a leader's wait for a beacon** was deleted (8910c85). | Yes, with the only function that it called. | Nothing that remains lost a test. |
+| **The outside check's first level is 100 where no level suffices** (eeb515b). | Yes. The judge raised an exception on small networks, and validators use the same cap. | Yes. Each certificate's need is checked as before, and the wide form still fails without a certificate from called checkers. |
+| **Busy backers are replaced at once** (93f7c71) watches for 300 ms, not 900, and the third backer is silent. | Yes, so that it fails when the rule is switched off. | Stricter about the rule. It no longer shows that nobody else is asked in the next 600 ms. |
+
+Since f62fe12, only three older scenario files have changed, and each became tighter in both of its limits (7bafce3):
+`full-healthy`, `full-150-down` and `full-third-malicious`. None was deleted.
