@@ -85,3 +85,5 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | **Keeping the code simple** | |
 | [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |
 | [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |
+| **Checking the result** | |
+| [outside-second-round](outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |
