@@ -80,6 +80,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [data-path](data-path.md) | A producer uploads its copies in turn, and all fetches share one window and one learned time-out. |
 | [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
 | **Load** | |
+| [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |
 | [cpu-second-round](cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |
 | [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |
 | **Keeping the code simple** | |
