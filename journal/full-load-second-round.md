@@ -41,7 +41,7 @@ from 100 ms to between 150 and 800, for votes as much as for chunks. The validat
 
 Those two points fit about 19 µs a packet and little for the bytes, so we think that **packets are the limit**. It is
 an inference from two rough figures. A check takes one request and one chunk from each of 200 holders, or 334 at 1,000
-validators, and TCP acknowledges each. In the last run at 1,000, those were 32 million of about 43 million messages.
+validators, and TCP acknowledges each. In the last run at 1,000, those were 32 million of 45 million messages.
 
 ## Collectors called too many, twice
 
