@@ -38,10 +38,10 @@ fn slow_blocks_hold_up_no_other_chain() {
 
 #[test]
 fn runs_that_fill_the_memory_hold_up_no_other_chain() {
-    // Evictions make the count vary from 0 to 8 between seeds, so it is judged by its mean.
-    let run = |seed| honest_blocks_stay_quick(Setup::new(seed, 4), &[Conduct::MemoryHog; 4]);
-    let saved: usize = (2..8).map(run).sum();
-    assert!(saved >= 3 * 6, "{saved} hostile blocks were saved");
+    for seed in 2..8 {
+        let saved = honest_blocks_stay_quick(Setup::new(seed, 4), &[Conduct::MemoryHog; 4]);
+        assert!(saved >= 3, "{saved} hostile blocks were saved with seed {seed}");
+    }
 }
 
 #[test]

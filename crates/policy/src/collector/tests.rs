@@ -217,3 +217,23 @@ fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
     let (calls, reason) = collector.poll(&config, &needs, due_ms);
     assert!(!calls.is_empty() && reason == Reason::NoShows);
 }
+
+#[test]
+fn on_a_slow_network_they_put_it_off_only_to_twice_the_time_of_the_first_half() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
+    let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
+    (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
+    collector.poll(&config, &needs, 0);
+    collector.poll(&config, &needs, config.gather_least_ms);
+    (0..32).for_each(|v| collector.on_approval(v, tranche(v)));
+    collector.poll(&config, &needs, 4000);
+    for (liar, now_ms) in (32..).zip((5000..12_000).step_by(1000)) {
+        collector.on_approval(liar, tranche(liar));
+        assert!(collector.poll(&config, &needs, now_ms).0.is_empty());
+    }
+    let (calls, reason) = collector.poll(&config, &needs, 4000 + 2 * 4000);
+    assert!(!calls.is_empty() && reason == Reason::NoShows);
+}
