@@ -94,5 +94,8 @@ on the thin link, on the memory hogs (still weaker for any one run) and on the w
 | **The outside check's first level is 100 where no level suffices** (eeb515b). | Yes. The judge raised an exception on small networks, and validators use the same cap. | Yes. Each certificate's need is checked as before, and the wide form still fails without a certificate from called checkers. |
 | **Busy backers are replaced at once** (93f7c71) watches for 300 ms, not 900, and the third backer is silent. | Yes, so that it fails when the rule is switched off. | Stricter about the rule. It no longer shows that nobody else is asked in the next 600 ms. |
 
+Two of these losses were then made good, by additions that no second reader has checked. Every seed of the memory hogs
+must again reach its figure by itself, and a new test drips approvals on a slow network, where liars can gain time.
+
 Since f62fe12, only three older scenario files have changed, and each became tighter in both of its limits (7bafce3):
 `full-healthy`, `full-150-down` and `full-third-malicious`. None was deleted.
