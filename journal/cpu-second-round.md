@@ -97,3 +97,13 @@ The figures here are estimates from the profile.
 - **Lines precomputed for the fixed keys.** blst then no longer shares the squarings, which costs as much as it saves.
 - **Fewer copies.** Each relay block brings a validator six certificates, four beacons and five
   announcements. A copy that is known is not verified, so they cost only their messages, about 2% in all.
+
+## The whole scenario fails on the rebuilt pipeline
+
+One whole run of `six-hundred` on 447f6aa made all 1,200 blocks final, with a median of 6.14 s and **a p99 of 8.83 s against
+the limit of 8**. It used 25.6 cores and 65 checks a block. We had expected a pass, because a 24 s run on another machine
+had given 4.27 s with 21.8 cores. That was too short a run to conclude from.
+
+The host took 113 CPU-seconds away, and one run cannot tell how much that mattered. The slowest stages at the median were
+the draw (2.32 s) and the proof (1.44 s), and both wait for relay blocks. So the cost of a relay block is where we would
+look first, beginning with its syncs. We did not run the scenario again, since nothing had been fixed.
