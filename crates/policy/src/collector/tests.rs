@@ -197,21 +197,31 @@ fn a_disabled_approver_is_replaced() {
     assert_eq!(collector.certificate(&needs), Some(vec![1, 2]));
 }
 
-#[test]
-fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
+/// Six tickets for each level.
+fn even_tranche(validator: ValidatorIndex) -> Level {
+    1 + validator as Level / 6
+}
+
+/// A collector among 600 validators, whose first 32 checkers have approved by `now_ms`.
+fn half_approved_at(now_ms: u64) -> (Collector, Config, Needs) {
     let (config, thresholds) = (Config::default(), Thresholds::new(600));
     let needs = Needs::new(200, SOUNDNESS_BITS);
     let mut collector =
         Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
-    let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
-    (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
+    (0..132).for_each(|v| collector.on_assignment(v, even_tranche(v)));
     collector.poll(&config, &needs, 0);
     collector.poll(&config, &needs, config.gather_least_ms);
-    (0..32).for_each(|v| collector.on_approval(v, tranche(v)));
-    collector.poll(&config, &needs, 500);
+    (0..32).for_each(|v| collector.on_approval(v, even_tranche(v)));
+    collector.poll(&config, &needs, now_ms);
+    (collector, config, needs)
+}
+
+#[test]
+fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
+    let (mut collector, config, needs) = half_approved_at(500);
     let due_ms = collector.due_ms();
     for (liar, now_ms) in (32..42).zip((600..due_ms).step_by(100)) {
-        collector.on_approval(liar, tranche(liar));
+        collector.on_approval(liar, even_tranche(liar));
         assert!(collector.poll(&config, &needs, now_ms).0.is_empty());
     }
     let (calls, reason) = collector.poll(&config, &needs, due_ms);
@@ -220,18 +230,9 @@ fn liars_who_answer_one_after_another_do_not_put_off_their_replacement() {
 
 #[test]
 fn on_a_slow_network_they_put_it_off_only_to_twice_the_time_of_the_first_half() {
-    let (config, thresholds) = (Config::default(), Thresholds::new(600));
-    let needs = Needs::new(200, SOUNDNESS_BITS);
-    let mut collector =
-        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
-    let tranche = |v: ValidatorIndex| 1 + v as Level / 6;
-    (0..132).for_each(|v| collector.on_assignment(v, tranche(v)));
-    collector.poll(&config, &needs, 0);
-    collector.poll(&config, &needs, config.gather_least_ms);
-    (0..32).for_each(|v| collector.on_approval(v, tranche(v)));
-    collector.poll(&config, &needs, 4000);
+    let (mut collector, config, needs) = half_approved_at(4000);
     for (liar, now_ms) in (32..).zip((5000..12_000).step_by(1000)) {
-        collector.on_approval(liar, tranche(liar));
+        collector.on_approval(liar, even_tranche(liar));
         assert!(collector.poll(&config, &needs, now_ms).0.is_empty());
     }
     let (calls, reason) = collector.poll(&config, &needs, 4000 + 2 * 4000);
