@@ -1,7 +1,7 @@
 //! Everything that the relay chain sends. It is public so that audits can read it and drills can
 //! forge it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, ReadExt};
 use commonware_consensus::{
@@ -19,7 +19,9 @@ pub type EngineVote = Vote<EngineScheme, EngineDigest>;
 pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
 
 /// A message on [`Lane::Engine`](lattice_net::Lane::Engine).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames, BorshSchema,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum EngineMessage {
     /// The sender's own [`EngineVote`]. With `again` it has waited in vain for the certificate.
@@ -38,7 +40,7 @@ pub enum EngineMessage {
 }
 
 /// The newest signatures of a starting validator that a peer holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
     /// At most one of each [`Kind`].
     pub votes: Vec<Bytes>,
@@ -49,7 +51,9 @@ pub struct Shown {
 }
 
 /// A message on [`Lane::Log`](lattice_net::Lane::Log).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames, BorshSchema,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum ConsensusMessage {
     /// For a coming leader's pool.
@@ -115,14 +119,14 @@ impl ConsensusMessage {
 }
 
 /// An entry that a leader may ask for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
     pub name: Name,
     pub bytes: u32,
 }
 
 /// One erasure-coded piece of a relay block. The code follows from the block's length.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub view: u64,
     /// The Merkle root of all the pieces.
@@ -132,7 +136,7 @@ pub struct Piece {
 }
 
 /// An encoded relay block, and the proof that it is final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedBlock {
     pub finality_certificate: FinalityCertificate,
     pub block: Bytes,

@@ -2,13 +2,13 @@
 
 use std::ops::Deref;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{Code, Hash, leaves, merkle};
 
 /// One validator's share of a bundle. Nothing about it is checked: see [`Code::prove`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Chunk {
     /// Its position in the code.
     pub index: u16,

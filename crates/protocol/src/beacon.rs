@@ -6,7 +6,7 @@ use crate::{
     ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_cryptography::bls12381::primitives::group::Scalar;
 use commonware_math::algebra::Field;
@@ -17,7 +17,16 @@ fn message(validator_set: &ValidatorSet, height: u64) -> bls::Hashed {
 }
 
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
 )]
 pub struct Beacon {
     pub height: u64,
@@ -42,7 +51,7 @@ impl Beacon {
 }
 
 /// One validator's part of a beacon. The sender of the message is its signer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct BeaconShare {
     pub height: u64,
     pub signature: PartialSignature,

@@ -1,7 +1,7 @@
 //! A chain as the relay knows it: its name, its rules, its headers and its registration.
 
 use crate::{Allowance, BlockId, Digest, Head, KeySigned, PublicKey, Statement};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, str::FromStr, sync::Arc};
@@ -30,6 +30,7 @@ pub struct BadChainName;
     PartialOrd,
     Ord,
     Hash,
+    BorshSchema,
     BorshSerialize,
     Serialize,
     Deserialize,
@@ -82,6 +83,7 @@ impl fmt::Display for ChainName {
     Debug,
     PartialEq,
     Eq,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -113,7 +115,16 @@ impl Limits {
 
 /// A binary WebAssembly module and its limits.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 pub struct Rules {
     #[serde(with = "hex_blob")]
@@ -155,7 +166,16 @@ pub(crate) mod hex_blob {
 
 /// What a producer signs for each block. It covers the chunk root (R2).
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 pub struct Header {
     pub chain: ChainName,
@@ -212,7 +232,16 @@ pub struct Tip {
 
 /// A new chain.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 pub struct Registration {
     pub name: ChainName,

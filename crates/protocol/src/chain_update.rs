@@ -4,7 +4,7 @@ use crate::{
     ChainName, Digest, KeySigned, Limits, PublicKey, Registration, Rules, Statement,
     chain::hex_blob,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -20,6 +20,7 @@ pub const PART_BYTES: usize = 64 << 10;
     Debug,
     PartialEq,
     Eq,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -37,7 +38,16 @@ pub struct Allowance {
 
 /// A piece of a module. The one at offset zero replaces the chain's earlier upload.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 pub struct Part {
     /// See [`Rules::module_hash`].
@@ -68,7 +78,16 @@ impl Part {
 /// registrar and the owner count apart, or an owner could keep the registrar's update for
 /// ever out of date.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 #[serde(rename_all = "snake_case")]
 #[schema(as = Order)]

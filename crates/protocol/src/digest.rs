@@ -9,7 +9,7 @@ macro_rules! hex_bytes {
         #[derive(
             Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash,
             borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
-            utoipa::ToSchema,
+            borsh::BorshSchema, utoipa::ToSchema,
         )]
         #[schema(value_type = String, pattern = "^[0-9a-f]+$")]
         pub struct $name(#[serde(with = "hex")] pub [u8; $len]);

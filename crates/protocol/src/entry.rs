@@ -4,12 +4,22 @@ use crate::{
     Approvals, Backing, Beacon, Digest, Nonce, SavedCertificate, Signed, SignedChainUpdate,
     SignedHeader, TicketCommitment, Votes,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// A block that is backed and saved, and asks to be included (R4).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct Candidate {
     pub header: SignedHeader,
     pub backings: [Signed<Backing>; 2],
@@ -17,7 +27,17 @@ pub struct Candidate {
 }
 
 /// One fact on the relay chain. Each carries its own proof, so anyone may pass it on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -37,7 +57,16 @@ pub enum Entry {
 }
 
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 pub struct RelayHeader {
     pub height: u64,
@@ -61,7 +90,17 @@ impl RelayHeader {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct RelayBlock {
     pub header: RelayHeader,
     pub entries: Vec<Entry>,

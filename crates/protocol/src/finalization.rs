@@ -5,7 +5,7 @@
 //! signs is restated here, and `tests/finalizations.rs` checks that the two agree.
 
 use crate::{Digest, ValidatorSet, chain::hex_blob};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode, ReadExt, varint::UInt};
 use commonware_cryptography::{
@@ -21,7 +21,16 @@ use utoipa::ToSchema;
 
 /// The engine's certificate that a relay block is final, in the engine's own encoding.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 #[schema(value_type = String)]
 pub struct Finalization(#[serde(with = "hex_blob")] pub Bytes);

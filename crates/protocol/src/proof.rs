@@ -4,7 +4,7 @@
 use crate::{
     BlockId, Digest, Finalization, Header, RelayHeader, Serial, ValidatorSet, format, merkle::climb,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +32,7 @@ pub enum ProofError {
     Debug,
     PartialEq,
     Eq,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -57,6 +58,7 @@ pub enum RulingKind {
     Debug,
     PartialEq,
     Eq,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -80,7 +82,16 @@ impl Ruling {
 /// Shows that a relay header is final. A header without a certificate of its own is followed by
 /// its descendants, up to the first that has one.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 #[serde(deny_unknown_fields)]
 #[schema(as = Seal)]
@@ -105,7 +116,16 @@ impl FinalityCertificate {
 /// Ties a ruling on a block to a final relay header. With [`RulingKind::Final`] it is the block's
 /// *finality proof*.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Proof {

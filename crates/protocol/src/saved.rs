@@ -5,7 +5,7 @@ use crate::{
     ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 fn message(validator_set: &ValidatorSet, block: &BlockId, period: u64) -> bls::Hashed {
@@ -13,7 +13,7 @@ fn message(validator_set: &ValidatorSet, block: &BlockId, period: u64) -> bls::H
 }
 
 /// "My chunk of this block is on my disk." The sender of the message is its signer.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct AvailabilityVote {
     pub block: BlockId,
     pub period: u64,
@@ -89,7 +89,17 @@ impl AvailabilityVotes {
 
 /// Shows that `two_thirds` of the validators hold their chunks, so that `data_chunks` honest
 /// ones do.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct SavedCertificate {
     pub period: u64,
     pub signers: Signers,

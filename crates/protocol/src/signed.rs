@@ -1,7 +1,7 @@
 //! Signed statements. Every signature covers the genesis hash and the statement's kind.
 
 use crate::{Digest, Entry, PublicKey, Signature, SigningKey, ValidatorIndex, ValidatorSet, keys};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// Something that can be signed.
@@ -19,7 +19,17 @@ pub trait ByValidator: Statement {
 pub struct BadSignature(pub &'static str);
 
 /// A validator's statement with its signature.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct Signed<T> {
     pub body: T,
     pub signature: Signature,
@@ -38,7 +48,17 @@ impl<T: ByValidator> Signed<T> {
 
 /// A statement by a producer, an owner or the registrar. Whether `key` may make it is for the
 /// relay's state to say.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct KeySigned<T> {
     pub body: T,
     pub key: PublicKey,

@@ -1,7 +1,7 @@
 //! What validators say with their identity keys.
 
 use crate::{BlockId, ByValidator, Digest, Serial, Statement, ValidatorIndex};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// The most verdicts under one signature.
@@ -16,6 +16,7 @@ pub const MAX_VOTES: usize = 256;
     Eq,
     PartialOrd,
     Ord,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -28,7 +29,17 @@ pub enum Verdict {
 }
 
 /// "I checked this block, and it is valid."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct Backing {
     pub validator: ValidatorIndex,
     pub block: BlockId,
@@ -39,14 +50,34 @@ pub struct Backing {
 /// A validator's verdicts in disputes. An invalid verdict on an undisputed block accuses it.
 ///
 /// One signature covers many, because every validator verifies every signature on the relay chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct Votes {
     pub validator: ValidatorIndex,
     pub verdicts: Vec<(Serial, Verdict)>,
 }
 
 /// A fenced validator's fresh random number. A relay block that holds it is recent (R12).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
 pub struct Nonce {
     pub validator: ValidatorIndex,
     /// It must be above that of the validator's last nonce on the relay chain, so that nobody can

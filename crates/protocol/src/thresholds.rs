@@ -1,7 +1,7 @@
 //! The validators as a set: their indices and the thresholds that follow from their number.
 
 use crate::{BlockId, Digest};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// A validator's place in the genesis, which lists them in order of identity key.
@@ -78,7 +78,16 @@ impl Thresholds {
 
 /// A set of validators, one bit each.
 #[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
 )]
 pub struct Signers(#[serde(with = "hex")] Vec<u8>);
 

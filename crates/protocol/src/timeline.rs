@@ -1,7 +1,7 @@
 //! What happened to an included block, for people. No decision rests on it.
 
 use crate::{Level, ValidatorIndex};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,6 +12,7 @@ use utoipa::ToSchema;
     Default,
     PartialEq,
     Eq,
+    BorshSchema,
     BorshSerialize,
     BorshDeserialize,
     Serialize,

@@ -3,11 +3,22 @@
 //! A new kind needs a variant of [`Kind`], and a line in each `match` of this file.
 
 use crate::{Load, MAX_CHAINS};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use lattice_protocol::{Digest, Entry, Serial, ValidatorIndex};
 
 /// In the order in which they get a block's spare room. Each may rest on those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    BorshSchema,
+)]
 pub enum Kind {
     Nonce,
     Beacon,
@@ -81,7 +92,18 @@ impl Kind {
 
 /// Entries with one name do the same job, so a leader needs only one of them that is valid. They
 /// may differ: each of a block's backers has a saved certificate of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    BorshSchema,
+)]
 pub struct Name {
     pub kind: Kind,
     /// Within a kind, lower keys go into a block first.
