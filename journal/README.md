@@ -88,3 +88,9 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |
 | **Checking the result** | |
 | [outside-second-round](outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |
+
+## The third round
+
+| file | the decision |
+|---|---|
+| [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |

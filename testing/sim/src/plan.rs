@@ -186,7 +186,8 @@ fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
     }
     let mbit_s = *[50, 200, 1000].choose(rng).expect("speeds");
     let round_trip_ms = *[2, 50, 100, 250].choose(rng).expect("round trips");
-    setup.hardware = Some(Hardware { round_trip_ms, mbit_s, checkers: rng.random_range(1..=3) });
+    let checkers = rng.random_range(1..=3);
+    setup.hardware = Some(Hardware { round_trip_ms, mbit_s, checkers, ..Hardware::REFERENCE });
     // Three copies of the largest bundle take at most an eighth of the interval on the link.
     let largest = *[100_000, 1 << 20, MAX_BUNDLE_BYTES].choose(rng).expect("sizes");
     let largest = largest.min(mbit_s as u32 * 30_000);

@@ -1,0 +1,25 @@
+# A gate for the wait
+
+For a whole round the wait did not improve, and nobody noticed: `full-healthy` gave a p99 of 3.95 s at f62fe12 and
+4.14 s at 53d84b8. Drills are too noisy and too large to run for each change. The simulator's figures depend only on
+the code, so [CI now compares them](../docs/simulator.md#the-gate) with recorded ones.
+
+## Slow start
+
+Every earlier figure was taken with BBR or on emulated links. Both hide that Linux, by default, sends only 14,480 bytes
+in the first round trip after a connection has been idle. That is the largest single cost for users, so a gate without it
+would reward the wrong changes. It raises the gate's mean wait from 2.43 to 3.21 s.
+
+These are the milliseconds for one transfer after idleness, at 100 ms and 500 Mbit/s. A test holds the model to within 5% of them.
+
+| bytes | 13,700 | 16,700 | 90,000 | 5 MiB |
+|---|---|---|---|---|
+| Linux, with CUBIC | 52 | 154 | 258 | 895 |
+
+Real TCP also stays warm if six bytes are sent every 200 ms, so in the model any message ends the idleness.
+The model loses no packet, so it flatters a connection that fills a router's queue.
+
+## The gate's size and slack
+
+Any change to the validator makes a seed another run, so the gate compares means over four seeds. A hundred validators
+with a fifth of the bytes on a fifth of the link keep that to 175 CPU-seconds.
