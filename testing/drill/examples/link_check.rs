@@ -27,7 +27,11 @@ async fn main() -> Result<()> {
     let [role, address, figures @ ..] = &args[..] else { bail!("give a role and an address") };
     let transport = match figures {
         [round_trip, rate] => {
-            let links = Links { round_trip_ms: round_trip.parse()?, mbit_s: Some(rate.parse()?) };
+            let links = Links {
+                round_trip_ms: Some(round_trip.parse()?),
+                mbit_s: Some(rate.parse()?),
+                slow_start: false,
+            };
             let link = Link::new(links);
             Arc::new(move |stream| Box::new(link.attach(stream)) as Connection)
         }

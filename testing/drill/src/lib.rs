@@ -6,16 +6,15 @@
 pub mod audit;
 pub mod link;
 mod machine;
-pub mod plan;
 mod play;
 mod producer;
 pub mod record;
 pub mod report;
 pub mod rogue;
-pub mod scenario;
 mod watch;
 
 pub use lattice_devnet::machine::Tuning;
+pub use lattice_scenario::{self as scenario, plan};
 pub use plan::Plan;
 pub use play::{Hosts, Run};
 pub use record::HostRecord;

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 fn link(round_trip_ms: f64, mbit_s: Option<f64>) -> Link {
-    Link::new(Links { round_trip_ms, mbit_s })
+    Link::new(Links { round_trip_ms: Some(round_trip_ms), mbit_s, slow_start: false })
 }
 
 async fn connect(near: &Link, far: &Link) -> (Shaped, Shaped) {

@@ -78,6 +78,11 @@ pub struct Episode {
     pub fault: Fault,
 }
 
+impl Episode {
+    /// As `for_ms`, it means that the fault is never undone.
+    pub const FOR_EVER: u64 = u64::MAX;
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub setup: Setup,

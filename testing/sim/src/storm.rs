@@ -42,7 +42,9 @@ pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
             steps.push((episode.at_ms.saturating_sub(age_ms), StormStep::Copy, i));
         }
         steps.push((episode.at_ms, StormStep::Begin, i));
-        steps.push((episode.at_ms + episode.for_ms, StormStep::Undo, i));
+        if episode.for_ms != crate::Episode::FOR_EVER {
+            steps.push((episode.at_ms + episode.for_ms, StormStep::Undo, i));
+        }
     }
     steps.sort();
     let mut images = BTreeMap::new();

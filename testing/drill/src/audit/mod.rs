@@ -8,8 +8,8 @@ mod ledger;
 mod promises;
 mod witness;
 
+pub use lattice_scenario::score::MAX_LAG_MS;
 pub use ledger::Ledger;
-pub use promises::MAX_LAG_MS;
 pub use witness::Witness;
 
 use crate::{
@@ -47,6 +47,17 @@ pub struct Wait<'a> {
 impl Wait<'_> {
     pub fn final_ms(&self) -> Option<u64> {
         self.sent?.final_ms
+    }
+
+    /// A final block whose acceptance its producer missed counts from when it was ready to hand in.
+    pub fn accepted_ms(&self) -> Option<u64> {
+        let sent = self.sent?;
+        sent.accepted_ms.or(sent.final_ms.and(Some(sent.ready_ms)))
+    }
+
+    /// Whether it became final while the load lasted.
+    pub fn is_served(&self, plan: &Plan) -> bool {
+        self.final_ms().is_some_and(|at_ms| at_ms <= plan.duration_ms)
     }
 
     /// Infinite for a block that never became final.
@@ -126,7 +137,6 @@ impl<'a> Evidence<'a> {
 
     /// The longest unbroken part of `span` in which a quorum was honest and connected.
     pub fn quorate_ms(&self, span: Range<u64>) -> u64 {
-        let shared = |q: &Range<u64>| q.end.min(span.end).saturating_sub(q.start.max(span.start));
-        self.quorate.iter().map(shared).max().unwrap_or(0)
+        lattice_scenario::score::quorate_ms(&self.quorate, span)
     }
 }

@@ -61,7 +61,7 @@ impl Link {
     pub fn new(links: Links) -> Self {
         // A link without a cap is one that no machine can fill.
         let bytes_per_s = links.mbit_s.unwrap_or(Links::MAX_MBIT_S) * 1e6 / 8.0;
-        let round_trip = Duration::from_secs_f64(links.round_trip_ms / 1000.0);
+        let round_trip = Duration::from_secs_f64(links.round_trip_ms.unwrap_or(0.0) / 1000.0);
         let bytes_in = |time: Duration| (bytes_per_s * time.as_secs_f64()) as usize;
         let direction = || Direction { bytes_per_s, free_at: Mutex::new(Instant::now()) };
         Self(Arc::new(Shared {

@@ -194,6 +194,29 @@ fn expectations_are_held() {
 }
 
 #[test]
+fn in_an_overload_the_minute_counts_from_acceptance_and_no_chain_may_starve() {
+    let overload = |overloaded, accepted_ms, final_ms| {
+        move |r: &mut HostRecord| {
+            r.scenario.overloaded = overloaded;
+            (r.sent[1].accepted_ms, r.sent[1].final_ms) = (accepted_ms, final_ms);
+        }
+    };
+    caught("waited 74 s", overload(false, Some(30_000), Some(80_000)));
+    assert!(report_after(overload(true, Some(30_000), Some(80_000))).passed);
+    caught("waited 60 s", overload(true, Some(20_000), Some(80_000)));
+    caught("waited 96 s", overload(false, None, None));
+    assert!(report_after(overload(true, None, None)).passed);
+    caught("waited 72 s", overload(true, Some(30_000), None));
+    caught("toy-1 got 0 blocks, and the mean is 1.0", |r| {
+        r.scenario.overloaded = true;
+        r.scenario.chains[0].count = 2;
+    });
+    // The second block is accepted at 6.05 s and final at 9 s.
+    assert!(report_after(|r| with(r, "[expect]\naccepted_max_s = 3")).passed);
+    caught("accepted_max_s", |r| with(r, "[expect]\naccepted_max_s = 2.9"));
+}
+
+#[test]
 fn recovery_counts_from_when_a_quorum_is_back_to_stay() {
     let fault = |at_s, for_s| {
         format!("[[faults]]\nat_s = {at_s}\naction = 'pause'\ncount = 1\nfor_s = {for_s}\n")

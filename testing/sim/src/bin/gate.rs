@@ -87,7 +87,7 @@ fn play_all(jobs: usize) -> Fallible<Table> {
 
 fn play(scenario: &str, seed: u64) -> Fallible<[f64; 5]> {
     let mut script = Script::parse(&fs::read_to_string(format!("{FOLDER}/{scenario}.toml"))?)?;
-    script.seed = seed;
+    script.scenario.seed = seed;
     let plan = script.plan(Params::default().block_time_ms, CHECKERS)?;
     let figures = measure(&plan).map_err(|failure| format!("{failure:?}"))?;
     summarize(&figures, plan.setup.validators.into())

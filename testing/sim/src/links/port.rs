@@ -4,8 +4,19 @@ use super::Piece;
 use lattice_net::Lane;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// It shares the link by self-clocked fair queueing.
+/// How the connections on one link share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Sharing {
+    /// Equally, as in a drill.
+    Fair,
+    /// Each direction is one queue without a limit, as in a router with a deep buffer or a tunnel.
+    Fifo,
+}
+
+/// Fair sharing is by self-clocked fair queueing.
 pub struct Port<T> {
+    /// Only with [`Sharing::Fifo`]. It then holds all pieces.
+    one_queue: Option<VecDeque<Piece<T>>>,
     /// By peer, and then by lane.
     waiting: BTreeMap<usize, [VecDeque<Piece<T>>; 4]>,
     /// Each waiting peer, by how many bytes a busy peer will have had when its next piece is done.
@@ -15,11 +26,15 @@ pub struct Port<T> {
 }
 
 impl<T> Port<T> {
-    pub fn new() -> Self {
-        Self { waiting: BTreeMap::new(), turns: BTreeSet::new(), served: 0, busy: false }
+    pub fn new(sharing: Sharing) -> Self {
+        let one_queue = (sharing == Sharing::Fifo).then(VecDeque::new);
+        Self { one_queue, waiting: BTreeMap::new(), turns: BTreeSet::new(), served: 0, busy: false }
     }
 
     pub fn push(&mut self, peer: usize, piece: Piece<T>) {
+        if let Some(queue) = &mut self.one_queue {
+            return queue.push_back(piece);
+        }
         if !self.waiting.contains_key(&peer) {
             self.turns.insert((self.served + piece.bytes, peer));
         }
@@ -27,6 +42,9 @@ impl<T> Port<T> {
     }
 
     pub fn pop(&mut self) -> Option<Piece<T>> {
+        if let Some(queue) = &mut self.one_queue {
+            return queue.pop_front();
+        }
         let (served, peer) = self.turns.pop_first()?;
         self.served = served;
         let lanes = self.waiting.get_mut(&peer)?;

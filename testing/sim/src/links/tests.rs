@@ -5,7 +5,11 @@ const MB: usize = 1_000_000;
 /// Sends (from, to, lane, bytes) at once on links of 1 MB/s and 100 ms, and gives the
 /// millisecond at which each arrives.
 fn arrivals(messages: &[(usize, usize, Lane, usize)]) -> Vec<Option<u128>> {
-    let mut links = Links::new(Hardware { mbit_s: 8, ..Hardware::REFERENCE }, 4);
+    arrivals_on(Hardware::REFERENCE, messages)
+}
+
+fn arrivals_on(hardware: Hardware, messages: &[(usize, usize, Lane, usize)]) -> Vec<Option<u128>> {
+    let mut links = Links::new(Hardware { mbit_s: 8, ..hardware }, 4);
     for (id, &(from, to, lane, bytes)) in messages.iter().enumerate() {
         links.send(Duration::ZERO, Route { from, to, lane }, bytes, id);
     }
@@ -36,6 +40,15 @@ fn a_vote_overtakes_a_bundle_and_a_full_queue_drops() {
     let times = arrivals(&[bundle, bundle, bundle, vote]);
     assert!(times[1].is_some() && times[2].is_none(), "{times:?}");
     assert!(are_about(&times[3..], &[70]), "{times:?}");
+}
+
+#[test]
+fn in_one_queue_a_vote_waits_for_a_bundle_and_packets_can_have_a_price() {
+    let (bundle, vote) = ((0, 1, Lane::Bulk, MB), (0, 2, Lane::Engine, 100));
+    let fifo = Hardware { sharing: Sharing::Fifo, ..Hardware::REFERENCE };
+    assert!(are_about(&arrivals_on(fifo, &[bundle, vote]), &[1050, 1050]));
+    let dear = Hardware { packet_us: 10_000, ..Hardware::REFERENCE };
+    assert!(are_about(&arrivals_on(dear, &[vote; 100])[99..], &[1060]));
 }
 
 /// Sends (millisecond, bytes) over one connection with slow start, at 100 ms and 500 Mbit/s, and

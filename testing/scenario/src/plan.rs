@@ -2,7 +2,7 @@
 //!
 //! Times are milliseconds from the start of the scenario's clock.
 
-use crate::scenario::{Action, Chains, Links, Phase, Producer, Scenario};
+use crate::{Action, Chains, Links, Phase, Producer, Scenario};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{ChainName, Digest, Thresholds, ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
@@ -156,7 +156,7 @@ impl ChainPlan {
     }
 }
 
-pub(crate) fn ms(seconds: f64) -> u64 {
+pub fn ms(seconds: f64) -> u64 {
     (seconds * 1000.0).round() as u64
 }
 

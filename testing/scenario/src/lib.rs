@@ -1,4 +1,9 @@
 //! A scenario file: the network, its load, its attackers, its faults and what is expected of it.
+//!
+//! Drills and the simulator both read it here, follow its [`plan`], and apply its [`score`].
+
+pub mod plan;
+pub mod score;
 
 use lattice_adversary::Behaviour;
 use lattice_protocol::{MAX_BUNDLE_BYTES, MAX_VALIDATORS};
@@ -29,6 +34,9 @@ pub struct Scenario {
     pub validators: usize,
     /// How long saved blocks are kept, in place of 24 hours.
     pub retention_s: Option<f64>,
+    /// It offers more than its machines can carry, on purpose. See [`Self::lag_from_ms`].
+    #[serde(default)]
+    pub overloaded: bool,
     pub network: Option<Links>,
     pub strangers: Option<Strangers>,
     #[serde(default)]
@@ -42,13 +50,15 @@ pub struct Scenario {
 }
 
 /// The link that the drill puts in front of each validator and each producer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
 pub struct Links {
-    #[serde(default)]
-    pub round_trip_ms: f64,
+    /// A drill adds it to that of the real network.
+    pub round_trip_ms: Option<f64>,
     /// Each way, for all its traffic, with the packets' headers.
     pub mbit_s: Option<f64>,
+    /// Connections start slowly, and again after idleness, as with Linux's default settings.
+    pub slow_start: bool,
 }
 
 /// Callers with no key. The rates are for each victim.
@@ -162,6 +172,8 @@ impl Action {
 pub struct Expect {
     pub p99_s: Option<f64>,
     pub max_lag_s: Option<f64>,
+    /// The longest time from a block's acceptance by a backer until its proof.
+    pub accepted_max_s: Option<f64>,
     pub recover_within_s: Option<f64>,
 }
 
@@ -170,15 +182,16 @@ impl Scenario {
         std::fs::read_to_string(path)?.parse()
     }
 
-    fn check(&self) -> Result<(), ScenarioError> {
+    /// Parsing does this too. It is for those who change a scenario afterwards.
+    pub fn check(&self) -> Result<(), ScenarioError> {
         let chains = self.chains.iter().map(|group| group.count).fold(0, usize::saturating_add);
         let liars = self.adversaries.iter().map(|group| group.count).fold(0, usize::saturating_add);
-        let Expect { p99_s, max_lag_s, recover_within_s } = self.expect;
+        let Expect { p99_s, max_lag_s, accepted_max_s, recover_within_s } = self.expect;
         require((4..=MAX_VALIDATORS).contains(&self.validators), "validators must be 4 to 1024")?;
         require(is_span(self.duration_s), "duration_s must be above 0 and at most a day")?;
         require((1..=MAX_CHAINS).contains(&chains), "there must be 1 to 1000 chains")?;
         require(liars <= self.validators / 3, "at most a third of the validators may attack")?;
-        let limits = [p99_s, max_lag_s, recover_within_s];
+        let limits = [p99_s, max_lag_s, accepted_max_s, recover_within_s];
         require(limits.into_iter().flatten().all(is_time), "[expect] takes times in seconds")?;
         let retention = self.retention_s.is_none_or(|kept| is_time(kept) && kept >= 1.0);
         require(retention, "retention_s must be from 1 to a day")?;
@@ -207,10 +220,8 @@ impl Links {
     pub const MAX_MBIT_S: f64 = 1e6;
 
     fn check(&self) -> Result<(), ScenarioError> {
-        require(
-            (0.0..=10_000.0).contains(&self.round_trip_ms),
-            "round_trip_ms must be 0 to 10000",
-        )?;
+        let delay = self.round_trip_ms.is_none_or(|ms| (0.0..=10_000.0).contains(&ms));
+        require(delay, "round_trip_ms must be 0 to 10000")?;
         let rate = self.mbit_s.is_none_or(|rate| (0.1..=Self::MAX_MBIT_S).contains(&rate));
         require(rate, "mbit_s must be 0.1 to a million")
     }

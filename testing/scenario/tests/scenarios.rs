@@ -1,6 +1,9 @@
 //! Scenario files, and the plans that they become.
 
-use lattice_drill::{Plan, Scenario, plan::NEVER, scenario::Action};
+use lattice_scenario::{
+    Action, Scenario,
+    plan::{NEVER, Plan},
+};
 use std::path::Path;
 
 const SMOKE: &str = include_str!("../../../scenarios/smoke.toml");
@@ -50,6 +53,7 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (format!("{SMOKE}\n[network]\nmbit_s = 0"), "mbit_s"),
         (format!("{SMOKE}\n[network]\nround_trip_ms = -1"), "round_trip_ms"),
         (format!("retention_s = 0\n{SMOKE}"), "retention_s"),
+        (format!("{SMOKE}\naccepted_max_s = -1"), "[expect]"),
         (String::new(), "name"),
     ];
     for (text, reason) in cases {

@@ -1,0 +1,163 @@
+//! The options of one scripted run.
+
+use super::{Script, measure};
+use crate::{Hardware, Hosts, Plan, Sharing};
+use lattice_policy::Config;
+use lattice_protocol::Params;
+use serde::Deserialize;
+use std::{error::Error, fs, num::NonZeroU32, num::NonZeroUsize, path::PathBuf};
+
+type Fallible<T> = Result<T, Box<dyn Error>>;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One scripted run")]
+pub struct Scripted {
+    /// Play a drill's scenario file on simulated hardware, and print its figures.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "large", "replay", "fuzz"])]
+    pub scenario: Option<PathBuf>,
+    /// Fail where a drill would: on a wait of 60 s, or a line of `[expect]` that does not hold.
+    #[arg(long, requires = "scenario")]
+    expect: bool,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    seed: Option<u64>,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    validators: Option<usize>,
+    /// Instead of the file's.
+    #[arg(long, requires = "scenario")]
+    duration_s: Option<f64>,
+    /// The least time between two relay blocks.
+    #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = Params::default().block_time_ms)]
+    block_time_ms: u32,
+    /// Replace a value of the policy's `Config`, as in `spare_checkers=4`. It can be repeated.
+    #[arg(long, value_name = "NAME=VALUE", requires = "scenario")]
+    set: Vec<String>,
+    /// Save memory and time: each byte of a bundle stands for this many.
+    #[arg(long, default_value = "1", requires = "scenario")]
+    scale: NonZeroU32,
+    /// Save time: search no disk for what a validator signed, and rebuild each valid block once.
+    #[arg(long, requires = "scenario")]
+    quick: bool,
+    #[command(flatten)]
+    links: LinkOptions,
+    #[command(flatten)]
+    machines: MachineOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A scripted run's links")]
+struct LinkOptions {
+    /// Instead of the file's [default: 100].
+    #[arg(long, requires = "scenario")]
+    round_trip_ms: Option<f64>,
+    /// Instead of the file's [default: 500].
+    #[arg(long, requires = "scenario")]
+    mbit_s: Option<f64>,
+    /// Connections start slowly, and again after idleness, as with Linux's default settings.
+    #[arg(long, requires = "scenario")]
+    slow_start: bool,
+    /// How connections share a link.
+    #[arg(long, value_enum, default_value = "fair", requires = "scenario")]
+    sharing: Sharing,
+    /// What a packet of up to 16 KiB takes of a link, besides the time for its bytes.
+    #[arg(long, default_value_t = 0, requires = "scenario")]
+    packet_us: u64,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A scripted run's machines")]
+struct MachineOptions {
+    /// Each validator's workers for checks.
+    #[arg(long, default_value_t = Hardware::REFERENCE.checkers)]
+    checkers: usize,
+    /// The validators share hosts with this many cores each, and messages cost CPU time.
+    #[arg(long, requires = "scenario")]
+    cores: Option<f64>,
+    /// How many such hosts there are.
+    #[arg(long, default_value = "1", requires = "cores")]
+    hosts: NonZeroUsize,
+    /// The CPU time of one message at each end. `journal/mesh.md` has about 70 for both.
+    #[arg(long, default_value_t = 35, requires = "cores")]
+    message_us: u64,
+}
+
+impl Scripted {
+    /// Plays the scenario, if there is one, and prints its figures.
+    pub fn run(&self, print_counts: bool) -> Fallible<()> {
+        let Some(file) = &self.scenario else { return Ok(()) };
+        let script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
+        let plan = self.plan(&script)?;
+        let (name, size) = (&script.scenario.name, plan.setup.validators);
+        let hardware = plan.setup.hardware.unwrap_or(Hardware::REFERENCE);
+        println!("{name}: {size} validators, a pace of {} ms, {hardware:?}", self.block_time_ms);
+        let figures = measure(&plan).map_err(|failure| format!("{failure:?}"))?;
+        print!("{figures}");
+        if print_counts {
+            figures.counts.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+        }
+        let misses = figures.misses(&script.scenario);
+        if self.expect && !misses.is_empty() {
+            return Err(misses.join("\n").into());
+        }
+        Ok(())
+    }
+
+    fn amend(&self, mut script: Script) -> Script {
+        let scenario = &mut script.scenario;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.validators = self.validators.unwrap_or(scenario.validators);
+        scenario.duration_s = self.duration_s.unwrap_or(scenario.duration_s);
+        let network = scenario.network.get_or_insert_default();
+        network.round_trip_ms = self.links.round_trip_ms.or(network.round_trip_ms);
+        network.mbit_s = self.links.mbit_s.or(network.mbit_s);
+        network.slow_start |= self.links.slow_start;
+        script
+    }
+
+    fn plan(&self, script: &Script) -> Fallible<Plan> {
+        let MachineOptions { checkers, cores, hosts, message_us } = self.machines;
+        if cores.is_some_and(|cores| !(0.01..=1e6).contains(&cores)) {
+            return Err("--cores must be 0.01 to a million".into());
+        }
+        let mut plan = script.plan(self.block_time_ms, checkers)?;
+        let setup = &mut plan.setup;
+        setup.quick = self.quick;
+        setup.hosts = cores.map(|cores| Hosts { count: hosts.get(), cores, message_us });
+        if let Some(hardware) = &mut setup.hardware {
+            hardware.sharing = self.links.sharing;
+            hardware.packet_us = self.links.packet_us;
+        }
+        for assignment in &self.set {
+            set(&mut setup.policy, assignment).map_err(|why| format!("{assignment}: {why}"))?;
+        }
+        setup.scale_bundles(self.scale.get());
+        Ok(plan)
+    }
+}
+
+/// The value is written as in TOML.
+fn set(policy: &mut Config, assignment: &str) -> Fallible<()> {
+    let (name, value) = assignment.split_once('=').ok_or("it must be NAME=VALUE")?;
+    let value = toml::de::ValueDeserializer::parse(value)?;
+    macro_rules! fields {
+        ($($field:ident),*) => {
+            match name {
+                $(stringify!($field) => policy.$field = Deserialize::deserialize(value)?,)*
+                _ => return Err("the policy has no such value".into()),
+            }
+        };
+    }
+    include!(concat!(env!("OUT_DIR"), "/fields.rs"));
+    Ok(())
+}
+
+#[test]
+fn a_value_of_the_policy_is_set_by_its_name() {
+    let mut policy = Config::default();
+    set(&mut policy, "spare_checkers=41").unwrap();
+    assert_eq!(policy.spare_checkers, 41);
+    for wrong in ["spare_checkers=many", "spare_checkers=-1", "unheard_of=1", "spare_checkers"] {
+        assert!(set(&mut policy, wrong).is_err(), "{wrong}");
+    }
+}

@@ -1,0 +1,81 @@
+//! What a scripted run can add to the hardware, and how it is judged.
+
+use lattice_sim::{
+    Hosts, Setup,
+    measure::{Figures, Script, measure},
+};
+
+const TWO_CHAINS: &str = "name = 'test'\nseed = 1\nduration_s = 9\nvalidators = 7
+    [[chains]]\ncount = 2\ninterval_ms = 4000\nphase = 'aligned'
+    bundle_bytes = [2000000, 2000000]\ncost_ms = [200, 200]\n";
+
+fn run(text: &str, change: impl FnOnce(&mut Setup)) -> Figures {
+    let mut plan = Script::parse(text).unwrap().plan(100, 2).unwrap();
+    change(&mut plan.setup);
+    measure(&plan).unwrap()
+}
+
+fn misses(figures: &Figures, text: &str) -> String {
+    figures.misses(&Script::parse(text).unwrap().scenario).join("\n")
+}
+
+fn total_ms(figures: &Figures) -> u64 {
+    assert_eq!(figures.waits_ms().len(), 4, "{figures}");
+    figures.waits_ms().iter().sum()
+}
+
+#[test]
+fn too_few_shared_cores_lengthen_the_wait_and_the_run_repeats_exactly() {
+    let on = |cores| {
+        run(TWO_CHAINS, |setup| setup.hosts = Some(Hosts { count: 1, cores, message_us: 35 }))
+    };
+    let short = on(1.0);
+    assert!(total_ms(&short) > total_ms(&on(32.0)) * 3 / 2, "{short}");
+    assert_eq!(short, on(1.0));
+}
+
+#[test]
+fn the_ways_to_save_time_keep_the_figures() {
+    // Among seven validators the wait is decided by whether the backers happen to be drawn.
+    let thin = format!("{TWO_CHAINS}[network]\nmbit_s = 50").replace("= 7", "= 40");
+    let full = run(&thin, |_| {});
+    assert_eq!(full, run(&thin, |setup| setup.quick = true));
+    let scaled = run(&thin, |setup| setup.scale_bundles(8));
+    assert!(total_ms(&full).abs_diff(total_ms(&scaled)) * 10 < total_ms(&full), "{full}{scaled}");
+    let bytes = |figures: &Figures| figures.traffic.bytes_by_sender.values().sum::<u64>();
+    assert!(bytes(&full).abs_diff(bytes(&scaled)) * 5 < bytes(&full), "{full}{scaled}");
+}
+
+#[test]
+fn each_line_of_expect_is_held_to_what_was_measured() {
+    let text =
+        format!("{TWO_CHAINS}[[faults]]\nat_s = 3\naction = 'pause'\ncount = 3\nfor_s = 3\n");
+    let figures = run(&text, |_| {});
+    for line in ["p99_s", "max_lag_s", "accepted_max_s", "recover_within_s"] {
+        assert_eq!(misses(&figures, &format!("{text}[expect]\n{line} = 20")), "");
+        assert!(misses(&figures, &format!("{text}[expect]\n{line} = 0.3")).contains(line));
+    }
+}
+
+#[test]
+fn in_an_overload_only_accepted_blocks_must_end_and_no_chain_may_starve() {
+    let overloaded = format!("overloaded = true\n{TWO_CHAINS}");
+    let mut figures = run(TWO_CHAINS, |_| {});
+    assert_eq!(misses(&figures, &overloaded), "");
+    // A block that is accepted and final over a minute after it was due.
+    let late = figures.journeys.iter_mut().max_by_key(|one| one.made_ms).unwrap();
+    late.received_ms = late.received_ms.map(|ms| ms + 60_000);
+    late.final_ms = late.final_ms.map(|ms| ms + 60_000);
+    assert!(misses(&figures, TWO_CHAINS).contains("1 blocks waited 60 s"));
+    assert_eq!(misses(&figures, &overloaded), "");
+    for refused in figures.journeys.iter_mut().filter(|one| one.chain == "chain-0") {
+        (refused.received_ms, refused.final_ms) = (None, None);
+    }
+    assert_eq!(misses(&figures, &overloaded), "a chain got under half the mean service: [0, 1]");
+}
+
+#[test]
+fn a_fault_that_is_never_undone_lasts_beyond_the_load() {
+    let text = format!("{TWO_CHAINS}[[faults]]\nat_s = 6\naction = 'kill'\ncount = 3");
+    assert_eq!(run(&text, |_| {}).waits_ms().len(), 2);
+}
