@@ -6,12 +6,17 @@ use crate::{
     shared::{Commit, Shared, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, ChainName, Limits, PublicKey, Registration, Serial, Tip};
-use std::{collections::BTreeSet, sync::Arc};
+use lattice_protocol::{BlockId, ChainName, Limits, Params, PublicKey, Registration, Serial, Tip};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Tokens come this many times faster than the chain's interval, so that it can catch up after an
 /// outage that was longer than its burst.
 const REFILL_SPEED: u32 = 2;
+/// Proofs are kept for two retention times, so the numbers must reach back further than that.
+const FINAL_NUMBERS_KEPT: usize = 4;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
@@ -34,6 +39,9 @@ pub struct Chain {
     pub(crate) chain_updates_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,
+    /// Its final number at the last multiples of the retention time before its newest final block,
+    /// by multiple. This shows that a block is old when nobody has its proof any more.
+    final_at: BTreeMap<u64, u64>,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
     pub(crate) rules: Arc<Registered>,
     /// Later rules, each with its first block's number, in order.
@@ -65,6 +73,7 @@ impl Chain {
             chain_updates_paid_ms: 0,
             included: registration.origin(),
             finalized: registration.origin(),
+            final_at: BTreeMap::new(),
             rules,
             upgrades: Vec::new(),
             serials: Vec::new(),
@@ -110,6 +119,26 @@ impl Chain {
         self.interval_ms.div_ceil(REFILL_SPEED).into()
     }
 
+    /// A number up to which its blocks were final before `time_ms`. For times in the last two
+    /// retention times it lags by less than one.
+    pub fn final_before(&self, params: &Params, time_ms: u64) -> u64 {
+        let multiple = time_ms / params.retention_ms;
+        if self.final_at.first_key_value().is_none_or(|(&oldest, _)| oldest > multiple) {
+            return 0;
+        }
+        self.final_at.range(multiple..).next().map_or(self.finalized.number, |(_, &number)| number)
+    }
+
+    /// Its next block is final.
+    pub(crate) fn finalize(&mut self, params: &Params, tip: Tip, time_ms: u64) {
+        self.final_at.entry(time_ms / params.retention_ms).or_insert(self.finalized.number);
+        if self.final_at.len() > FINAL_NUMBERS_KEPT {
+            self.final_at.pop_first();
+        }
+        self.finalized = tip;
+        self.forget_the_past();
+    }
+
     /// Drops what only a block at or below `finalized` could need.
     pub(crate) fn forget_the_past(&mut self) {
         let next = self.finalized.number + 1;
@@ -136,6 +165,7 @@ impl Commit for Chain {
             chain_updates_paid_ms,
             included,
             finalized,
+            final_at,
             rules,
             upgrades,
             serials,
@@ -147,6 +177,7 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, credit, invalid, suspects));
+        write(out, final_at);
         write(
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),

@@ -104,6 +104,9 @@ impl State {
             Some(Dispute { outcome: Some(_), .. }) => Err(Rejection::Obsolete),
             // The disabled still vote: the thresholds never change.
             Some(_) => Ok(()),
+            // It would be final if its parent were. Liars could otherwise accuse each block just as
+            // its parent's dispute ends, and the waits would add up.
+            None if block.approved => Err(Rejection::Obsolete),
             None if self.is_disabled(validator) => Err(Rejection::Disabled(validator)),
             None if verdict == Verdict::Valid => Err(Rejection::Awaits("an accusation")),
             None if self.may_accuse(validator) => Ok(()),

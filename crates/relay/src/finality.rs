@@ -12,10 +12,11 @@ impl Draft<'_> {
             if !header.extends(&self.state.chains[&header.chain].finalized) {
                 continue;
             }
+            let time_ms = self.state.time_ms;
             let chain = self.state.edit_chain(&header.chain);
-            chain.finalized = header.tip();
+            chain.finalize(self.validator_set.params(), header.tip(), time_ms);
             chain.serials.retain(|&other| other != serial);
-            chain.forget_the_past();
+
             self.state.pending.edit().remove(&serial);
             self.rule(&block, RulingKind::Final);
         }

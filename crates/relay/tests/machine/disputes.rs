@@ -165,3 +165,14 @@ fn padded_votes_cannot_swell_the_state_and_still_count() {
     assert!(net.state.pending().all(|block| block.has_voted(0)));
     assert!(encode(&net.state).len() < before + 20_000);
 }
+
+#[test]
+fn a_block_that_waits_only_for_its_parent_cannot_be_accused() {
+    let mut net = Net::new(10, 1);
+    let [parent, child] = [0, 0].map(|index| net.include(&chain(index)));
+    net.step(&[net.votes(0, &[(parent, Verdict::Invalid)])]);
+    let accusation = net.votes(1, &[(child, Verdict::Invalid)]);
+    assert!(net.try_step(std::slice::from_ref(&accusation)).is_ok());
+    net.approve(child);
+    assert_eq!(rejection(&net, accusation), Rejection::Obsolete);
+}
