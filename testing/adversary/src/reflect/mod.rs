@@ -1,0 +1,13 @@
+//! Any message between validators as a tree of named fields, read with the wire types' own schema.
+//! So a new kind of message, or a new field, can be lied about with no new code here.
+
+mod edit;
+mod engine;
+mod field;
+mod kind;
+mod sign;
+
+pub use edit::{Edge, Edits, Heard};
+pub use field::Field;
+pub use kind::Kind;
+pub use sign::Keys;

@@ -1,0 +1,164 @@
+//! Searches for the liars' best strategy, and shrinks and replays strategies.
+
+use clap::{Parser, Subcommand};
+use lattice_adversary::reflect::Kind;
+use lattice_sim::search::{Bounds, Judge, Strategy, Trial, explore, shrink, winners};
+use parking_lot::Mutex;
+use std::{
+    error::Error,
+    fs,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    thread,
+};
+use tracing_subscriber::EnvFilter;
+
+/// A search gives up a run after this many packets, which take about ten seconds to simulate.
+const SEARCH_PACKETS: u64 = 600_000;
+
+/// Looks for lies that make an honest block wait. It fails if a wait reaches the limit, or if any
+/// other promise is broken.
+#[derive(Parser)]
+struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// A run ends, and fails, once a block has waited this long.
+    #[arg(long, global = true, default_value_t = lattice_sim::PROMISED_WAIT_MS / 1000)]
+    limit_s: u64,
+    /// How many runs at once [default: one for each core]. No result depends on it.
+    #[arg(long, global = true)]
+    jobs: Option<NonZeroUsize>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Try random strategies, vary the best, and print the winner. One that fails is shrunk first.
+    Explore(Explore),
+    /// Take from a strategy whatever it does not need, and print the rest.
+    Shrink { file: PathBuf },
+    /// Play strategies. RUST_LOG shows the validators' logs.
+    Replay {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// Instead of the files'.
+        #[arg(long, value_parser = clap::value_parser!(u16).range(4..))]
+        validators: Option<u16>,
+        /// Instead of the files'.
+        #[arg(long)]
+        seed: Option<u64>,
+        /// Instead of the files'.
+        #[arg(long)]
+        duration_s: Option<u64>,
+    },
+    /// List every kind of message, with the variants and the fields that a rule can name.
+    Kinds,
+}
+
+#[derive(clap::Args)]
+struct Explore {
+    #[arg(long, default_value_t = 1000)]
+    runs: usize,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The sizes of network to try.
+    #[arg(long, value_delimiter = ',', default_value = "7,13,22,31")]
+    #[arg(value_parser = clap::value_parser!(u16).range(4..))]
+    validators: Vec<u16>,
+    /// For how long honest chains make blocks in each run.
+    #[arg(long, default_value_t = 20)]
+    duration_s: u64,
+    /// Keep the best strategy of each sort in this folder, as the search goes on.
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    /// Print a failing strategy as it was found.
+    #[arg(long)]
+    no_shrink: bool,
+}
+
+type Passed = Result<bool, Box<dyn Error>>;
+
+fn main() -> ExitCode {
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(lattice_sim::Stamp).init();
+    }
+    let passed = run(Args::parse()).inspect_err(|error| eprintln!("{error}"));
+    if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(Args { command, limit_s, jobs }: Args) -> Passed {
+    let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+    let limit_ms = limit_s * 1000;
+    match command {
+        Command::Explore(options) => search(options, limit_ms, jobs),
+        Command::Shrink { file } => {
+            let (strategy, score) =
+                shrink(&Judge::new(limit_ms, SEARCH_PACKETS), read(&file)?, jobs);
+            print!("{}", commented(&score.to_string(), &strategy));
+            Ok(true)
+        }
+        Command::Replay { files, validators, seed, duration_s } => {
+            let (judge, mut passed) = (Judge::new(limit_ms, u64::MAX), true);
+            for file in files {
+                let mut strategy = read(&file)?;
+                strategy.validators = validators.unwrap_or(strategy.validators);
+                strategy.seed = seed.unwrap_or(strategy.seed);
+                strategy.duration_s = duration_s.unwrap_or(strategy.duration_s);
+                let score = judge.score(&strategy);
+                let verdict = if score.reaches(limit_ms) { "FAILED" } else { "ok" };
+                println!("{verdict} {}: {score}", file.display());
+                passed &= !score.reaches(limit_ms);
+            }
+            Ok(passed)
+        }
+        Command::Kinds => {
+            for Kind { name, variants, fields, .. } in Kind::all() {
+                let fields: Vec<_> = fields.keys().copied().collect();
+                println!("{name}\n  holding: {}\n  set: {}", variants.join(" "), fields.join(" "));
+            }
+            Ok(true)
+        }
+    }
+}
+
+fn read(file: &Path) -> Result<Strategy, Box<dyn Error>> {
+    let strategy = fs::read_to_string(file).map_err(Into::into).and_then(|it| Strategy::parse(&it));
+    strategy.map_err(|error| format!("{}: {error}", file.display()).into())
+}
+
+fn commented(comment: &str, strategy: &Strategy) -> String {
+    format!("# {}\n{strategy}", comment.replace('\n', "\n# "))
+}
+
+fn search(options: Explore, limit_ms: u64, jobs: usize) -> Passed {
+    let Explore { runs, seed, validators: sizes, duration_s, out, no_shrink } = options;
+    let judge = Judge::new(limit_ms, SEARCH_PACKETS);
+    out.iter().try_for_each(fs::create_dir_all)?;
+    let kept = Mutex::new(Vec::<Trial>::new());
+    let watch = |trial: &Trial| {
+        let mut kept = kept.lock();
+        kept.push(trial.clone());
+        *kept = winners(&kept).into_iter().cloned().collect();
+        let Some(place) = kept.iter().position(|one| one.run == trial.run) else { return };
+        let line = format!("run {}: {}", trial.run, trial.score);
+        if place == 0 {
+            println!("{line}");
+        }
+        let file = out.as_ref().map(|out| out.join(format!("{:05}.toml", trial.run)));
+        if let Some(Err(error)) = file.map(|it| fs::write(it, commented(&line, &trial.strategy))) {
+            eprintln!("run {} was not saved: {error}", trial.run);
+        }
+    };
+    let trials = explore(&judge, &Bounds { seed, runs, sizes, duration_s, limit_ms }, jobs, watch);
+    let failed = trials.last().filter(|last| last.score.reaches(limit_ms));
+    let Some(best) = failed.or(winners(&trials).first().copied()) else { return Ok(true) };
+    let verdict = if failed.is_some() { "FAILED" } else { "ok" };
+    println!("{verdict} after {} runs. In run {} {}\n", trials.len(), best.run, best.score);
+    let (strategy, score) = if failed.is_some() && !no_shrink {
+        shrink(&judge, best.strategy.clone(), jobs)
+    } else {
+        (best.strategy.clone(), best.score.clone())
+    };
+    print!("{}", commented(&score.to_string(), &strategy));
+    Ok(failed.is_none())
+}
