@@ -70,6 +70,17 @@ pub enum Fault {
     },
 }
 
+impl Fault {
+    fn strikes(&self, validator: ValidatorIndex) -> bool {
+        match self {
+            Self::Machines(victims, _)
+            | Self::Partition { side: victims, .. }
+            | Self::HoldBack { to: victims, .. } => victims.contains(&validator),
+            Self::Weather(_) | Self::Deafness { .. } => true,
+        }
+    }
+}
+
 /// A fault, and when it begins and is undone.
 #[derive(Clone, Debug)]
 pub struct Episode {
@@ -170,6 +181,22 @@ impl Plan {
         let owners = HOSTILE_OWNERS.into_iter().filter(|_| rng.random_bool(0.08));
         setup.chains.extend(owners);
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
+    }
+
+    /// From this time on, a quorum of honest validators meets no more faults.
+    pub fn promised_from_ms(&self) -> u64 {
+        let thresholds = Thresholds::new(self.setup.validators.into());
+        let end_ms = |episode: &Episode| episode.at_ms + episode.for_ms;
+        let leaves_a_quorum = |&from_ms: &u64| {
+            let later = || self.episodes.iter().filter(|episode| end_ms(episode) > from_ms);
+            let is_well = |one: &ValidatorIndex| {
+                self.setup.liars.iter().all(|liar| liar.0 != *one)
+                    && !later().any(|episode| episode.fault.strikes(*one))
+            };
+            thresholds.indices().filter(is_well).count() >= thresholds.quorum()
+        };
+        let ends = self.episodes.iter().map(end_ms).chain([0]);
+        ends.filter(leaves_a_quorum).min().unwrap_or(self.storm_ms)
     }
 }
 

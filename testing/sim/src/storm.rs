@@ -7,7 +7,8 @@ use lattice_protocol::{Digest, ValidatorIndex};
 use lattice_store::disk::Image;
 use std::collections::BTreeMap;
 
-/// How long each step of the recovery may take. Liars may go on lying all the while.
+/// How long each step of the recovery may take. Liars may go on lying all the while. Each honest
+/// block has less: [`PROMISED_WAIT_MS`](crate::PROMISED_WAIT_MS).
 const RECOVERY_MS: u64 = 120_000;
 
 /// A clock that was further ahead than this is put right with a restart.
@@ -22,6 +23,7 @@ enum StormStep {
 
 pub fn play(plan: &Plan) -> Result<Summary, Failure> {
     simulate(&plan.setup, async |world| {
+        world.checker().promise_from(world.now_ms() + plan.promised_from_ms());
         begin_and_play(world, plan).await;
         tracing::info!("SIM calm");
         if plan.liars_repent {
@@ -63,6 +65,7 @@ pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
 }
 
 pub(crate) async fn calm(world: &mut World) {
+    world.checker().promise_from(world.now_ms());
     let before = world.checker().tally().owed;
     world.expect("a new block falls due", RECOVERY_MS, |w| w.checker().tally().owed > before).await;
     world.producers.iter().for_each(|producer| producer.retire());

@@ -1,6 +1,8 @@
 //! Random plans. `lattice-sim --seeds N` runs more, and `--replay SEED` shows one.
 
-use lattice_sim::{Counts, Plan, Scale, Setup, Tally, fuzz, play, simulate};
+use lattice_sim::{
+    Counts, Episode, Fault, Mishap, Plan, Scale, Setup, Tally, Violation, fuzz, play, simulate,
+};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 #[test]
@@ -41,6 +43,21 @@ fn new_seeds_keep_every_promise() {
     for seed in first..first + 3 {
         play(&Plan::new(seed)).unwrap();
     }
+}
+
+#[test]
+fn a_seed_fails_when_a_block_waits_a_minute_with_a_quorum_that_is_well() {
+    // No fault of a plan stops a sound network for so long, but disks this slow do.
+    let setup = Setup { sync_ms: 8000, ..Setup::new(1, 4) };
+    let fault = |victims| Fault::Machines(victims, Mishap::Pause);
+    let episodes = vec![
+        Episode { at_ms: 0, for_ms: 2000, fault: fault(vec![0, 1]) },
+        Episode { at_ms: 0, for_ms: 70_000, fault: fault(vec![0]) },
+    ];
+    let plan = Plan { setup, lies_from_ms: 0, liars_repent: false, episodes, storm_ms: 70_000 };
+    assert_eq!(plan.promised_from_ms(), 2000);
+    let failure = play(&plan).unwrap_err();
+    assert!(matches!(failure.violations[..], [Violation::Overdue(..)]), "{failure:?}");
 }
 
 #[test]

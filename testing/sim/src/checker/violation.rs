@@ -38,6 +38,8 @@ pub enum Violation {
     Alarm(ValidatorIndex),
     #[error("validator {0} stopped for no good reason: {1}")]
     Died(ValidatorIndex, String),
+    #[error("block {0:?} waited 60 s, with two thirds honest and connected: {1}")]
+    Overdue(BlockId, String),
     #[error("it never came about that {0}: {1}")]
     Stuck(String, String),
     #[error("{0}: {1}")]
