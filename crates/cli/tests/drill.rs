@@ -154,6 +154,27 @@ fn strangers_flood_a_drill_and_every_block_becomes_final() {
     assert_eq!(json(dir.path().join("report.json"))["blocks"]["final"], 6);
 }
 
+/// Runs a drill in which each process may open only so many files.
+fn drill_with_files(scenario: &str, files: u32, passes: bool) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("s.toml"), scenario).unwrap();
+    let script = format!("ulimit -n {files} && exec \"$0\" drill s.toml --dir disks");
+    let mut shell = Command::new("sh");
+    shell.current_dir(dir.path()).args(["-c", &script, env!("CARGO_BIN_EXE_lattice")]);
+    expect(shell.output().unwrap(), passes)
+}
+
+#[test]
+fn strangers_take_no_files_from_the_drill_which_refuses_more_than_fit() {
+    let strangers = "[strangers]\nvictims = 3\ncalls_per_s = 500\npolls_per_s = 0";
+    let scenario = format!("{NETWORK}{strangers}");
+    // Together the three floods hold 6,600.
+    let said = drill_with_files(&scenario, 3000, true);
+    assert!(!said.contains("open files"), "{said}");
+    let said = drill_with_files(&scenario, 1000, false);
+    assert!(said.contains("cannot play its scenario") && !said.contains("BROKEN"), "{said}");
+}
+
 #[test]
 fn two_hosts_play_one_drill() {
     let dir = tempfile::tempdir().unwrap();

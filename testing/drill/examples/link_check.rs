@@ -12,10 +12,12 @@ use std::{
 };
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
-    time::{sleep, timeout},
+    time::{interval, sleep, timeout},
 };
 
-const LIFETIME: Duration = Duration::from_secs(60);
+const LIFETIME: Duration = Duration::from_secs(120);
+/// The time between two blocks of a chain.
+const PAUSE: Duration = Duration::from_secs(6);
 const BUNDLE_BYTES: usize = 5 << 20;
 const FLOWS: usize = 50;
 
@@ -30,7 +32,7 @@ async fn main() -> Result<()> {
             let links = Links {
                 round_trip_ms: Some(round_trip.parse()?),
                 mbit_s: Some(rate.parse()?),
-                slow_start: false,
+                slow_start: true,
             };
             let link = Link::new(links);
             Arc::new(move |stream| Box::new(link.attach(stream)) as Connection)
@@ -92,6 +94,24 @@ async fn measure(address: &str, transport: Transport) -> Result<()> {
             "idle {idle}, bundle {bundle}, spread {median} (last {last}), vote beside it {vote}"
         );
         sleep(Duration::from_secs(2)).await;
+    }
+    after_idleness(&mut large).await
+}
+
+/// What a connection that has carried a bundle keeps of its speed.
+async fn after_idleness(stream: &mut Connection) -> Result<()> {
+    for bytes in [13_700, 16_700, 90_000, 1 << 20, BUNDLE_BYTES] {
+        sleep(PAUSE).await;
+        println!("{bytes} bytes after {PAUSE:?} of idleness: {}", send(stream, bytes).await?);
+    }
+    for gap in [200, 500, 1000].map(Duration::from_millis) {
+        send(stream, BUNDLE_BYTES).await?;
+        let mut ticks = interval(gap);
+        for _ in 0..=PAUSE.as_millis() / gap.as_millis() {
+            ticks.tick().await;
+            send(stream, 1).await?;
+        }
+        println!("a bundle after a byte every {gap:?}: {}", send(stream, BUNDLE_BYTES).await?);
     }
     Ok(())
 }

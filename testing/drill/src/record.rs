@@ -2,7 +2,10 @@
 //!
 //! Unless a field says otherwise, times are milliseconds from the start of the scenario's clock.
 
-use crate::{plan::NEVER, scenario::Scenario};
+use crate::{
+    plan::NEVER,
+    scenario::{Links, Scenario},
+};
 use lattice_devnet::machine::Fitted;
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
@@ -37,8 +40,18 @@ pub struct HostRecord {
     pub rationed_requests: u64,
     /// One sample for each second.
     pub load: Vec<Load>,
-    /// Honest validators that stopped by themselves, and whatever kept the drill from its plan.
+    /// Validators that stopped by themselves, and the like.
     pub mishaps: Vec<String>,
+    pub shortfall: Shortfall,
+}
+
+/// Where the drill itself fell short, so that the network is not to blame for what followed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// Parts of the scenario that did not happen. The run cannot pass.
+    pub unplayed: BTreeSet<String>,
+    /// What can only have made the waits longer. The run still passes if they were short enough.
+    pub handicaps: BTreeSet<String>,
 }
 
 /// What the drill chose to fit the machine.
@@ -58,11 +71,18 @@ pub struct Settings {
     pub rounds_per_ms: u32,
     pub soundness_bits: u32,
     pub start_up_s: f64,
+    /// The links that the drill imposed.
+    pub network: Option<Links>,
 }
 
 impl Settings {
     /// The start-up time is filled in once it is known.
-    pub(crate) fn new(fitted: Fitted, hosts: usize, rounds_per_ms: u32) -> Self {
+    pub(crate) fn new(
+        fitted: Fitted,
+        hosts: usize,
+        rounds_per_ms: u32,
+        network: Option<Links>,
+    ) -> Self {
         Self {
             hosts,
             cores: fitted.cores,
@@ -74,6 +94,7 @@ impl Settings {
             rounds_per_ms,
             soundness_bits: lattice_protocol::SOUNDNESS_BITS,
             start_up_s: 0.0,
+            network,
         }
     }
 }

@@ -65,3 +65,29 @@ async fn a_receiver_that_does_not_read_stops_its_sender() {
         assert!(written < 1 << 20, "the link holds more than its window and the kernel's buffers");
     }
 }
+
+#[tokio::test]
+async fn with_slow_start_a_connection_needs_round_trips_to_warm_up_and_again_after_idleness() {
+    let link = || Link::new(Links { round_trip_ms: Some(100.0), mbit_s: None, slow_start: true });
+    let (mut near, mut far) = connect(&link(), &link()).await;
+    let (sent, mut received) = (vec![7; 90_000], vec![0; 90_000]);
+    for _ in 0..2 {
+        let began = Instant::now();
+        tokio::try_join!(near.write_all(&sent), far.read_exact(&mut received)).unwrap();
+        // Three flights, of ten, twenty and forty packets.
+        assert!(began.elapsed() >= Duration::from_millis(250), "{:?}", began.elapsed());
+        tokio::time::sleep(Duration::from_millis(1300)).await;
+    }
+}
+
+/// Only Linux answers at every address of the loopback network.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn between_machines_the_receive_buffer_is_left_alone() {
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = socket2::SockRef::from(&stream).try_clone().unwrap();
+    let before = socket.recv_buffer_size().unwrap();
+    let _shaped = link(0.0, Some(500.0)).attach(stream);
+    assert_eq!(socket.recv_buffer_size().unwrap(), before);
+}

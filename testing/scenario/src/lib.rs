@@ -4,6 +4,7 @@
 
 pub mod plan;
 pub mod score;
+pub mod slow_start;
 
 use lattice_adversary::Behaviour;
 use lattice_protocol::{MAX_BUNDLE_BYTES, MAX_VALIDATORS};

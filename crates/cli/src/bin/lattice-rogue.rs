@@ -1,6 +1,7 @@
 //! The validator of drills, which lies or fails on orders. `lattice validator` cannot.
 
 use clap::Parser;
+use lattice_drill::rogue;
 use lattice_node::Config;
 use std::path::PathBuf;
 
@@ -9,14 +10,20 @@ use std::path::PathBuf;
 #[command(name = "lattice-rogue", version)]
 struct Cli {
     /// What it is to do, and when, as the drill wrote it
-    #[arg(long)]
-    orders: PathBuf,
+    #[arg(long, required_unless_present = "flood")]
+    orders: Option<PathBuf>,
     /// The same file as for `lattice validator`
-    #[arg(long)]
-    config: PathBuf,
+    #[arg(long, required_unless_present = "flood")]
+    config: Option<PathBuf>,
+    /// Be no validator, but the strangers that the drill describes here
+    #[arg(long, value_name = "JSON", conflicts_with_all = ["orders", "config"])]
+    flood: Option<String>,
 }
 
 fn main() -> anyhow::Result<()> {
     let cli = Cli::parse();
-    lattice_drill::rogue::run(Config::load(&cli.config)?, &cli.orders)
+    match cli.orders.zip(cli.config) {
+        Some((orders, config)) => rogue::run(Config::load(&config)?, &orders),
+        None => rogue::flood(&cli.flood.unwrap_or_default()),
+    }
 }

@@ -1,4 +1,4 @@
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use lattice_drill::{HostRecord, Report, audit::Evidence, report};
 use std::{
     fs,
@@ -47,8 +47,11 @@ impl Outputs {
         write(self.report.as_deref(), serde_json::to_string_pretty(&report)? + "\n")?;
         write(self.page.as_deref(), report::page(&report, &evidence))?;
         write(self.plot.as_deref(), report::plot(&evidence))?;
-        ensure!(report.passed, "the drill failed: {}", report.violations[0]);
-        Ok(())
+        match (report.violations.first(), report.unplayed.first()) {
+            (Some(violation), _) => bail!("the drill failed: {violation}"),
+            (None, Some(reason)) => bail!("this drill could not play its scenario: {reason}"),
+            (None, None) => Ok(()),
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -19,6 +19,9 @@ pub struct Args {
     /// Keep that folder, with the validators' logs
     #[arg(long)]
     keep: bool,
+    /// Give the scenario's `[network]` TCP's slow start, as `slow_start = true` there would
+    #[arg(long)]
+    slow_start: bool,
     #[command(flatten)]
     fit: Fit,
     #[command(flatten)]
@@ -87,7 +90,10 @@ pub fn load(path: &Path) -> anyhow::Result<Scenario> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
-    let (scenario, hosts) = (load(&args.scenario)?, args.machines.hosts());
+    let (mut scenario, hosts) = (load(&args.scenario)?, args.machines.hosts());
+    if args.slow_start {
+        scenario.network.get_or_insert_default().slow_start = true;
+    }
     let alone = hosts.as_ref().is_none_or(|hosts| hosts.names.len() == 1);
     ensure!(alone || args.outputs.is_empty(), "of several hosts, only `lattice audit` can report");
     let parent = args.dir.unwrap_or_else(std::env::temp_dir);

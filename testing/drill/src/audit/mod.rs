@@ -17,7 +17,7 @@ use crate::{
     record::{HostRecord, Included, Rebuild, Sent},
 };
 use lattice_protocol::{BlockId, ChainName, RulingKind, ValidatorIndex};
-use promises::PROMISES;
+use promises::{LIVENESS, Promise, SAFETY};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -83,8 +83,22 @@ impl<'a> Evidence<'a> {
 
     /// Each broken promise, with examples.
     pub fn violations(&self) -> Vec<String> {
+        [self.safety_violations(), self.liveness_violations()].concat()
+    }
+
+    /// Only the promises that nothing wrong happens.
+    pub fn safety_violations(&self) -> Vec<String> {
+        self.breaches(&SAFETY)
+    }
+
+    /// Only the promises that something happens in time.
+    pub fn liveness_violations(&self) -> Vec<String> {
+        self.breaches(&LIVENESS)
+    }
+
+    fn breaches(&self, promises: &[Promise]) -> Vec<String> {
         let mut violations = Vec::new();
-        for (promise, check) in PROMISES {
+        for (promise, check) in promises {
             let mut breaches = check(self);
             breaches.dedup();
             let more = breaches.len().saturating_sub(EXAMPLES);

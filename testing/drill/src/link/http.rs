@@ -54,6 +54,11 @@ pub fn rationed_requests() -> u64 {
     FILES.rationed.load(Ordering::Relaxed)
 }
 
+/// Whether producers that want a connection must now wait for an open file.
+pub fn is_out_of_files() -> bool {
+    FILES.free.available_permits() == 0
+}
+
 impl Link {
     /// A new pool of connections over this link.
     pub fn carrier(&self) -> Carrier {

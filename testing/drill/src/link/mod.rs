@@ -8,9 +8,10 @@
 //! with a link that the kernel shapes.
 
 mod http;
+mod slow_start;
 mod stream;
 
-pub(crate) use http::rationed_requests;
+pub(crate) use http::{is_out_of_files, rationed_requests};
 pub use stream::Shaped;
 
 use crate::scenario::Links;
@@ -38,6 +39,7 @@ pub struct Link(Arc<Shared>);
 
 struct Shared {
     delay: Duration,
+    slow_start: bool,
     turn_bytes: usize,
     /// What a connection may have under way or unread. It covers a round trip at the full rate.
     window_bytes: usize,
@@ -66,6 +68,7 @@ impl Link {
         let direction = || Direction { bytes_per_s, free_at: Mutex::new(Instant::now()) };
         Self(Arc::new(Shared {
             delay: round_trip / 2,
+            slow_start: links.slow_start,
             turn_bytes: bytes_in(TURN).clamp(PAYLOAD_BYTES, KERNEL_BYTES),
             window_bytes: bytes_in(round_trip).clamp(KERNEL_BYTES, 1 << 30),
             up: direction(),
@@ -83,9 +86,11 @@ impl Link {
 
     fn shrink_buffers(&self, stream: &TcpStream) -> std::io::Result<()> {
         let socket = socket2::SockRef::from(stream);
-        // Between machines the buffer must also cover the real round trip.
-        let is_local = stream.local_addr()?.ip() == stream.peer_addr()?.ip();
-        socket.set_recv_buffer_size(if is_local { KERNEL_BYTES } else { self.0.window_bytes })?;
+        // Between machines the buffer must cover the real round trip, which the scenario does not
+        // know. So there it stays as it would be without a drill.
+        if stream.local_addr()?.ip() == stream.peer_addr()?.ip() {
+            socket.set_recv_buffer_size(KERNEL_BYTES)?;
+        }
         #[cfg(target_os = "linux")]
         socket.set_tcp_notsent_lowat(KERNEL_BYTES as u32 / 2)?;
         stream.set_nodelay(true)

@@ -1,6 +1,6 @@
 //! One end of a connection, behind a link.
 
-use super::{KERNEL_BYTES, Shared};
+use super::{KERNEL_BYTES, Shared, slow_start::SlowStart};
 use bytes::Bytes;
 use std::{
     cell::RefCell,
@@ -35,6 +35,7 @@ pub struct Shaped {
     /// Bytes that have a turn on the link, and may be written once `departure` has passed.
     granted: usize,
     departure: Alarm,
+    slow_start: Option<SlowStart>,
     arrivals: mpsc::UnboundedReceiver<Arrival>,
     /// What is read next, once `arrival` has passed.
     next: Option<io::Result<Bytes>>,
@@ -53,6 +54,7 @@ impl Shaped {
         let window = Arc::new(Semaphore::new(link.window_bytes));
         let receiver = tokio::spawn(receive(link.clone(), incoming, window.clone(), arrived));
         Self {
+            slow_start: link.slow_start.then(|| SlowStart::new(2 * link.delay)),
             link,
             socket,
             granted: 0,
@@ -131,9 +133,17 @@ impl AsyncWrite for Shaped {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         if this.granted == 0 {
-            this.granted = bytes.len().min(this.link.turn_bytes);
+            let mut wanted = bytes.len().min(this.link.turn_bytes);
+            if let Some(slow_start) = &mut this.slow_start {
+                wanted = ready!(slow_start.poll_room(cx, wanted));
+            }
+            let turn = this.link.up.carry(wanted, &this.link.down);
+            if let Some(slow_start) = &mut this.slow_start {
+                slow_start.sent(wanted, turn.end);
+            }
+            this.granted = wanted;
             // The receiver waits for the end of its own turn, so the time on the wire counts once.
-            this.departure.set(this.link.up.carry(this.granted, &this.link.down).start);
+            this.departure.set(turn.start);
         }
         ready!(this.departure.poll(cx));
         let allowed = &bytes[..bytes.len().min(this.granted)];
@@ -159,14 +169,14 @@ impl Drop for Shaped {
 
 /// A time to wait for. One that has passed costs no timer, which would round it up.
 #[derive(Default)]
-struct Alarm(Option<Pin<Box<Sleep>>>);
+pub(super) struct Alarm(Option<Pin<Box<Sleep>>>);
 
 impl Alarm {
-    fn set(&mut self, due: Instant) {
+    pub fn set(&mut self, due: Instant) {
         self.0 = (due > Instant::now()).then(|| Box::pin(sleep_until(due)));
     }
 
-    fn poll(&mut self, cx: &mut Context) -> Poll<()> {
+    pub fn poll(&mut self, cx: &mut Context) -> Poll<()> {
         if let Some(sleep) = &mut self.0 {
             ready!(sleep.as_mut().poll(cx));
             self.0 = None;

@@ -4,3 +4,4 @@ mod meter;
 mod os;
 
 pub use meter::Meter;
+pub use os::{free_files, is_near_file_limit};

@@ -13,6 +13,22 @@ pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
     Some(((field(14)? + field(15)?) as f64 / ticks as f64, field(24)? * page as u64))
 }
 
+/// How many more files all processes together may open. It needs Linux's `/proc`.
+pub fn free_files() -> Option<usize> {
+    let text = std::fs::read_to_string("/proc/sys/fs/file-nr").ok()?;
+    let mut fields = text.split_whitespace().map(|field| field.parse::<usize>().ok());
+    let (used, most) = (fields.next()??, fields.nth(1)??);
+    Some(most.saturating_sub(used))
+}
+
+/// Whether this process has used up all but a twentieth of its open files. It needs `/proc` too.
+pub fn is_near_file_limit(limit: usize) -> bool {
+    match std::fs::read_dir("/proc/self/fd") {
+        Ok(files) => files.count() >= limit - limit / 20,
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
+    }
+}
+
 /// For each TCP socket of a child: an id, and the bytes that its peer has acknowledged.
 ///
 /// `/proc/PID/io` misses what goes through `send`, and the kernel's list of all sockets does not

@@ -70,7 +70,7 @@ pub async fn afflict(stage: Arc<Stage>, validator: ValidatorIndex) {
             take(step, &net.fleet, validator)
         });
         if let Err(error) = taken.await {
-            stage.net.mishap(format!("a fault on validator {validator} failed: {error:#}"));
+            stage.net.unplayed(format!("a fault on validator {validator} failed: {error:#}"));
         }
     }
 }

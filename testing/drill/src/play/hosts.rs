@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
@@ -101,27 +102,57 @@ impl Layout {
         self.ports[self.ports.len() - self.count() + place]
     }
 
+    /// What a busy port says. A host that has begun its next drill on the same ports says another.
+    fn busy_sign(&self) -> [u8; 32] {
+        Digest::of("busy", &self.seed()).0
+    }
+
     /// Shows the other hosts that this one is busy, until the future is dropped.
     pub async fn show_busy(&self) -> Result<impl Future<Output = ()> + use<>> {
+        let sign = self.busy_sign();
         let port = self.busy_port(self.hosts.place);
         let listener = TcpListener::bind((self.listen, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
         Ok(async move {
             loop {
-                if listener.accept().await.is_err() {
-                    sleep(Duration::from_millis(100)).await;
+                match listener.accept().await {
+                    Ok((mut caller, _)) => _ = caller.write_all(&sign).await,
+                    Err(_) => sleep(Duration::from_millis(100)).await,
                 }
             }
         })
     }
 
+    /// It has no time limit, since a host that is slow to answer may be the busiest.
+    async fn is_busy(&self, place: usize) -> bool {
+        let address = (self.hosts.names[place].as_str(), self.busy_port(place));
+        let Ok(mut stream) = TcpStream::connect(address).await else { return false };
+        let mut sign = [0; 32];
+        stream.read_exact(&mut sign).await.is_ok() && sign == self.busy_sign()
+    }
+
     /// Waits until no host is busy, or for [`LINGER`].
     pub async fn wait_for_the_others(&self) {
-        let idle = async |(place, name): (usize, &String)| {
-            while TcpStream::connect((name.as_str(), self.busy_port(place))).await.is_ok() {
+        let idle = async |place| {
+            while self.is_busy(place).await {
                 sleep(Duration::from_secs(1)).await;
             }
         };
-        let _ = timeout(LINGER, join_all(self.hosts.names.iter().enumerate().map(idle))).await;
+        let _ = timeout(LINGER, join_all((0..self.count()).map(idle))).await;
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_host_that_has_begun_its_next_drill_is_not_busy_with_the_last() {
+    let ports = Ports::reserve(1).unwrap();
+    let drill = |start_at_ms| {
+        let (names, first_port) = (vec!["127.0.0.1".into()], ports.numbers[0]);
+        let hosts = Hosts { names, place: 0, start_at_ms, secret: String::new(), first_port };
+        Layout::new(Some(hosts), 0).unwrap()
+    };
+    let (last, next) = (drill(1000), drill(2000));
+    assert!(!next.is_busy(0).await);
+    tokio::spawn(next.show_busy().await.unwrap());
+    assert!(next.is_busy(0).await && !last.is_busy(0).await);
 }

@@ -16,14 +16,14 @@ pub(crate) use lattice_client::blocking;
 pub(crate) use network::Network;
 
 use crate::{
-    machine::Meter,
+    machine::{Meter, is_near_file_limit},
     plan::Plan,
     producer,
     record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
     rogue::Orders,
     scenario::Scenario,
 };
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use hosts::Layout;
 use inspect::Inspector;
 use lattice_devnet::machine::{self, Site, Tuning};
@@ -45,6 +45,9 @@ const DRAIN_MS: u64 = 90_000;
 
 /// Between the network's being ready and the start, producers find their backers.
 const LEAD_MS: u64 = 1500;
+
+/// A host that starts this much after the others has made its first blocks wait by itself.
+const LATE_MS: u64 = 1000;
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -77,15 +80,16 @@ impl Run {
         tuning: Tuning,
     ) -> Result<Self> {
         let began = Instant::now();
-        machine::raise_file_limit();
         let (plan, site) = (Plan::new(&scenario), Site::new(dir)?);
         let layout = Layout::new(hosts, scenario.validators)?;
+        check_playable(&scenario, &layout).context("this drill cannot play its scenario")?;
         let mut jobs = JoinSet::new();
         let busy = jobs.spawn(layout.show_busy().await?);
         let retention_ms = tuning.retention_ms.or(scenario.retention_s.map(crate::plan::ms));
         let tuning = Tuning { retention_ms, ..tuning };
         let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
-        let settings = Settings::new(fitted, layout.count(), producer::calibrate());
+        let settings =
+            Settings::new(fitted, layout.count(), producer::calibrate(), scenario.network);
         let net = Arc::new(blocking(move || Network::found(plan, layout, site, &fitted)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
         jobs.spawn(follow::follow(net.clone()));
@@ -110,14 +114,21 @@ impl Run {
         for validator in stage.net.honest() {
             self.jobs.spawn(faults::afflict(stage.clone(), validator));
         }
-        if let Some(strangers) = self.scenario.strangers {
-            self.jobs.spawn(strangers::harass(stage.clone(), strangers));
-        }
+        let strangers = async {
+            if let Some(strangers) = self.scenario.strangers {
+                strangers::harass(&stage, strangers).await;
+            }
+        };
         let mut inspector = Inspector::new(&stage.net);
         let play = async {
-            tokio::join!(measure(&stage, meter), counters::count(&stage), produce(&stage))
+            tokio::join!(
+                measure(&stage, meter),
+                counters::count(&stage),
+                produce(&stage),
+                strangers
+            )
         };
-        let ((costs, load), counters, ended_ms) = tokio::select! {
+        let ((costs, load), counters, ended_ms, ()) = tokio::select! {
             played = play => played,
             () = inspector.patrol(&stage.net) => unreachable!("a patrol has no end"),
         };
@@ -148,6 +159,7 @@ impl Run {
             rationed_requests: crate::link::rationed_requests(),
             load,
             mishaps: self.net.mishaps.lock().clone(),
+            shortfall: self.net.shortfall.lock().clone(),
         })
     }
 
@@ -162,8 +174,9 @@ impl Run {
         let alone_ms = || (unix_ms() + LEAD_MS).max(self.net.layout.hosts.start_at_ms);
         let started_ms =
             self.net.layout.shared_start_ms(self.committed_ms).unwrap_or_else(alone_ms);
-        if started_ms < unix_ms() {
-            tracing::warn!("this host is {} ms late for the start", unix_ms() - started_ms);
+        if let late_ms @ LATE_MS.. = unix_ms().saturating_sub(started_ms) {
+            let place = self.net.layout.hosts.place;
+            self.net.handicap(format!("host {place} was {late_ms} ms late for the start"));
         }
         Orders::start_clock(&self.net.site.root, started_ms)?;
         Ok(Clock::starting_at(started_ms))
@@ -187,6 +200,18 @@ impl Drop for Run {
     fn drop(&mut self) {
         self.net.fleet.stop(Duration::ZERO);
     }
+}
+
+fn check_playable(scenario: &Scenario, layout: &Layout) -> Result<()> {
+    let file_limit = machine::raise_file_limit();
+    let links = scenario.network.unwrap_or_default();
+    ensure!(
+        !links.slow_start || links.round_trip_ms > Some(0.0),
+        "slow start needs round_trip_ms under [network]; real links have TCP's own"
+    );
+    let validators_here = scenario.validators.div_ceil(layout.count());
+    let check = |&them| strangers::check_room(them, validators_here, file_limit);
+    scenario.strangers.iter().try_for_each(check)
 }
 
 /// Runs this host's producers, and then waits for all to end. Returns when that was.
@@ -220,6 +245,9 @@ async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
         let net = stage.net.clone();
         meter = blocking(move || {
             net.reap();
+            if crate::link::is_out_of_files() || is_near_file_limit(machine::raise_file_limit()) {
+                net.handicap("the drill ran out of open files for its producers".into());
+            }
             meter.sample(&net.fleet);
             meter
         })

@@ -1,61 +1,64 @@
-//! Callers with no key, who flood the ports of this host's validators from the host itself.
+//! Sets floods of callers with no key on this host's validators, from the host itself.
 
-use super::Stage;
-use crate::{plan::ms, scenario::Strangers};
-use std::{
-    collections::VecDeque,
-    net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
-    time::Duration,
+use super::{Stage, network::rogue_program};
+use crate::{
+    machine::free_files,
+    plan::ms,
+    rogue::{Flood, HELD_OPEN},
+    scenario::Strangers,
 };
-use tokio::{
-    io::AsyncWriteExt,
-    net::TcpStream,
-    task::JoinSet,
-    time::{Instant, sleep, timeout},
-};
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use std::{net::Ipv4Addr, time::Duration};
+use tokio::process::Command;
 
-/// More than a validator has places for, at either port.
-const HELD_OPEN: usize = 2200;
-const STEP: Duration = Duration::from_millis(10);
+/// What a flood's process has open besides its connections.
+const OTHER_FILES: usize = 32;
+
+/// Fails unless the floods fit this machine, where a process may open `file_limit` files.
+pub fn check_room(strangers: Strangers, validators_here: usize, file_limit: usize) -> Result<()> {
+    let each = HELD_OPEN + OTHER_FILES;
+    ensure!(each <= file_limit, "a flood needs {each} open files, and the limit is {file_limit}");
+    let ports = [strangers.calls_per_s, strangers.polls_per_s].iter().filter(|&&r| r > 0).count();
+    // A connection is a file at both of its ends. Half of the machine's files are left for the rest.
+    let all = strangers.victims.min(validators_here) * ports * 2 * each;
+    let allowed = free_files().map_or(usize::MAX, |free| free / 2);
+    ensure!(all <= allowed, "strangers need {all} open files, and the machine can spare {allowed}");
+    Ok(())
+}
 
 /// Floods the first honest validators, until the scenario's duration is over.
-pub async fn harass(stage: Arc<Stage>, strangers: Strangers) {
+pub async fn harass(stage: &Stage, strangers: Strangers) {
     let net = &stage.net;
     let chain = &net.plan.chains[0].name;
     let poll = format!("GET /v1/chains/{chain}/final/{}?wait_ms=60000 HTTP/1.1\r\n\r\n", u32::MAX);
-    stage.clock.until(ms(strangers.from_s)).await;
-    let (mut floods, until) = (JoinSet::new(), stage.clock.instant(net.plan.duration_ms));
+    stage.clock.until(ms(strangers.from_s).min(net.plan.duration_ms)).await;
+    let lasts = Duration::from_millis(net.plan.duration_ms.saturating_sub(stage.clock.now_ms()));
+    let mut floods = Vec::new();
     for validator in net.honest().take(strangers.victims) {
         let [mesh, api] = net.layout.sockets(validator);
-        floods.spawn(flood(mesh, strangers.calls_per_s, String::new(), until));
-        floods.spawn(flood(api, strangers.polls_per_s, poll.clone(), until));
+        floods.push(Flood { port: mesh, per_s: strangers.calls_per_s, words: "".into(), lasts });
+        floods.push(Flood { port: api, per_s: strangers.polls_per_s, words: poll.clone(), lasts });
     }
-    let opened: u64 = floods.join_all().await.into_iter().sum();
+    let mut opened = 0;
+    for ending in join_all(floods.into_iter().filter(|flood| flood.per_s > 0).map(play)).await {
+        match ending {
+            Ok(count) => opened += count,
+            Err(error) => net.unplayed(format!("a flood of strangers failed: {error:#}")),
+        }
+    }
     tracing::info!("strangers opened {opened} connections");
 }
 
-/// Opens connections, says `words` on each, and reads nothing. Returns how many it opened.
-async fn flood(mut port: SocketAddr, per_s: u32, words: String, until: Instant) -> u64 {
-    if port.ip().is_unspecified() {
-        port.set_ip(Ipv4Addr::LOCALHOST.into());
+/// Returns how many connections it opened.
+async fn play(mut flood: Flood) -> Result<u64> {
+    if flood.port.ip().is_unspecified() {
+        flood.port.set_ip(Ipv4Addr::LOCALHOST.into());
     }
-    let (began, mut held, mut tried, mut opened) = (Instant::now(), VecDeque::new(), 0, 0);
-    while Instant::now() < until {
-        if tried >= (began.elapsed().as_secs_f64() * f64::from(per_s)) as u64 {
-            sleep(STEP).await;
-            continue;
-        }
-        tried += 1;
-        let Ok(Ok(mut stream)) = timeout(STEP, TcpStream::connect(port)).await else { continue };
-        // Sockets in TIME_WAIT would use up the ports that the validators need too.
-        let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
-        let _ = stream.write_all(words.as_bytes()).await;
-        opened += 1;
-        held.push_back(stream);
-        if held.len() > HELD_OPEN {
-            held.pop_front();
-        }
-    }
-    opened
+    let mut command = Command::new(rogue_program()?);
+    command.arg("--flood").arg(serde_json::to_string(&flood)?).kill_on_drop(true);
+    let output = command.output().await?;
+    let last_words = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{}: {}", output.status, last_words.trim());
+    Ok(String::from_utf8(output.stdout)?.trim().parse()?)
 }

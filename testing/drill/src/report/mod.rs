@@ -21,6 +21,8 @@ pub struct Report {
     pub name: String,
     pub passed: bool,
     pub violations: Vec<String>,
+    /// Why the drill could not play its scenario. The run then fails, but its waits prove nothing.
+    pub unplayed: Vec<String>,
     /// What this run could not check, though it may have passed.
     pub unchecked: Vec<String>,
     /// Of the first host.

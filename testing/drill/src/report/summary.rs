@@ -38,7 +38,14 @@ impl fmt::Display for Report {
         for violation in &self.violations {
             writeln!(f, "  BROKEN    {violation}")?;
         }
-        f.write_str(if self.passed { "PASSED" } else { "FAILED" })
+        for reason in &self.unplayed {
+            writeln!(f, "  UNPLAYED  {reason}")?;
+        }
+        f.write_str(match (self.passed, self.violations.is_empty()) {
+            (true, _) => "PASSED",
+            (false, true) => "NOT PLAYED",
+            (false, false) => "FAILED",
+        })
     }
 }
 

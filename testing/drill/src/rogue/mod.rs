@@ -5,7 +5,11 @@
 //! and learns from one more file when the scenario's clock started, so a restart changes nothing.
 
 mod cut;
+mod flood;
 mod slow;
+
+pub use flood::flood;
+pub(crate) use flood::{Flood, HELD_OPEN};
 
 use crate::{
     link::Link,

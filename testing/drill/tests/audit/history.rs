@@ -169,5 +169,6 @@ pub fn record() -> HostRecord {
         rationed_requests: 0,
         load: Vec::new(),
         mishaps: Vec::new(),
+        shortfall: Default::default(),
     }
 }

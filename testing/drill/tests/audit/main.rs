@@ -217,6 +217,24 @@ fn in_an_overload_the_minute_counts_from_acceptance_and_no_chain_may_starve() {
 }
 
 #[test]
+fn a_drill_that_fell_short_does_not_blame_the_network_for_waits() {
+    let starve = |r: &mut HostRecord| _ = r.shortfall.handicaps.insert("no files".into());
+    let prompt = report_after(starve);
+    assert!(prompt.passed && prompt.unchecked == ["exact waits: no files"], "{prompt}");
+    let late = report_after(|r| {
+        starve(r);
+        r.sent[1].final_ms = None;
+    });
+    assert!(!late.passed && late.violations.is_empty() && late.unplayed == ["no files"], "{late}");
+    assert!(late.to_string().contains("waited 96 s") && late.to_string().ends_with("NOT PLAYED"));
+    assert!(!report_after(|r| _ = r.shortfall.unplayed.insert("no flood".into())).passed);
+    caught("other bytes", |r| {
+        starve(r);
+        r.rebuilds[0].bundle = Ok(Digest::ZERO);
+    });
+}
+
+#[test]
 fn recovery_counts_from_when_a_quorum_is_back_to_stay() {
     let fault = |at_s, for_s| {
         format!("[[faults]]\nat_s = {at_s}\naction = 'pause'\ncount = 1\nfor_s = {for_s}\n")
