@@ -64,3 +64,29 @@ We guessed that this would be enough, and it was not. A producer whose blocks ar
 validators, and keeps those connections. So producers now get three quarters of the files, and stop
 keeping connections when those run low. That costs them a round trip for each request, and the report
 says under `unchecked` how often it happened. It is rare in a healthy run, and constant in a collapse.
+
+## Slow start, added in the third round
+
+The table above shows that the emulation hid TCP's slow start, which turned out to be the largest single cost for users. So the
+sender now keeps a congestion window, the same one as [the simulator's](gate.md). It takes its bytes as acknowledged a round trip
+after they have left its link, since real acknowledgements would change the bytes. So it does not feel a queue at the receiver.
+
+`link_check.sh` now compares that with CUBIC. These are the milliseconds until a one-byte answer, at a round trip of 100 ms.
+
+| | real, 50 Mbit/s | emulated | real, 500 Mbit/s | emulated |
+|---|---|---|---|---|
+| 13,700 bytes after 6 s of idleness | 108 | 105 | 100 | 100 |
+| 16,700 bytes | 201 | 202 | 201 | 203 |
+| 90,000 bytes | 306 | 311 | 303 | 304 |
+| 1 MiB | 722 | 726 | 707 | 710 |
+| 5 MiB | 1,429 | 1,443 | 940 | 935 |
+| 5 MiB over 50 connections, the last | 968–971 | 981–983 | 443–444 | 447–448 |
+| 5 MiB after a byte every 200 ms | 974 | 986 | 253 | **186** |
+| 5 MiB after a byte every 500 ms | 1,426 | 1,436 | 952 | 934 |
+
+They agree within 3%, except that a warm connection on a fast link is 70 ms too quick in the emulation. At 500 Mbit/s the script's
+own real link is of no use: 5 MiB took 4.6 s through `wirefilter`, probably because it drops packets at that rate. That column
+was taken through a small program that delays packets on a tun device. A real path that loses packets could be as slow as that.
+
+Between machines the link had also cut the receive buffer to 128 KiB, so that 5 MiB took 3.4 s on a real round trip of 100 ms.
+Asking for more is not enough, since the kernel may grant only 208 KiB. It now leaves the buffer alone there.
