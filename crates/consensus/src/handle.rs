@@ -2,7 +2,7 @@
 
 use crate::{
     archive::Archive,
-    import::Command,
+    import::{Command, Origin},
     schedule::Schedule,
     timing::Timing,
     wire::{ConsensusMessage, EngineMessage},
@@ -30,8 +30,7 @@ pub struct Counters {
     pub pulls: Counter,
     pub relayed: Counter,
     pub rebuilt: Counter,
-    pub halvings: Counter,
-    pub fetched_entries: Counter,
+
     pub unread_entries: Counter,
     pub jumps: Counter,
     pub root_mismatches: Counter,
@@ -72,11 +71,8 @@ impl Shared {
             skipped: context.counter("skipped", "Leaders passed over without waiting"),
             retries: context.counter("retries", "Votes sent again, to more collectors"),
             pulls: context.counter("pulls", "Rounds of requests for a block that was not pushed"),
-            relayed: context.counter("relayed", "Blocks and pieces passed on for their leader"),
+            relayed: context.counter("relayed", "Pieces passed on for their leader"),
             rebuilt: context.counter("rebuilt", "Blocks put together from pieces"),
-            halvings: context
-                .counter("halvings", "Times that a failed block halved our size limit"),
-            fetched_entries: context.counter("fetched_entries", "Entries sent when asked by name"),
             unread_entries: context.counter(
                 "unread_entries",
                 "Messages of entries that came far from our turn, or over their sender's budget",
@@ -137,16 +133,20 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Sends `entry` to the next leaders, and names it to later ones until it is spent at a final
-    /// height.
+    /// Sends `entry` to the coming leaders, until it is spent at a final height.
     pub fn submit(&self, entry: Entry) {
-        self.command(Command::Submit(entry));
+        self.command(Command::Submit(entry, Origin::Own));
     }
 
-    /// Like [`Self::submit`], for a large entry of which another validator should be sending its own
-    /// copy. Leaders get only the name, and ask for the entry if they have no good one.
+    /// Like [`Self::submit`], for a certificate of which another collector should be sending its own
+    /// copy. Only some leaders get it.
     pub fn submit_spare(&self, entry: Entry) {
-        self.command(Command::SubmitSpare(entry));
+        self.command(Command::Submit(entry, Origin::Spare));
+    }
+
+    /// Sends a client's entry to the next leaders, once. The client must repeat it.
+    pub fn forward(&self, entry: Entry) {
+        self.command(Command::Submit(entry, Origin::Client));
     }
 
     /// Puts `entry` into this validator's own pool only.

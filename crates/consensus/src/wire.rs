@@ -13,7 +13,6 @@ use lattice_protocol::{
     Digest, EngineDigest, EngineScheme, Entry, FinalityCertificate, Finalization, ValidatorIndex,
     ValidatorSet,
 };
-use lattice_relay::Name;
 
 pub type EngineVote = Vote<EngineScheme, EngineDigest>;
 pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
@@ -31,8 +30,7 @@ pub enum EngineMessage {
     /// The engine's own requests for missing certificates, and their answers.
     Resolver(Bytes),
     /// "I am up, and will take my turns as leader or collector until this view."
-    /// With `again` it is said because the present view is late.
-    Ready { view: u64, again: bool },
+    Ready { view: u64 },
     /// "I am starting: what have you seen me sign?" (R11)
     Hello,
     /// The answer to `Hello`.
@@ -58,77 +56,36 @@ pub struct Shown {
 pub enum ConsensusMessage {
     /// For a coming leader's pool.
     Entries(Vec<Entry>),
-    /// For a coming leader: entries that the sender holds, and that its state at `height` lacks.
-    Offers {
-        height: u64,
-        offers: Vec<Offer>,
-    },
-    /// A coming leader's answer to `Offers`. It is answered by `Entries`.
-    WantEntries(Vec<Name>),
-    /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock). With `relay`, its leader asks the
-    /// receiver to pass it on.
-    Block {
-        block: Bytes,
-        relay: bool,
-    },
-    /// From a view's leader: the block with this digest is on its way, in pieces.
-    Coming {
-        view: u64,
-        block: Digest,
-    },
-    /// From a leader to a relayer, or from a relayer to its group.
-    Piece(Piece),
-    /// Answered by `Block` if that is small, by the piece with this index if it is large, and not at
-    /// all by a peer that lacks it.
-    WantBlock {
-        block: Digest,
-        piece: u16,
-    },
-    PulledPiece {
-        block: Digest,
-        piece: Piece,
-    },
+    /// An encoded [`RelayBlock`](lattice_protocol::RelayBlock), from its leader.
+    Block(Bytes),
+    /// With `relay`, the block's leader asks the receiver to pass it on to its group.
+    Piece { piece: Piece, relay: bool },
+    /// Answered by the `Piece` with this index, and not at all by a peer that lacks the block. The
+    /// asker does not know the block's size, so it says how many others it has asked in this round,
+    /// and a peer does not answer if those should be enough.
+    WantBlock { block: Digest, piece: u16, others: u16 },
     /// Answered by `Finals`.
-    WantFinals {
-        from: u64,
-    },
+    WantFinals { from: u64 },
     /// Final blocks from this height on: as many as the sender has, and as fit.
-    Finals {
-        from: u64,
-        blocks: Vec<CertifiedBlock>,
-    },
+    Finals { from: u64, blocks: Vec<CertifiedBlock> },
     /// Answered by `Snapshot`. For piece 0 the height is ignored, and the peer chooses.
-    WantSnapshot {
-        height: u64,
-        piece: u32,
-    },
+    WantSnapshot { height: u64, piece: u32 },
     /// A piece of an encoded `(FinalityCertificate, State)`. With no `pieces` the sender has none to give.
-    Snapshot {
-        height: u64,
-        piece: u32,
-        pieces: u32,
-        bytes: Bytes,
-    },
+    Snapshot { height: u64, piece: u32, pieces: u32, bytes: Bytes },
 }
 
 impl ConsensusMessage {
-    /// Whether this encodes `Entries` or `Offers`, which only a coming leader needs to read.
+    /// Whether this encodes `Entries`, which only a coming leader needs to read.
     pub fn is_for_leaders(encoded: &[u8]) -> bool {
-        matches!(encoded.first(), Some(0 | 1))
+        encoded.first() == Some(&0)
     }
-}
-
-/// An entry that a leader may ask for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
-pub struct Offer {
-    pub name: Name,
-    pub bytes: u32,
 }
 
 /// One erasure-coded piece of a relay block. The code follows from the block's length.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub view: u64,
+    pub block: Digest,
     /// The Merkle root of all the pieces.
     pub root: [u8; 32],
     pub block_bytes: u32,

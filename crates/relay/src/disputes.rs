@@ -90,7 +90,7 @@ impl State {
         Err(best)
     }
 
-    fn vet_verdict(
+    pub(crate) fn vet_verdict(
         &self,
         validator: ValidatorIndex,
         (serial, verdict): (Serial, Verdict),

@@ -3,22 +3,10 @@
 //! A new kind needs a variant of [`Kind`], and a line in each `match` of this file.
 
 use crate::{Load, MAX_CHAINS};
-use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use lattice_protocol::{Digest, Entry, Serial, ValidatorIndex};
 
 /// In the order in which they get a block's spare room. Each may rest on those before it.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    BorshSchema,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Nonce,
     Beacon,
@@ -61,7 +49,7 @@ impl Kind {
         match self {
             Self::Nonce => terms(1, (1, 2), 1),
             Self::Beacon => terms(1, (1, 2), 64),
-            Self::Votes => terms(1, (20, 30), 64),
+            Self::Votes => terms(1, (20, 30), 1),
             Self::Commitment => terms(1, (10, 10), 4),
             Self::Evidence => terms(0, (3, 0), 16),
             Self::Certificate => terms(0, (30, 0), 128),
@@ -92,18 +80,7 @@ impl Kind {
 
 /// Entries with one name do the same job, so a leader needs only one of them that is valid. They
 /// may differ: each of a block's backers has a saved certificate of its own.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    BorshSchema,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     pub kind: Kind,
     /// Within a kind, lower keys go into a block first.
@@ -116,7 +93,8 @@ impl Name {
         let key = match entry {
             Entry::Nonce(nonce) => nonce.body.validator.into(),
             Entry::Beacon(beacon) => beacon.height,
-            Entry::Votes(votes) => Digest::of("name", &votes.signature).number(),
+            // A validator's newer votes hold all of its older ones that are still of use.
+            Entry::Votes(votes) => votes.body.validator.into(),
             Entry::Commitment(commitment) => {
                 owned(commitment.body.number, commitment.body.validator)
             }

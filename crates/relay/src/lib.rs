@@ -59,6 +59,6 @@ pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES};
 pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError};
 pub use pending::Pending;
-pub use pool::{Pool, Trial};
+pub use pool::Pool;
 pub use rejection::{Refusal, Rejection, Standing};
 pub use state::State;

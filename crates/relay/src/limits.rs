@@ -24,12 +24,6 @@ impl Load {
     pub const MAX: Self =
         Self { bytes: MAX_BLOCK_BYTES, signatures: MAX_SIGNATURES, inclusions: MAX_CANDIDATES };
 
-    /// The limits of a block of `bytes`, in the proportions of the largest.
-    pub fn scaled(bytes: usize) -> Self {
-        let scale = |most: usize| most * bytes / MAX_BLOCK_BYTES;
-        Self { bytes, signatures: scale(MAX_SIGNATURES), inclusions: scale(MAX_CANDIDATES) }
-    }
-
     pub fn is_within(self, limit: Self) -> bool {
         self.bytes <= limit.bytes
             && self.signatures <= limit.signatures

@@ -1,18 +1,17 @@
-//! Entries that cost a leader as much as possible to refuse, and names of entries that never come.
+//! Entries that cost a leader as much as possible to refuse.
 
 use crate::outbound::Outbound;
-use lattice_consensus::wire::{ConsensusMessage, Offer};
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::{Lane, To};
 use lattice_protocol::{
     Beacon, Digest, Entry, Nonce, Serial, Signed, ValidatorIndex, Verdict, Votes,
 };
-use lattice_relay::{Kind, Name, State};
+use lattice_relay::State;
 use rand::{Rng, RngExt};
 
 /// For each tick. With the votes' length, this is a little more than a sender's budget allows.
 const VOTES: usize = 32;
 const VERDICTS: Serial = 128;
-const NAMES: u64 = 128;
 
 pub fn send(outbound: &Outbound, rng: &mut impl Rng) {
     let liar_state = &outbound.liar_state;
@@ -36,13 +35,7 @@ pub fn send(outbound: &Outbound, rng: &mut impl Rng) {
     }));
     entries.push(Entry::Nonce(nonce));
 
-    let offer = |key| Offer { name: Name { kind: Kind::Beacon, key }, bytes: 4096 };
-    let offers = (state.height()..state.height() + NAMES).map(offer).collect();
-    for message in
-        [ConsensusMessage::Offers { height: u64::MAX, offers }, ConsensusMessage::Entries(entries)]
-    {
-        outbound.links.send(To::Some(leaders.clone()), Lane::Log, message.encode());
-    }
+    outbound.links.send(To::Some(leaders), Lane::Log, ConsensusMessage::Entries(entries).encode());
 }
 
 /// Votes on blocks that do not exist yet. A leader must look at each verdict, and keep them all.

@@ -80,10 +80,10 @@ impl Mutator {
                     entries.iter_mut().for_each(|entry| self.sign_entry(entry));
                     ConsensusMessage::Entries(entries).encode()
                 }
-                ConsensusMessage::Block { block, relay } => {
+                ConsensusMessage::Block(block) => {
                     let mut block: RelayBlock = decode(&block).ok()?;
                     block.header.entries = RelayBlock::entries_hash(&block.entries);
-                    ConsensusMessage::Block { block: encode(&block).into(), relay }.encode()
+                    ConsensusMessage::Block(encode(&block).into()).encode()
                 }
                 _ => return None,
             },

@@ -170,8 +170,6 @@ impl Plan {
         if seed % 3 == 1 {
             // These runs' relay blocks are small, and would otherwise never go through relayers.
             setup.policy.direct_block_bytes = 0;
-            setup.policy.whole_block_bytes = 1000;
-            setup.policy.least_block_bytes = 4096;
         }
         if setup.soundness_bits < SOUNDNESS_BITS {
             // Approvals that all land in one relay block would hide how few would have done.

@@ -1,5 +1,6 @@
 //! Scripted attacks. In each, the checker watches every other promise too.
 
+use borsh::BorshDeserialize;
 use lattice_adversary::Behaviour::{self, ApproveBlindly, BackInvalid, BadEncoding, FalseDispute};
 use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
@@ -22,7 +23,11 @@ fn with_liars(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
 fn hold_back(world: &World, unwelcome: impl Fn(&Entry) -> bool + Send + 'static) {
     let entries = |packet: &Packet| match ConsensusMessage::decode(&packet.bytes)? {
         ConsensusMessage::Entries(entries) => Some(entries),
-        ConsensusMessage::Block { block, .. } => Some(decode::<RelayBlock>(&block).ok()?.entries),
+        ConsensusMessage::Block(block) => Some(decode::<RelayBlock>(&block).ok()?.entries),
+        // These blocks are so small that one piece is all of a block.
+        ConsensusMessage::Piece { piece, .. } => {
+            Some(RelayBlock::deserialize(&mut &piece.chunk.data[..]).ok()?.entries)
+        }
         _ => None,
     };
     world.net().surrender(move |packet| {

@@ -1,11 +1,19 @@
 //! One relay block: building it, and checking it.
 
+use super::route::Shape;
+use crate::wire::Piece;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::telemetry::metrics::Counter;
-use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, ValidatorSet, decode, encode};
-use lattice_relay::{Event, Load, MAX_BLOCK_BYTES, Pool, Ruled, State};
-use std::{io, sync::Arc};
+use lattice_erasure::Encoding;
+use lattice_protocol::{
+    Digest, Entry, RelayBlock, RelayHeader, Thresholds, ValidatorSet, decode, encode,
+};
+use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 /// With room for the header.
 pub const MAX_ENCODED_BYTES: usize = MAX_BLOCK_BYTES + 1024;
@@ -17,6 +25,8 @@ pub struct Block {
     pub header: RelayHeader,
     pub bytes: Bytes,
     entries: Bytes,
+    /// Made when first needed, and shared by the clones.
+    pieces: Arc<OnceLock<Encoding>>,
 }
 
 /// What a valid block did.
@@ -54,17 +64,36 @@ impl Block {
         let intact = bytes.len() <= MAX_ENCODED_BYTES
             && Digest::of("entries", &Encoded(rest)) == header.entries;
         let entries = bytes.slice_ref(rest);
-        intact.then(|| Self { digest: header.digest(), header, bytes, entries })
+        intact.then(|| Self {
+            digest: header.digest(),
+            header,
+            bytes,
+            entries,
+            pieces: Arc::default(),
+        })
+    }
+
+    /// Everybody who holds the block makes the same pieces. `index` wraps around.
+    pub fn piece(&self, thresholds: Thresholds, index: usize) -> Piece {
+        let code = Shape::of(thresholds, self.bytes.len()).code();
+        let pieces = self.pieces.get_or_init(|| code.encode_shared(self.bytes.clone()));
+        Piece {
+            view: self.header.view,
+            block: self.digest,
+            root: pieces.root(),
+            block_bytes: self.bytes.len() as u32,
+            chunk: pieces.chunk(index % code.chunks()),
+        }
     }
 
     pub fn build(
-        (pool, limit): (&Pool, Load),
+        pool: &Pool,
         (parent, state): (Digest, &State),
         view: u64,
         now_ms: u64,
     ) -> (Self, Outcome) {
         let time_ms = now_ms.max(state.time_ms() + 1);
-        let (entries, applied) = pool.build_within(state, time_ms, limit);
+        let (entries, applied) = pool.build(state, time_ms);
         let applied = applied.in_view(view);
         let header = RelayHeader {
             height: state.height() + 1,
@@ -125,7 +154,7 @@ mod tests {
         deterministic::Runner::default().start(async |context| {
             let (net, mismatches) = (Net::new(4, 1), context.counter("mismatches", "Roots"));
             let pool = Pool::new(net.validator_set.clone());
-            let (block, _) = Block::build((&pool, Load::MAX), (Digest::ZERO, &net.state), 1, 0);
+            let (block, _) = Block::build(&pool, (Digest::ZERO, &net.state), 1, 0);
             let after = |change: fn(&mut RelayHeader)| {
                 let mut block = block.clone();
                 change(&mut block.header);

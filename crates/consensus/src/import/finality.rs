@@ -1,6 +1,6 @@
 //! Turning the engine's finalizations into the validator's updates, and its mode.
 
-use super::{Importer, tree::ImportStep};
+use super::{Importer, Origin, pull::Need, tree::ImportStep};
 use crate::{Mode, Update, archiver::Delivery, engine::Standing};
 use lattice_net::Runtime;
 use lattice_protocol::{Digest, Entry, Finalization, Nonce, Signed};
@@ -37,13 +37,14 @@ impl<E: Runtime> Importer<E> {
             self.catch_up.known = self.catch_up.known.max(height.unwrap_or(0));
             view > applied_view && height.is_none()
         });
-        if let Some((_, (block, _))) = self.finalizations.last_key_value() {
-            self.wanted.insert(*block);
+        if let Some((_, &(block, _))) = self.finalizations.last_key_value() {
+            self.want(block, Need::Notarized);
         }
         while self.deliveries.len() < MAX_DELIVERIES
             && let Some((finalized, block)) = self.tree.finalize_next()
         {
-            self.deliveries.push_back(Delivery::Final(Arc::new(finalized), block));
+            self.deliveries.push_back(Delivery::Final(Arc::new(finalized), block.bytes.clone()));
+            self.server.keep_final(block);
             self.on_new_tip();
         }
         if let Some(certified) = self.tree.lowest_certified()
@@ -104,7 +105,7 @@ impl<E: Runtime> Importer<E> {
         self.nonce = Some(body.clone());
         self.submit(
             Entry::Nonce(Signed::new(&self.shared.validator_set, &self.identity, body)),
-            true,
+            Origin::Own,
         );
     }
 

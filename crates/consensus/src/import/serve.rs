@@ -3,11 +3,11 @@
 use super::{
     Done, Importer,
     block::Block,
-    catch_up::{PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
-    pieces::Encoded,
-    requests::{Request, Requests},
+    catch_up::{NEAR_HEIGHTS, PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    requests::{BYTES_PER_SECOND, Request, Requests},
+    route::Shape,
 };
-use crate::wire::ConsensusMessage;
+use crate::{budget::Budgets, wire::ConsensusMessage};
 use bytes::Bytes;
 use lattice_net::{Runtime, To};
 use lattice_protocol::{Digest, ValidatorIndex};
@@ -15,8 +15,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 /// A snapshot is offered for this long after it was made, and kept this long after its last use.
 const SNAPSHOT_MS: u64 = 10_000;
-/// So many blocks are kept in pieces for peers who pull them, for as long as a snapshot.
-const MAX_ENCODED: usize = 4;
 
 struct Offer {
     height: u64,
@@ -28,8 +26,11 @@ struct Offer {
 pub struct BlockServer {
     requests: Requests,
     offer: Option<Offer>,
-    /// The newest first, each with its digest and the time of its making.
-    encoded: VecDeque<(Digest, Encoded, u64)>,
+    /// The last final blocks, which a peer that is only a little behind pulls by digest.
+    finals: VecDeque<Block>,
+    /// For pieces of the blocks in memory. A view may wait for those, so each peer has a budget that
+    /// no other can use.
+    piece_budgets: Budgets,
     /// Who waits for the snapshot that is being made.
     waiting: BTreeSet<ValidatorIndex>,
 }
@@ -39,14 +40,19 @@ impl BlockServer {
         Self {
             requests: Requests::new(size),
             offer: None,
-            encoded: VecDeque::new(),
+            finals: VecDeque::new(),
+            piece_budgets: Budgets::new(size, BYTES_PER_SECOND / size as u64),
             waiting: BTreeSet::new(),
         }
     }
 
     pub fn expire(&mut self, now_ms: u64) {
         self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
-        self.encoded.retain(|kept| kept.2.abs_diff(now_ms) <= SNAPSHOT_MS);
+    }
+
+    pub fn keep_final(&mut self, block: Block) {
+        self.finals.push_front(block);
+        self.finals.truncate(NEAR_HEIGHTS as usize + 1);
     }
 }
 
@@ -60,7 +66,7 @@ impl<E: Runtime> Importer<E> {
         let now_ms = self.now_ms();
         while let Some((peer, request)) = self.server.requests.next(now_ms) {
             match request {
-                Request::Block { block, piece } => self.serve_block(peer, block, piece),
+                Request::Block { block, piece } => self.read_block(peer, block, piece),
                 Request::Finals { from } => self.serve_finals(peer, from),
                 Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
             }
@@ -80,48 +86,50 @@ impl<E: Runtime> Importer<E> {
         self.answer(peer, message);
     }
 
-    fn serve_block(&mut self, peer: ValidatorIndex, digest: Digest, piece: u16) {
-        let archive = self.shared.archive.clone();
-        if self.server.encoded.iter().any(|kept| kept.0 == digest) {
-            self.send_block_piece(peer, digest, piece);
-        } else if let Some(node) = self.tree.get(&digest) {
-            self.send_block(peer, &node.block.clone(), piece);
-        } else if archive.has_block(digest) {
-            self.server.requests.reading.insert(peer);
-            let read = async move { Done::Requested(peer, archive.block(digest).await, piece) };
-            self.jobs.push(Box::pin(read));
+    pub(super) fn on_want_block(
+        &mut self,
+        peer: ValidatorIndex,
+        digest: Digest,
+        index: u16,
+        others: u16,
+    ) {
+        let thresholds = self.shared.validator_set.thresholds();
+        // A third of those who are asked are sure to have the block.
+        let enough = |block: &Block| {
+            self.shared.policy.pull_peers.max(3 * Shape::of(thresholds, block.bytes.len()).needed)
+        };
+        let (now_ms, server) = (self.now_ms(), &mut self.server);
+        let unfinalized = self.tree.get(&digest).map(|node| &node.block);
+        match unfinalized.or_else(|| server.finals.iter().find(|block| block.digest == digest)) {
+            Some(block) if usize::from(others) >= enough(block) => {}
+            Some(block) if server.piece_budgets.wait_ms(peer, now_ms) == 0 => {
+                let piece = block.piece(thresholds, index.into());
+                server.piece_budgets.charge(peer, piece.chunk.data.len() as u64);
+                let message = ConsensusMessage::Piece { piece, relay: false };
+                self.shared.send_consensus(To::One(peer), &message);
+            }
+            Some(_) => _ = self.shared.counters.refused.inc(),
+            None if self.shared.archive.has_block(digest) => {
+                self.on_request(peer, Request::Block { block: digest, piece: index });
+            }
+            None => {}
         }
+    }
+
+    fn read_block(&mut self, peer: ValidatorIndex, digest: Digest, piece: u16) {
+        self.server.requests.reading.insert(peer);
+        let archive = self.shared.archive.clone();
+        let read = async move { Done::Requested(peer, archive.block(digest).await, piece) };
+        self.jobs.push(Box::pin(read));
     }
 
     pub(super) fn on_block_read(&mut self, peer: ValidatorIndex, bytes: Option<Bytes>, piece: u16) {
         self.server.requests.reading.remove(&peer);
         if let Some(block) = bytes.and_then(Block::read) {
-            self.send_block(peer, &block, piece);
-        }
-    }
-
-    fn send_block(&mut self, peer: ValidatorIndex, block: &Block, piece: u16) {
-        let (policy, now_ms) = (&self.shared.policy, self.now_ms());
-        if block.bytes.len() > policy.whole_block_bytes {
             // Whoever makes us encode a block pays as if we had sent all of it.
             self.server.requests.charge(peer, block.bytes.len() as u64);
-            let encoded = Encoded::new(self.shared.validator_set.thresholds(), block);
-            self.server.encoded.push_front((block.digest, encoded, now_ms));
-            self.server.encoded.truncate(MAX_ENCODED);
-            self.send_block_piece(peer, block.digest, piece);
-        } else if usize::from(piece) < policy.pull_peers {
-            // The asker may have been misled into a wide round, which must not bring it many copies.
-            self.answer(
-                peer,
-                &ConsensusMessage::Block { block: block.bytes.clone(), relay: false },
-            );
-        }
-    }
-
-    fn send_block_piece(&mut self, peer: ValidatorIndex, block: Digest, index: u16) {
-        let kept = self.server.encoded.iter().find(|kept| kept.0 == block);
-        if let Some(piece) = kept.and_then(|kept| kept.1.piece(index.into())) {
-            self.answer(peer, &ConsensusMessage::PulledPiece { block, piece });
+            let piece = block.piece(self.shared.validator_set.thresholds(), piece.into());
+            self.answer(peer, &ConsensusMessage::Piece { piece, relay: false });
         }
     }
 

@@ -5,7 +5,7 @@ use super::{
     block::{Block, Outcome},
 };
 use crate::{Finalized, archive::Tip};
-use bytes::Bytes;
+
 use lattice_protocol::{Digest, FinalityCertificate, Finalization};
 use lattice_relay::State;
 use std::{collections::BTreeMap, sync::Arc};
@@ -157,7 +157,7 @@ impl Tree {
     }
 
     /// Moves the tip up by one, if the next block is known to be final and has been applied.
-    pub fn finalize_next(&mut self) -> Option<(Finalized, Bytes)> {
+    pub fn finalize_next(&mut self) -> Option<(Finalized, Block)> {
         let certified = &self.nodes[&self.lowest_certified()?];
         let (mut first, mut ancestors) = (certified, Vec::new());
         while first.block.header.parent != self.tip.digest {
@@ -180,8 +180,8 @@ impl Tree {
             finality_certificate: Some(finality_certificate.clone()),
         });
         Some((
-            Finalized { header: block.header, state, events, ruled, finality_certificate },
-            block.bytes,
+            Finalized { header: block.header.clone(), state, events, ruled, finality_certificate },
+            block,
         ))
     }
 
@@ -197,12 +197,12 @@ impl Tree {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_relay::{Load, Pool, testing::Net};
+    use lattice_relay::{Pool, testing::Net};
 
     /// Adds a valid, empty block.
     fn grow(tree: &mut Tree, pool: &Pool, parent: Digest, view: u64) -> Digest {
         let ImportStep::Have(state) = tree.step(parent) else { panic!("the parent has no state") };
-        let (block, outcome) = Block::build((pool, Load::MAX), (parent, &state), view, 0);
+        let (block, outcome) = Block::build(pool, (parent, &state), view, 0);
         let digest = block.digest;
         tree.insert(block).check = Check::Valid(outcome);
         digest

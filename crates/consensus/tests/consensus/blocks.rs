@@ -2,11 +2,11 @@
 
 use crate::net::{Net, run, run_with};
 use bytes::Bytes;
-use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Piece};
+use lattice_consensus::wire::{ConsensusMessage, EngineMessage, Piece};
 use lattice_erasure::{Code, Encoding};
 use lattice_net::Lane;
 use lattice_policy::Config;
-use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, decode, encode};
+use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, encode};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -15,7 +15,7 @@ const HOSTILE: u16 = 12;
 
 /// Chain updates make a block of 64 KiB at most, so this lets smaller ones travel in pieces.
 fn small_pieces() -> Config {
-    Config { direct_block_bytes: 100_000, whole_block_bytes: 20_000, ..Config::default() }
+    Config { direct_block_bytes: 100_000, ..Config::default() }
 }
 
 #[test]
@@ -33,10 +33,10 @@ fn pieces_reach_everybody_although_a_third_neither_relays_nor_votes() {
                     .then_some(message);
             }
             match ConsensusMessage::decode(&message)? {
-                ConsensusMessage::Coming { view, .. } => passes |= leaders.insert((view, from)),
-                ConsensusMessage::Piece(piece) => {
+                ConsensusMessage::Piece { piece, relay } => {
                     counted.lock()[usize::from(from)] += message.len();
-                    passes |= leaders.contains(&(piece.view, from));
+                    passes |= relay;
+                    leaders.extend(relay.then_some((piece.view, from)));
                 }
                 ConsensusMessage::WantBlock { .. } => passes = false,
                 _ => passes = true,
@@ -56,19 +56,23 @@ fn those_who_lack_a_large_block_pull_it_in_pieces_and_false_ones_do_not_spoil_it
     run_with(small_pieces(), SIZE, 2, async |net| {
         net.advance(2, 3000).await;
         let received = Arc::new(Mutex::new([0; SIZE as usize]));
-        let counted = received.clone();
+        let (counted, mut asked) = (received.clone(), BTreeSet::new());
         net.meddle(move |from, to, lane, message| {
             match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log) {
-                Some(ConsensusMessage::Piece(_)) if to < VICTIMS => None,
-                Some(ConsensusMessage::PulledPiece { block, mut piece })
-                    if from >= SIZE - HOSTILE =>
-                {
+                Some(ConsensusMessage::WantBlock { .. }) => {
+                    asked.insert((from, to));
+                    Some(message)
+                }
+                Some(ConsensusMessage::Piece { .. }) if !asked.contains(&(to, from)) => {
+                    (to >= VICTIMS).then_some(message)
+                }
+                Some(ConsensusMessage::Piece { mut piece, relay }) if from >= SIZE - HOSTILE => {
                     let shards = vec![vec![0; piece.chunk.data.len()].into(); 16];
                     let junk = Encoding::from_shards(shards);
                     (piece.root, piece.chunk) = (junk.root(), junk.chunk(piece.chunk.index.into()));
-                    Some(ConsensusMessage::PulledPiece { block, piece }.encode())
+                    Some(ConsensusMessage::Piece { piece, relay }.encode())
                 }
-                Some(ConsensusMessage::Block { .. } | ConsensusMessage::PulledPiece { .. }) => {
+                Some(ConsensusMessage::Block(_) | ConsensusMessage::Piece { .. }) => {
                     counted.lock()[usize::from(to)] += message.len();
                     Some(message)
                 }
@@ -123,53 +127,24 @@ fn amplified(junk: impl Fn(&Net, u64) -> ConsensusMessage) -> usize {
 
 #[test]
 fn a_hostile_leader_cannot_make_relayers_send_much_more_than_an_honest_one() {
-    let whole = |block| ConsensusMessage::Block { block, relay: true };
+    // A block as its own only piece, with a length that it claims.
+    let whole = |view, block: Bytes, block_bytes: usize| {
+        let encoding = Code::new(1, 1).encode(&block);
+        let (root, chunk, block_bytes) = (encoding.root(), encoding.chunk(0), block_bytes as u32);
+        let piece = Piece { view, block: Digest::ZERO, root, block_bytes, chunk };
+        ConsensusMessage::Piece { piece, relay: true }
+    };
+    let junk = |nonces| {
+        move |net: &Net, view| {
+            let block = junk_block(net, view, nonces);
+            whole(view, block.clone(), block.len())
+        }
+    };
     let (small, large) = (100, 1000);
     // Eight of each group's ten members are candidates, and each passes on one block.
-    let bytes = amplified(|net, view| whole(junk_block(net, view, small)));
-    assert!((1_000_000..80 * 9 * 11_000).contains(&bytes), "{bytes}");
-    assert!(amplified(|net, view| whole(junk_block(net, view, large))) < 10_000);
-    let unhashed = |net: &Net, view| whole(junk_block(net, view, small).slice(..9000));
-    assert!(amplified(unhashed) < 10_000);
-    let oversized = |_: &Net, view| {
-        let encoding = Code::new(6, 1).encode(&[0; 100_000]);
-        let (root, chunk) = (encoding.root(), encoding.chunk(0));
-        ConsensusMessage::Piece(Piece { view, root, block_bytes: 10_000, chunk })
-    };
-    assert!(amplified(oversized) < 10_000);
-}
-
-/// Whether a burst of entries becomes final where only blocks of up to 2,500 bytes are in time.
-fn drains_through_thin_links(least_block_bytes: usize) -> bool {
-    let mut drained = false;
-    run_with(Config { least_block_bytes, ..Config::default() }, SIZE, 4, async |net| {
-        net.advance(2, 3000).await;
-        let mut slow = BTreeSet::new();
-        net.meddle(move |_, _, lane, message| {
-            if lane == Lane::Log
-                && let Some(ConsensusMessage::Block { block, .. }) =
-                    ConsensusMessage::decode(&message)
-                && block.len() > 2500
-            {
-                slow.insert(decode::<RelayBlock>(&block).unwrap().header.view);
-            } else if lane == Lane::Engine
-                && let Some(EngineMessage::Vote { vote, .. }) = EngineMessage::decode(&message)
-                && About::read(&vote)
-                    .is_some_and(|it| it.payload.is_some() && slow.contains(&it.view))
-            {
-                return None;
-            }
-            Some(message)
-        });
-        (0..SIZE).for_each(|sender| net.consensus(sender).submit(net.nonce(sender, 0).1));
-        net.sleep(15_000).await;
-        drained = (0..SIZE).all(|sender| net.state(0).unwrap().nonce(sender).is_some());
-    });
-    drained
-}
-
-#[test]
-fn leaders_propose_less_when_large_blocks_fail() {
-    assert!(drains_through_thin_links(2048));
-    assert!(!drains_through_thin_links(lattice_relay::MAX_BLOCK_BYTES));
+    let bytes = amplified(junk(small));
+    assert!((1_000_000..80 * 9 * 11_200).contains(&bytes), "{bytes}");
+    assert!(amplified(junk(large)) < 10_000);
+    assert!(amplified(|net, view| ConsensusMessage::Block(junk_block(net, view, small))) < 10_000);
+    assert!(amplified(|_, view| whole(view, vec![0; 100_000].into(), 10_000)) < 10_000);
 }

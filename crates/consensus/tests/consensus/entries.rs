@@ -27,35 +27,13 @@ fn bystander(net: &Net, turns_ago: u64) -> ValidatorIndex {
 }
 
 #[test]
-fn an_entry_that_its_first_leaders_lose_is_fetched_by_a_later_one() {
+fn an_entry_that_its_first_leaders_lose_is_sent_to_a_later_one() {
     run(20, 1, async |net| {
         net.advance(4, 5000).await;
-        watch_bodies(net, 5);
+        let bodies = watch_bodies(net, 5);
         net.time_an_entry(bystander(net, 1), 10_000).await;
-        assert!(net.counted("fetched_entries") >= 4);
+        assert!(bodies.lock().len() > 5);
     });
-}
-
-#[test]
-fn spare_copies_are_sent_only_if_the_first_is_not() {
-    for first_is_sent in [true, false] {
-        run(20, 2, async |net| {
-            net.advance(5, 5000).await;
-            let (bodies, holders) = (watch_bodies(net, 0), [1, 2, 3].map(|n| bystander(net, n)));
-            let (nonce, entry) = net.nonce(0, 0);
-            if first_is_sent {
-                net.consensus(holders[0]).submit(entry.clone());
-            }
-            holders[1..].iter().for_each(|&spare| net.consensus(spare).submit_spare(entry.clone()));
-            net.until("it is final", 2000, |net| net.state(0).unwrap().nonce(0) == Some(nonce))
-                .await;
-            let bodies = bodies.lock().clone();
-            assert!(
-                bodies.len() <= 2 && (!first_is_sent || bodies == [holders[0]; 2]),
-                "{bodies:?}"
-            );
-        });
-    }
 }
 
 #[test]

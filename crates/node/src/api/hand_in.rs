@@ -220,7 +220,7 @@ pub async fn candidate(State(api): State<Arc<Api>>, body: Body) -> Result<Status
         if !is_saved(validator_set, candidate.header.body.id(), &candidate) {
             return Err(Code::BadSignature.because("it is not backed twice and saved"));
         }
-        api.validator.consensus().submit(entry);
+        api.validator.consensus().forward(entry);
         Ok(())
     })
     .await

@@ -10,7 +10,9 @@ mod vet;
 pub use vet::MAX_CHAINS;
 
 use crate::{Chain, Event, Registered, Rejection, State, draft::Draft, shared::Shared};
-use lattice_protocol::{ChainUpdate, PART_BYTES, Registration, SignedChainUpdate, ValidatorSet};
+use lattice_protocol::{
+    ChainUpdate, Entry, PART_BYTES, Registration, SignedChainUpdate, ValidatorSet,
+};
 use std::sync::Arc;
 
 /// The chain updates' share of a relay block: one part of a module, and some small chain updates.
@@ -56,8 +58,10 @@ impl State {
         Ok(())
     }
 
-    /// Lower goes first into a relay block.
-    pub(crate) fn chain_update_rank(&self, chain_update: &ChainUpdate) -> Option<u64> {
+    /// Lower goes first into a relay block. Entries of other kinds all have the same.
+    pub fn chain_update_rank(&self, entry: &Entry) -> Option<u64> {
+        let Entry::ChainUpdate(signed) = entry else { return None };
+        let chain_update = &signed.body;
         let payer = self.chain(chain_update.chain()).filter(|_| !chain_update.is_registrars());
         payer.map(|chain| chain.chain_updates_paid_ms)
     }

@@ -69,7 +69,7 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
             pool.add(&net.state, serial as ValidatorIndex + 3, entry);
         }
     }
-    assert_eq!(pool.len(), 128 + 16 + 64 + 64);
+    assert_eq!(pool.len(), 128 + 16 + 64 + 1);
     assert!(!pool.has_work(&net.state));
     pool.add(&net.state, 0, Entry::Beacon(net.beacon(2)));
     pool.add(&net.state, 0, net.certificate(0));

@@ -82,7 +82,7 @@ impl Peers {
 fn proposal(packet: &Packet, now_ms: u64) -> Option<(u64, Vec<Entry>)> {
     match ConsensusMessage::decode(&packet.bytes).filter(|_| packet.lane == Lane::Log)? {
         ConsensusMessage::Entries(entries) => Some((now_ms, entries)),
-        ConsensusMessage::Block { block, .. } => {
+        ConsensusMessage::Block(block) => {
             let RelayBlock { header, entries } = decode(&block).ok()?;
             // Voters apply nothing that is ahead of their clocks.
             Some((header.time_ms.clamp(now_ms, now_ms + 1000), entries))

@@ -27,12 +27,12 @@ impl Proposals {
     pub fn watch(&mut self, now_ms: u64, lane: Lane, message: &Bytes) -> Option<()> {
         if lane == Lane::Log {
             let (view, bytes) = match ConsensusMessage::decode(message)? {
-                ConsensusMessage::Block { block, .. } => {
+                ConsensusMessage::Block(block) => {
                     let header: RelayHeader =
                         borsh::BorshDeserialize::deserialize(&mut &block[..]).ok()?;
                     (header.view, block.len())
                 }
-                ConsensusMessage::Piece(piece) => (piece.view, piece.block_bytes as usize),
+                ConsensusMessage::Piece { piece, .. } => (piece.view, piece.block_bytes as usize),
                 _ => return None,
             };
             self.0.entry(view).or_insert(Proposal { bytes, sent_ms: now_ms, votes: 0, took_ms: 0 });

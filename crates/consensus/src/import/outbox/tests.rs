@@ -1,0 +1,82 @@
+use super::*;
+use lattice_protocol::Header;
+use lattice_relay::testing::{Net, chain};
+
+/// How many entries each leader gets, as views go by in which nothing reaches the relay chain.
+fn pushes(net: &Net, outbox: &mut Outbox, views: u64) -> Vec<usize> {
+    let mut counts = vec![0; views as usize + 1];
+    for view in 0..views {
+        let turns = [view, view + 1].map(|view| (view, view as ValidatorIndex));
+        for (leader, entries) in outbox.flush(&net.validator_set, &net.state, &turns) {
+            counts[usize::from(leader)] += entries.len();
+        }
+    }
+    counts
+}
+
+fn outbox_of(entries: impl IntoIterator<Item = Entry>, origin: Origin) -> Outbox {
+    let mut outbox = Outbox::new(Arc::default(), 0);
+    entries.into_iter().for_each(|entry| _ = outbox.add(entry, origin, 0));
+    outbox
+}
+
+fn candidate(net: &Net, header: Header) -> Entry {
+    Entry::Candidate(Box::new(net.candidate(header)))
+}
+
+#[test]
+fn our_entries_go_to_every_leader_once_and_a_clients_only_to_the_first_two() {
+    let net = Net::new(4, 1);
+    let entry = candidate(&net, net.header(&chain(0), 0));
+    assert_eq!(pushes(&net, &mut outbox_of([entry.clone()], Origin::Own), 4), [1; 5]);
+    let mut outbox = outbox_of([entry.clone()], Origin::Client);
+    assert_eq!(pushes(&net, &mut outbox, 4), [1, 1, 0, 0, 0]);
+    outbox.add(entry, Origin::Client, 0);
+    assert_eq!(pushes(&net, &mut outbox, 1), [1, 1], "the client has repeated it");
+}
+
+#[test]
+fn a_run_of_blocks_is_repeated_whole_and_a_block_without_a_parent_is_not() {
+    let net = Net::new(4, 1);
+    let parent = net.header(&chain(0), 0);
+    let child = net.child(&chain(0), parent.tip(), 0);
+    let stray = net.child(&chain(0), net.header(&chain(0), 1).tip(), 0);
+    let entries = [parent, child, stray].map(|header| candidate(&net, header));
+    assert_eq!(pushes(&net, &mut outbox_of(entries, Origin::Own), 3), [3, 3, 2, 2]);
+}
+
+#[test]
+fn a_leader_gets_an_allowance_of_a_backlog() {
+    let net = Net::new(4, 1);
+    let entries: Vec<_> = (0..8).map(|salt| candidate(&net, net.header(&chain(0), salt))).collect();
+    let policy = Config { entry_push_bytes: 3 * entry_bytes(&entries[0]), ..Config::default() };
+    let mut outbox = Outbox::new(Arc::new(policy), 0);
+    entries.into_iter().for_each(|entry| _ = outbox.add(entry, Origin::Own, 0));
+    assert_eq!(pushes(&net, &mut outbox, 2), [3; 3]);
+}
+
+#[test]
+fn collectors_take_turns_to_repeat_a_certificate() {
+    let mut net = Net::new(4, 1);
+    let serial = net.include(&chain(0));
+    net.draw(serial);
+    let [first, spare] = [Origin::Own, Origin::Spare]
+        .map(|origin| pushes(&net, &mut outbox_of([net.certificate(serial)], origin), 89));
+    assert!(first[..2] == [1, 1] && first[2..] == spare[2..] && spare[..2] != [1, 1]);
+    assert!((20..40).contains(&spare.iter().sum::<usize>()), "{spare:?}");
+}
+
+#[test]
+fn the_chain_that_has_filled_a_queue_loses_its_newest() {
+    let net = Net::new(4, 2);
+    let Entry::Candidate(mut filler) = candidate(&net, net.header(&chain(0), 0)) else { panic!() };
+    let mut outbox = outbox_of([], Origin::Client);
+    for _ in 0..4 {
+        outbox.add(Entry::Candidate(filler.clone()), Origin::Client, 0);
+        filler.header.body.number += 1;
+    }
+    outbox.queues.values_mut().flatten().for_each(|waiting| waiting.bytes = QUEUE_BYTES / 4);
+    let honest = candidate(&net, net.header(&chain(1), 0));
+    assert_eq!(outbox.add(honest.clone(), Origin::Client, 0), 1);
+    assert!(outbox.queues.values().flatten().any(|waiting| waiting.entry == honest));
+}
