@@ -10,10 +10,11 @@ pub mod collector;
 mod config;
 mod deadline;
 pub mod hedge;
+mod latency;
 pub mod participation;
-pub mod peer_score;
 pub mod window;
 
 pub use backoff::Backoff;
 pub use config::Config;
 pub use deadline::Deadline;
+pub use latency::Latency;

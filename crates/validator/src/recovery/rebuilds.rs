@@ -24,6 +24,8 @@ const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
 /// For each block and asker. The HTTP server bounds them all together.
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;
+/// Clients and repair each get this part of the window while checks need the links.
+const PARTS: usize = 8;
 
 pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
 
@@ -64,7 +66,7 @@ struct Rebuild {
     /// `None` while a worker decodes.
     fetch: Option<Fetch>,
     began_at: u64,
-    /// When it began, or last got a chunk.
+    /// When it began, last got a chunk, or last waited for room in the window.
     moved_at: u64,
     joined: Vec<Waiter>,
 }
@@ -91,8 +93,7 @@ impl Rebuilds {
             }
         } else if self.make_room(ctx, asker) {
             let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
-            let mut fetch = Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new());
-            fetch.ask(ctx, usize::MAX);
+            let fetch = Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new());
             let rebuild = Rebuild {
                 fetch: Some(fetch),
                 header,
@@ -102,7 +103,7 @@ impl Rebuilds {
                 joined: Vec::new(),
             };
             self.open.insert(block, rebuild);
-            return;
+            return self.ask(ctx);
         }
         ctx.meters.dropped("rebuilds_full");
         self.answer(block, waiter, Err(Failure::Busy));
@@ -131,6 +132,22 @@ impl Rebuilds {
         }
     }
 
+    /// Asks for what the window has room for, oldest first.
+    fn ask(&mut self, ctx: &mut Context) {
+        let part = ctx.window.bytes() / if ctx.checks_need_links { PARTS } else { 1 };
+        for is_client in [true, false] {
+            let own = self.open.values_mut().filter(|it| it.owner.asker().is_client() == is_client);
+            let mut own: Vec<_> =
+                own.filter_map(|it| Some((it.began_at, it.fetch.as_mut()?))).collect();
+            own.sort_by_key(|(began_at, _)| *began_at);
+            let mut used: usize = own.iter().map(|(_, fetch)| fetch.awaited_bytes()).sum();
+            for (place, (_, fetch)) in own.into_iter().enumerate() {
+                let least = if place == 0 { fetch.least_room(ctx) } else { 0 };
+                used += fetch.ask(ctx, part.saturating_sub(used).max(least));
+            }
+        }
+    }
+
     pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
         self.open.get_mut(block)?.fetch.as_mut()
     }
@@ -144,7 +161,7 @@ impl Rebuilds {
     ) {
         if let Some(fetch) = self.fetch_of(&block) {
             fetch.on_lack(ctx, from, whole);
-            fetch.ask(ctx, usize::MAX);
+            self.ask(ctx);
         }
     }
 
@@ -165,6 +182,7 @@ impl Rebuilds {
             rebuild.fetch = None;
             ctx.job(Job::Rebuild(Box::new(rebuild.header.clone()), chunks));
         }
+        self.ask(ctx);
     }
 
     pub fn finish(&mut self, block: &BlockId, result: Result<Bytes, Failure>) {
@@ -189,6 +207,9 @@ impl Rebuilds {
         let mut failed = Vec::new();
         for (&block, rebuild) in &mut self.open {
             let Some(fetch) = &mut rebuild.fetch else { continue };
+            if fetch.lacks_room() {
+                rebuild.moved_at = ctx.now;
+            }
             let failure = fetch.failure(ctx);
             let stall_ms = match (failure, rebuild.owner.asker()) {
                 // The silent ones could all be liars, so the block was probably never saved.
@@ -202,9 +223,9 @@ impl Rebuilds {
                 failed.push((block, failure));
             } else {
                 fetch.on_tick(ctx);
-                fetch.ask(ctx, usize::MAX);
             }
         }
         failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));
+        self.ask(ctx);
     }
 }

@@ -119,7 +119,7 @@ impl Deliveries {
     pub fn patience_ms(&self) -> Option<u64> {
         // Backers that joined later take turns, so that one of them can do it for all.
         let turn = 1 + (self.place + 1).saturating_sub(self.shares.len()) as u64;
-        self.pace_ms.map(|pace_ms| turn * (2 * pace_ms).max(self.policy.least_timeout_ms))
+        self.pace_ms.map(|pace_ms| turn * (2 * pace_ms).max(self.policy.least_cover_ms))
     }
 
     /// Takes on the shares of the backers that seem to have failed. Says whether there were any.

@@ -28,13 +28,32 @@ fn answer(h: &mut Harness, fetch: &mut Fetch, block: &Block, holders: &[Validato
     })
 }
 
+/// Those who are asked first for another block.
+fn asked_for_another(h: &mut Harness, bytes: usize) -> Vec<ValidatorIndex> {
+    let header = h.block(&chain(0), bytes).header.body;
+    let mut fetch = Fetch::start(&mut h.ctx, header, Purpose::Approval, Vec::new());
+    asked_after(h, &mut fetch, 0)
+}
+
 #[test]
-fn with_everybody_well_only_the_data_chunks_are_asked_for() {
+fn with_everybody_well_just_enough_holders_are_asked_and_no_block_can_choose_them() {
     let (mut h, mut fetch, block) = start(Vec::new());
     let asked = asked_after(&mut h, &mut fetch, 0);
     assert_eq!(asked.len(), NEEDED);
-    assert!(asked.iter().all(|&holder| usize::from(h.chunk_of(&block, holder).index) < NEEDED));
     assert!(answer(&mut h, &mut fetch, &block, &asked));
+    assert!((2000..2010).all(|bytes| asked_for_another(&mut h, bytes) == asked));
+}
+
+#[test]
+fn late_holders_are_asked_last_but_never_more_of_them_than_can_be_faulty() {
+    let (mut h, mut fetch, _) = start(Vec::new());
+    let mut late = asked_after(&mut h, &mut fetch, 0);
+    late.retain(|&holder| holder != h.ctx.me);
+    asked_after(&mut h, &mut fetch, 1000);
+    assert!(asked_for_another(&mut h, 2000).iter().all(|holder| !late.contains(holder)));
+    (0..3).for_each(|_| drop(asked_after(&mut h, &mut fetch, 1000)));
+    let suspects = h.net.everyone().filter(|&holder| h.ctx.peers.score(holder).0);
+    assert_eq!(suspects.count(), h.ctx.thresholds().faulty());
 }
 
 #[test]
@@ -44,7 +63,7 @@ fn silent_holders_are_replaced_with_some_to_spare_and_their_late_chunks_still_co
     h.pass(200);
     answer(&mut h, &mut fetch, &block, &asked[2..]);
     assert!(asked_after(&mut h, &mut fetch, 0).is_empty());
-    let others = asked_after(&mut h, &mut fetch, 100);
+    let others = asked_after(&mut h, &mut fetch, 600);
     assert_eq!(others.len(), 3);
     assert!(answer(&mut h, &mut fetch, &block, &[asked[0], others[0]]));
 }
@@ -79,8 +98,8 @@ fn everybody_is_asked_again_when_nobody_has_answered() {
 fn a_late_bundle_is_taken_but_only_from_somebody_who_was_asked() {
     let (mut h, mut fetch, block) = start(vec![2, 1]);
     assert_eq!(asked_after(&mut h, &mut fetch, 0), [1]);
-    assert_eq!(asked_after(&mut h, &mut fetch, 400), [2]);
-    assert_eq!(asked_after(&mut h, &mut fetch, 400).len(), NEEDED);
+    assert_eq!(asked_after(&mut h, &mut fetch, 1000), [2]);
+    assert_eq!(asked_after(&mut h, &mut fetch, 1000).len(), NEEDED);
     assert!(fetch.on_whole(&mut h.ctx, 3, block.bundle.clone()).is_none());
     assert!(fetch.on_whole(&mut h.ctx, 1, block.bundle).is_some());
 }
