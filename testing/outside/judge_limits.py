@@ -62,7 +62,7 @@ def a_refusal_names_its_limit(h, verify):
         is_new = "number" not in e and not e.get("bad")
         if is_new and e["status"] in (403, 429) and rules.sha256(tuple(e["recipe"])) in given:
             yield f"turned away, yet saved: {brief(e)}"
-    yield from lacks(h, a_refusal_for_the_budget=any("budget" in e["got"]["detail"] for e in refusals(h)))
+    yield from lacks(h, a_refusal_by_admission=any("until an earlier one is approved" in e["got"]["detail"] for e in refusals(h)))
 
 
 def suspensions(h):

@@ -16,7 +16,7 @@ from wires import Wires
 # Every run has a loopback address of its own, so the ports can be fixed.
 MESH, API, GATEWAYS, LINKS, TAPS = 18000, 18100, 18200, 18300, 17900
 # Less than two blocks from every chain weigh, so chains must take turns.
-SMALL_BUDGET = ("--budget-mib", 32)
+SMALL_BUDGET = ("--idle-blocks", 0)
 # With this, a process dies with the check even if the check is killed.
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 

@@ -217,21 +217,13 @@ pub struct NodeStatus {
     /// finality.
     #[serde(default)]
     pub waiting_s: f64,
+    /// Chains that must wait for an approval before their next block is accepted.
     #[serde(default)]
-    pub budget: BudgetStatus,
+    pub waiting_chains: u32,
     pub disabled: Vec<ValidatorIndex>,
     pub genesis: Option<Digest>,
     /// Only from a validator.
     pub validator: Option<ValidatorStatus>,
-}
-
-/// The network's budget for blocks that await approval. A block weighs 1 MiB and its bundle.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct BudgetStatus {
-    pub limit_mib: u64,
-    pub used_mib: u64,
-    /// Chains that must wait for a turn before their next block is accepted.
-    pub waiting_chains: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -82,27 +82,11 @@ pub struct Params {
     pub module_bytes: u32,
     /// What all chains' module quotas may add up to. Modules are most of a snapshot.
     pub total_module_bytes: u32,
-    pub budget: BudgetParams,
-}
-
-/// The bounds on the weight of the blocks that await approval. A block weighs 1 MiB and its bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BudgetParams {
-    /// Under overload the budget is what the network approves in this time.
-    pub span_ms: u32,
-    /// The budget is never less, so that liars who slow every block down cannot close the network.
-    pub least_mib: u32,
-    /// The budget of a new or a healthy network. The founders say with it how much their machines
-    /// can approve in a span.
-    pub most_mib: u32,
-}
-
-impl BudgetParams {
-    /// A block that has awaited its approval for this long is late.
-    pub fn late_ms(&self) -> u64 {
-        u64::from(self.span_ms) / 2
-    }
+    /// Under overload, a chain may bring as many blocks as are approved in this time.
+    pub approval_span_ms: u32,
+    /// How many blocks all chains together may bring at once to a new or idle network. Each may
+    /// bring two at least.
+    pub idle_blocks: u32,
 }
 
 impl Params {
@@ -123,11 +107,8 @@ impl Params {
             caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
             module_bytes: MAX_MODULE_BYTES,
             total_module_bytes: 64 << 20,
-            budget: BudgetParams {
-                span_ms: block_time_ms.max(1000).saturating_mul(10),
-                least_mib: 16,
-                most_mib: 2048,
-            },
+            approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
+            idle_blocks: 256,
         }
     }
 
@@ -145,11 +126,7 @@ impl Params {
             ("module_bytes (1 to 4 MiB)", (1..=MAX_MODULE_BYTES).contains(&self.module_bytes)),
             // A snapshot is one record on the disk.
             ("total_module_bytes (up to 512 MiB)", self.total_module_bytes <= 512 << 20),
-            ("budget.span_ms", (1000..=3_600_000).contains(&self.budget.span_ms)),
-            (
-                "budget.least_mib (1 to budget.most_mib)",
-                (1..=self.budget.most_mib).contains(&self.budget.least_mib),
-            ),
+            ("approval_span_ms", (1000..=3_600_000).contains(&self.approval_span_ms)),
         ];
         ranges.iter().find(|range| !range.1).map_or(Ok(()), |bad| Err(GenesisError::Param(bad.0)))
     }

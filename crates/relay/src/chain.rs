@@ -2,7 +2,7 @@
 
 use crate::{
     Registered, Upload,
-    admission::Credit,
+    admission::FIRST_WINDOW,
     shared::{Commit, Shared, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,7 +50,8 @@ pub struct Chain {
     pub(crate) serials: Vec<Serial>,
     /// The token bucket is full at this relay time.
     pub(crate) full_ms: u64,
-    pub(crate) credit: Credit,
+    /// How many of its blocks may await approval.
+    pub(crate) window: u64,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
     pub(crate) suspects: BTreeSet<PublicKey>,
@@ -78,7 +79,7 @@ impl Chain {
             upgrades: Vec::new(),
             serials: Vec::new(),
             full_ms: 0,
-            credit: Credit::default(),
+            window: FIRST_WINDOW,
             invalid: BTreeSet::new(),
             suspects: BTreeSet::new(),
         }
@@ -170,13 +171,13 @@ impl Commit for Chain {
             upgrades,
             serials,
             full_ms,
-            credit,
+            window,
             invalid,
             suspects,
         } = self;
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
-        write(out, &(rules.hash, upgrades, serials, full_ms, credit, invalid, suspects));
+        write(out, &(rules.hash, upgrades, serials, full_ms, window, invalid, suspects));
         write(out, final_at);
         write(
             out,

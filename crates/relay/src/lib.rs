@@ -45,7 +45,6 @@ mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use admission::Admission;
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};

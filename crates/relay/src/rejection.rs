@@ -27,11 +27,8 @@ pub enum Refusal {
     KnownInvalid,
     #[error("the limit on one chain's blocks that are not final is {WINDOW}")]
     WindowFull,
-    #[error(
-        "the chain must wait for its turn: the network's budget for blocks that await approval is \
-         {budget_mib} MiB, and {in_flight_mib} MiB are in use"
-    )]
-    OverBudget { in_flight_mib: u64, budget_mib: u64 },
+    #[error("the limit is the chain's block number {last}, until an earlier one is approved")]
+    AwaitsApproval { last: u64 },
 }
 
 /// Room can open at any relay block, so nobody is sent away for much longer than one takes.
@@ -40,7 +37,7 @@ const RETRY_MS: u64 = 500;
 impl Refusal {
     /// When to ask again, if the same block may be accepted later.
     pub fn retry_after_ms(&self) -> Option<u64> {
-        matches!(self, Self::WindowFull | Self::OverBudget { .. }).then_some(RETRY_MS)
+        matches!(self, Self::WindowFull | Self::AwaitsApproval { .. }).then_some(RETRY_MS)
     }
 }
 

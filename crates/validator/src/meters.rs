@@ -42,8 +42,7 @@ pub struct Meters {
     pub checking: Stopwatch,
     pub chunks_asked: Counter,
     pending: Gauge,
-    budget: Gauge,
-    in_flight: Gauge,
+
     waiting_chains: Gauge,
     disputes: Gauge,
     disabled: Gauge,
@@ -71,9 +70,8 @@ impl Meters {
             checking: Stopwatch::new(context, "checking_seconds", "From being called to a verdict"),
             chunks_asked: context.counter("chunks_asked", "Requests for chunks and bundles"),
             pending: context.gauge("pending", "Included blocks that have not ended"),
-            budget: context.gauge("budget_bytes", "The weight of blocks that may await approval"),
-            in_flight: context.gauge("budget_used_bytes", "The weight of blocks that await it"),
-            waiting_chains: context.gauge("waiting_chains", "Chains that must wait for a turn"),
+            waiting_chains: context
+                .gauge("waiting_chains", "Chains that must wait for an approval"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),
             invalid: context.counter("invalid", "Blocks that a dispute found invalid"),
@@ -91,10 +89,7 @@ impl Meters {
 
     pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {
         self.pending.set(state.pending().count() as i64);
-        let admission = state.admission();
-        self.budget.set(admission.budget as i64 * 1024);
-        self.in_flight.set(admission.in_flight as i64 * 1024);
-        self.waiting_chains.set(admission.waiting.into());
+        self.waiting_chains.set(state.waiting_chains().into());
         self.disputes.set(state.pending().filter(|block| block.is_disputed()).count() as i64);
         self.disabled.set(state.is_disabled(me).into());
         for ruled in ruled {

@@ -19,9 +19,9 @@ pub struct Caps {
     /// All chains' module quotas together, up to 512 MiB. Each snapshot can be this large
     #[arg(long, value_name = "BYTES", default_value_t = Params::default().total_module_bytes)]
     total_module_bytes: u32,
-    /// What the validators can approve in ten seconds. A block counts as 1 MiB and its bundle
-    #[arg(long, value_name = "MIB", default_value_t = Params::default().budget.most_mib)]
-    budget_mib: u32,
+    /// Blocks that all chains together may bring at once to an idle network
+    #[arg(long, value_name = "N", default_value_t = Params::default().idle_blocks)]
+    idle_blocks: u32,
 }
 
 impl Caps {
@@ -31,8 +31,7 @@ impl Caps {
         params.caps.bundle_bytes = self.max_bundle_bytes;
         params.module_bytes = self.max_module_bytes;
         params.total_module_bytes = self.total_module_bytes;
-        params.budget.most_mib = self.budget_mib;
-        params.budget.least_mib = params.budget.least_mib.min(self.budget_mib);
+        params.idle_blocks = self.idle_blocks;
         params
     }
 }
