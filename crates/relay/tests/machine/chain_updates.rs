@@ -68,6 +68,18 @@ fn the_owner_changes_producers_and_an_order_cannot_be_replayed() {
 }
 
 #[test]
+fn a_final_block_whose_producer_was_since_removed_is_stale_and_not_refused() {
+    let mut net = Net::new(4, 1);
+    let block = net.candidate(net.header(&chain(0), 0));
+    net.step(&[entry(block.clone())]);
+    net.approve(0);
+    let producers = vec![net.registrar.public()];
+    let removal = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers };
+    net.step(&[net.chain_update(&net.producer, removal)]);
+    assert_eq!(net.state.admit(&block.header), Err(Refusal::Stale));
+}
+
+#[test]
 fn an_upgrade_starts_at_its_number_and_survives_an_orphaning() {
     let mut net = Net::new(10, 1);
     let old = net.include(&chain(0));
