@@ -27,7 +27,7 @@ It built the whole system, and ran it with 600 validators.
 | [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. | |
 | [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. | |
 | [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | Its prices are **replaced** by [tenants](tenants.md). |
-| [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Uploads now go [in turn](data-path.md). |
+| [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](delivery.md). |
 | [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
 | [repair](repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](answers.md). |
 | **The relay chain and the node** | | |
@@ -77,7 +77,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. This replaces the first round's file. |
 | [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |
 | [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. |
-| [data-path](data-path.md) | A producer uploads its copies in turn, and all fetches share one window and one learned time-out. |
+| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and all fetches share one window and one learned time-out. |
 | [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
 | **Load** | |
 | [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |
@@ -94,3 +94,4 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | file | the decision |
 |---|---|
 | [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |
+| [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |

@@ -99,3 +99,14 @@ must again reach its figure by itself, and a new test drips approvals on a slow 
 
 Since f62fe12, only three older scenario files have changed, and each became tighter in both of its limits (7bafce3):
 `full-healthy`, `full-150-down` and `full-third-malicious`. None was deleted.
+
+## One state machine for a delivery
+
+No second reader has checked these yet.
+
+| change | was it justified? | is the new one as strict? |
+|---|---|---|
+| **The tests of `Plan`** are rewritten for `Machine`. | Yes, the plan is replaced. | Each case that remains has exact times again. Three promises are given up by design: a saved block is now handed in again after 12 s, a busy backer is asked again after 4 s whatever it says, and a slow network is given more backers every 4 s. Silence counts from 250 ms, not 200. |
+| **Two tests of uploading in turn** are deleted, and **a thin link's first upload** ends at 590 to 640 ms, not 390 to 440. | Yes, with the mechanism. Three copies share the link again. | The window is as narrow. |
+| **Losers and their children** (`cli/clients`) expects `RefusedByTerms` for wrong rules and keys, and `Undetermined` for an unknown chain. | Yes, "refused" claimed too much. | It has two more cases. |
+| **The simulator's honest producers** run the client's machine, and censors lie to them. | Yes. | Every seed's run differs. Honest producers no longer repeat a hand-in at each turn, so a batch failed for want of `hand_in_merged`. The `oversize` producer now hands each block in twice. |

@@ -75,18 +75,11 @@ backing, one at a time. Each break failed a test, and each test failed for some 
 ## The tuning that is still outside `Config`
 
 Of those in `relay`, only `SLACK_MS` affects the replicated state, through the clock by which blocks age. Those of `client` and
-`gateway` run in the producer's process, which has no `Config` yet.
+`gateway` run in the producer's process, and most of the client's are now in [its own `Config`](delivery.md).
 
 | file | constants |
 |---|---|
-| `client/deliver` | TICKS, DOUBLING_BYTES, SLOW_WITNESSES, SLOW_FOR, WARY_FOR |
-| `client/deliver/plan` | AT_WORK, WIDEN_BY, BRISK_STEPS, LONGEST_STEP, REBROADCAST_TO, REBROADCASTS_PER_ROUND, FIRST_REST, LONGEST_REST, LONGEST_RETRY_AFTER, BUSY_PAUSE |
-| `client/groups` | PROBE_EVERY, PROBED, WARM, REFRESHES_PER_PERIOD |
-| `client/peers` | DOWN_FOR, STRIKE_FOR, MAX_STRIKES, INFORMANTS, SAMPLES |
-| `client/quorum_query` | MAX_ASKED, WITNESSES, CONFIRMING |
 | `client/reads` | BUNDLE_TIMEOUT, BUNDLE_BYTES_PER_MS |
-| `client/remote` | QUICK, HAND_IN_SILENCE |
-| `client/watch` | WAITS, ROVER, FIRST_PAUSE, LONGEST_PAUSE |
 | `consensus/budget` | FIRST_MS, LONGEST_MS |
 | `consensus/engine/bridge` | HANDSHAKE_TICK_MS |
 | `consensus/engine/restart` | GRACE_MS, ASK_AGAIN_MS, ASK_AGAIN_MS_PER_PEER, ASK_AGAIN_MOST_MS |

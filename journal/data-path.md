@@ -42,6 +42,8 @@ with everything else. We have not confirmed that.
 
 ## Uploading in turn
 
+This has since been [measured with slow start, and removed](delivery.md).
+
 A copy waits until those ahead of it are sent. A real connection may be slow because it is cold, or
 because its backer is faulty, and then the link is idle. So a copy waits at most one round trip for a
 single copy ahead of it. The backers then start at different times, and equal shares of the chunks

@@ -2,8 +2,8 @@
 
 The wait is measured at the producer, so a bad choice of backer counts in full. With a third of the
 validators bad, two or more of three random backers are bad for 26% of blocks (arithmetic), so the
-99th percentile is decided by how soon the producer gives up on them. The decisions are in
-`crates/client/src/deliver/plan.rs`.
+99th percentile is decided by how soon the producer gives up on them. [delivery.md](delivery.md) has since
+replaced the plan that is described here.
 
 ## What it does, and why
 

@@ -1,9 +1,10 @@
 //! The producers' library.
 //!
 //! A producer makes a [`Draft`] and gives it to [`Client::deliver`], which ends with a verified
-//! finality proof or with the reason why there will never be one. Up to a third of the validators
-//! may lie, so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
+//! finality proof or with an [`Undelivered`]. Up to a third of the validators may lie,
+//! so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
+mod config;
 mod deliver;
 mod draft;
 mod groups;
@@ -14,7 +15,8 @@ mod remote;
 mod rules;
 mod watch;
 
-pub use deliver::{Progress, Undelivered, is_saved};
+pub use config::Config;
+pub use deliver::{Progress, Undelivered, is_saved, machine};
 pub use draft::{Draft, describes};
 pub use lattice_http::{Code, Problem, wire};
 pub use remote::Error;
@@ -39,6 +41,7 @@ pub type Carrier = Arc<
 pub struct Client(Arc<Shared>, quorum_query::Care);
 
 struct Shared {
+    config: Config,
     validator_set: Arc<ValidatorSet>,
     /// It only builds requests.
     http: reqwest::Client,
@@ -63,8 +66,10 @@ impl Client {
 
     /// As [`Self::new`], over pools of connections that `pool` makes.
     pub fn over(validator_set: Arc<ValidatorSet>, pool: impl Fn() -> Carrier) -> Self {
+        let config = Config::default();
         let shared = Shared {
-            peers: Mutex::new(peers::Peers::new(validator_set.thresholds())),
+            config,
+            peers: Mutex::new(peers::Peers::new(validator_set.thresholds(), config.avoid_time)),
             validator_set,
             http: http(),
             reads: pool(),

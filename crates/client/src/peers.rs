@@ -1,18 +1,10 @@
 //! What a client has lately seen of each validator. It decides only whom to ask first.
 
 use lattice_protocol::{Thresholds, ValidatorIndex};
-use rand::seq::{IndexedRandom, SliceRandom};
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use rand::seq::SliceRandom;
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::Instant;
 
-/// How long a validator that did not answer is avoided, unless it answers again.
-const DOWN_FOR: Duration = Duration::from_secs(30);
-/// How long a strike counts, and how many do.
-const STRIKE_FOR: Duration = Duration::from_secs(300);
-const MAX_STRIKES: u8 = 3;
-const INFORMANTS: usize = 12;
 const SAMPLES: usize = 32;
 
 /// The newest measurements of something.
@@ -33,103 +25,53 @@ impl Recent {
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct PeerRecord {
-    down: Option<Instant>,
-    struck: Option<Instant>,
-    strikes: u8,
-    handed: Option<Instant>,
-}
-
 pub(crate) struct Peers {
-    records: Vec<PeerRecord>,
-    /// Those who were first with a proof, newest first.
-    informants: VecDeque<ValidatorIndex>,
+    /// When each last gave no answer, a false one, or did not do its work.
+    failed: Vec<Option<Instant>>,
+    avoid_time: Duration,
     /// How long an answer that needs no work takes.
     pub round_trips: Recent,
 }
 
 impl Peers {
-    pub fn new(thresholds: Thresholds) -> Self {
-        let records = vec![PeerRecord::default(); thresholds.size()];
-        Self { records, informants: VecDeque::new(), round_trips: Recent::default() }
+    pub fn new(thresholds: Thresholds, avoid_time: Duration) -> Self {
+        Self { failed: vec![None; thresholds.size()], avoid_time, round_trips: Recent::default() }
     }
 
-    fn update(&mut self, validator: ValidatorIndex, change: impl FnOnce(&mut PeerRecord)) {
-        if let Some(record) = self.records.get_mut(usize::from(validator)) {
-            change(record);
+    pub fn avoid(&mut self, validator: ValidatorIndex) {
+        if let Some(failed) = self.failed.get_mut(usize::from(validator)) {
+            *failed = Some(Instant::now());
         }
     }
 
-    pub fn up(&mut self, validator: ValidatorIndex) {
-        self.update(validator, |record| record.down = None);
-    }
-
-    pub fn down(&mut self, validator: ValidatorIndex) {
-        self.update(validator, |record| record.down = Some(Instant::now()));
-    }
-
-    /// It answers, but lied or did not do its work.
-    pub fn strike(&mut self, validator: ValidatorIndex) {
-        self.update(validator, |record| {
-            record.strikes = (record.strikes + 1).min(MAX_STRIKES);
-            record.struck = Some(Instant::now());
-        });
-    }
-
     /// It provably did its work.
-    pub fn credit(&mut self, validator: ValidatorIndex) {
-        self.update(validator, |record| record.strikes = record.strikes.saturating_sub(1));
+    pub fn forgive(&mut self, validator: ValidatorIndex) {
+        self.failed.get_mut(usize::from(validator)).and_then(Option::take);
     }
 
-    /// It has just taken a hand-in.
-    pub fn handed(&mut self, validator: ValidatorIndex) {
-        self.update(validator, |record| record.handed = Some(Instant::now()));
+    pub fn is_avoided(&self, validator: ValidatorIndex) -> bool {
+        let failed = self.failed.get(usize::from(validator)).copied().flatten();
+        failed.is_some_and(|at| at.elapsed() < self.avoid_time)
     }
 
-    /// Whether the connection of its last hand-in is still open, and its record clean.
-    pub fn is_warm(&self, validator: ValidatorIndex) -> bool {
-        let handed = self.records.get(usize::from(validator)).and_then(|record| record.handed);
-        handed.is_some_and(|at| at.elapsed() < crate::IDLE_TIME) && self.penalty(validator) == 0
-    }
-
-    pub fn informed(&mut self, validator: ValidatorIndex) {
-        self.informants.retain(|&other| other != validator);
-        self.informants.push_front(validator);
-        self.informants.truncate(INFORMANTS);
-    }
-
-    /// Zero for a validator with a clean record.
-    pub fn penalty(&self, validator: ValidatorIndex) -> u8 {
-        let Some(record) = self.records.get(usize::from(validator)) else { return u8::MAX };
-        let within = |at: Option<Instant>, span| at.is_some_and(|at| at.elapsed() < span);
-        u8::from(within(record.down, DOWN_FOR)) * (MAX_STRIKES + 1)
-            + u8::from(within(record.struck, STRIKE_FOR)) * record.strikes
-    }
-
-    /// Everyone, best records first and otherwise at random.
+    /// Everyone, at random, and mostly with those who are avoided last. Not always, since after an
+    /// outage only the liars may have clean records.
     pub fn order(&self) -> Vec<ValidatorIndex> {
-        let mut all: Vec<_> = (0..self.records.len() as ValidatorIndex).collect();
+        let mut all: Vec<_> = (0..self.failed.len() as ValidatorIndex).collect();
         all.shuffle(&mut rand::rng());
-        all.sort_by_cached_key(|&validator| self.penalty(validator));
+        if rand::random_ratio(2, 3) {
+            all.sort_by_cached_key(|&validator| self.is_avoided(validator));
+        }
         all
     }
+}
 
-    /// One who has lately been quick with a proof, and is not among `taken`.
-    pub fn informant(&self, taken: &[ValidatorIndex]) -> Option<ValidatorIndex> {
-        let fit = |validator: &ValidatorIndex| {
-            !taken.contains(validator) && self.penalty(*validator) == 0
-        };
-        let fit: Vec<_> = self.informants.iter().copied().filter(fit).collect();
-        fit.choose(&mut rand::rng()).copied()
-    }
-
-    pub fn round_trip(&self) -> Duration {
-        self.round_trips.typical().unwrap_or(Duration::from_millis(100))
-    }
-
-    /// How long a validator may stay silent before another is asked in its place.
-    pub fn silence(&self) -> Duration {
-        (self.round_trip() * 4).clamp(Duration::from_millis(200), Duration::from_secs(3))
-    }
+#[cfg(test)]
+#[test]
+fn those_who_are_avoided_still_come_first_now_and_then() {
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let mut peers = Peers::new(net.validator_set.thresholds(), Duration::MAX);
+    (1..4).for_each(|honest| peers.avoid(honest));
+    let honest_first = (0..1000).filter(|_| peers.order()[0] != 0).count();
+    assert!((100..400).contains(&honest_first), "{honest_first}");
 }

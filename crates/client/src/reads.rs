@@ -3,8 +3,8 @@
 use crate::{
     Client, Code, Error, blocking,
     draft::describes,
-    quorum_query::{Denials, MAX_ASKED},
-    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+    quorum_query::Denials,
+    wire::{BlockStatus, ChainInfo, MAX_TEAM, NodeStatus, Stage},
 };
 use bytes::Bytes;
 use lattice_http::only_final;
@@ -14,8 +14,7 @@ use lattice_protocol::{
 };
 use std::time::Duration;
 
-/// How long one validator may take to rebuild and send a bundle, and when a second is asked too.
-const BUNDLE_TIME: Duration = Duration::from_secs(60);
+/// A second validator is asked for a bundle after this long, and its transfer at this speed.
 const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
 
@@ -54,8 +53,10 @@ impl Client {
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
         let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
         let thresholds = self.validator_set().thresholds();
-        let mut named = info.backers.iter().chain(&info.spare_backers);
-        let sound = info.name == *name && named.all(|&backer| thresholds.contains(backer));
+        let is_group = |group: &[ValidatorIndex]| {
+            group.len() <= MAX_TEAM && group.iter().all(|&backer| thresholds.contains(backer))
+        };
+        let sound = info.name == *name && is_group(&info.backers) && is_group(&info.spare_backers);
         sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
     }
 
@@ -117,7 +118,7 @@ impl Client {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
         let path = format!("/v1/blocks/{id}?until={until}&");
         let said: BlockStatus = self.poll(at, &path, wait).await?;
-        if said.header.id() != id || said.stage == Stage::Refused {
+        if said.header.id() != id || matches!(said.stage, Stage::Refused | Stage::Expired) {
             return Err(Error::lie("that is not the block's status"));
         }
         let plain = BlockStatus::new(&said.header, said.stage);
@@ -149,7 +150,12 @@ impl Client {
             Err(error) => denials.add(error).map(Err),
         };
         let settled = self
-            .quorum_query((self.witnesses(), self.some(MAX_ASKED)), self.silence(), ask, judge)
+            .quorum_query(
+                (self.witnesses(), self.some(self.0.config.most_asked)),
+                self.silence(),
+                ask,
+                judge,
+            )
             .await;
         match (settled, open.into_iter().min_by_key(|status| status.stage)) {
             (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
@@ -173,12 +179,12 @@ impl Client {
         let ask = |at| async move { Ok((at, self.claimed_status(at, id, None).await?.header)) };
         let (awake, header) = self.first(ask).await?;
         // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
-        let mut chain_update = self.some(MAX_ASKED);
-        chain_update.retain(|&other| other != awake);
-        chain_update.insert(0, awake);
+        let mut order = self.some(self.0.config.most_asked);
+        order.retain(|&other| other != awake);
+        order.insert(0, awake);
         let transfer = u64::from(header.bundle_bytes) / BUNDLE_BYTES_PER_MS;
         let timeout = BUNDLE_TIMEOUT + Duration::from_millis(transfer);
-        self.first_among(chain_update, timeout, |at| self.bundle_at(at, &header)).await
+        self.first_among(order, timeout, |at| self.bundle_at(at, &header)).await
     }
 
     /// The bundle of `header` from one validator, verified.
@@ -186,7 +192,7 @@ impl Client {
         let path = format!("/v1/blocks/{}/bundle", header.id());
         // A header that matches its id may still be made up, by whoever chose the id.
         let limit = header.bundle_bytes.min(MAX_BUNDLE_BYTES) as usize;
-        let bundle = self.get_bytes(at, &path, limit, BUNDLE_TIME).await?;
+        let bundle = self.get_bytes(at, &path, limit, self.0.config.transfer_time).await?;
         let (validator_set, header) = (self.validator_set().clone(), header.clone());
         let genuine =
             blocking(move || describes(&validator_set, &header, &bundle).then_some(bundle));

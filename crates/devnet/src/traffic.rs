@@ -33,7 +33,7 @@ async fn one_block(client: &Client, toy: Toy) -> Result<()> {
         (client.validator_set().clone(), rand::random_range(10_000..1_000_000));
     let draft = blocking(move || {
         let work = toy.work(chain.included.head, bytes, ROUNDS);
-        toy.draft(&validator_set, chain.included, chain.rules, work)
+        toy.draft(&validator_set, chain.included, chain.rules, work).built_from(&chain)
     })
     .await;
     client.deliver(&draft, |_| {}).await?;

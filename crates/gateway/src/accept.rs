@@ -71,7 +71,11 @@ impl Gateway {
             Some(status) => status,
             None => match self.client.block(id).await {
                 // Nobody may be seeing it onto the relay chain, and its child would wait for ever.
-                Ok(status) if status.stage < Stage::Included => return Err(unknown()),
+                // One validator can make it seem so, so this is no denial.
+                Ok(status) if status.stage < Stage::Included => {
+                    let why = format!("block {id} is not seen on the relay chain yet");
+                    return Err(Code::Unavailable.because(why));
+                }
                 Ok(status) => status,
                 Err(error) if error.code() == Some(Code::UnknownBlock) => return Err(unknown()),
                 Err(error) => return Err(error.into()),
@@ -81,6 +85,10 @@ impl Gateway {
             _ if status.chain != self.chain => Err(unknown()),
             dead if dead.is_dead() => {
                 Err(Code::WrongParent.because(format!("the parent is {dead}")))
+            }
+            // The final tip was looked for above.
+            Stage::Expired if status.number >= self.ledger.borrow().final_number() => {
+                Err(Code::WrongParent.because("the parent does not lead to the chain's final tip"))
             }
             _ => Ok(status.header.tip()),
         }
@@ -187,7 +195,7 @@ impl Gateway {
         };
         let (validator_set, key, chain) =
             (self.client.validator_set().clone(), self.key.clone(), self.chain.clone());
-        Ok(blocking(move || Draft::new(&validator_set, &key, chain, parent, hash, head, bundle))
-            .await)
+        let sign = move || Draft::new(&validator_set, &key, chain, parent, hash, head, bundle);
+        Ok(blocking(sign).await.built_from(terms))
     }
 }

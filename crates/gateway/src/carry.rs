@@ -3,8 +3,11 @@
 use super::{DiskError, Gateway};
 use lattice_client::{Draft, Progress, Undelivered};
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{Header, WINDOW};
+use lattice_protocol::{Header, Proof, WINDOW};
 use std::{sync::Arc, time::Duration};
+
+/// The pause before something that must not be given up is tried again.
+const RETRY: Duration = Duration::from_secs(2);
 
 impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
@@ -24,14 +27,7 @@ impl Gateway {
             Some(draft) => draft,
             None => self.insist(header.clone(), |disk, header| disk.load(header)).await,
         };
-        let ending = self.client.deliver(&draft, |progress| match progress {
-            Progress::Accepted(_) => {
-                tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
-            }
-            Progress::Saved(_) => self.reach(&header, Stage::Saved),
-            Progress::Included => self.reach(&header, Stage::Included),
-        });
-        match ending.await {
+        match self.deliver(&draft).await {
             Ok(proof) => {
                 tracing::debug!(target: "lattice::block", block = %header.id(), "final");
                 self.change(|ledger| {
@@ -46,6 +42,32 @@ impl Gateway {
         }
     }
 
+    /// An ending that claims nothing stands only once the chain has moved past the block. Until
+    /// then it may still become final, and its number is not free.
+    async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
+        let header = &draft.header.body;
+        loop {
+            let ending = self.client.deliver(draft, |progress| match progress {
+                Progress::Accepted(_) => {
+                    tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
+                }
+                Progress::Saved(_) => self.reach(header, Stage::Saved),
+                Progress::Included => self.reach(header, Stage::Included),
+            });
+            let ending = ending.await;
+            if !matches!(ending, Err(Undelivered::Undetermined(_))) {
+                return ending;
+            }
+            if let Ok(info) = self.client.certain_chain(&self.chain).await {
+                self.change(|ledger| ledger.raise(info.finalized));
+            }
+            if self.ledger.borrow().has_passed(header) {
+                return ending;
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
     fn reach(&self, header: &Header, stage: Stage) {
         tracing::debug!(target: "lattice::block", block = %header.id(), "{stage}");
         self.change(|ledger| {
@@ -56,23 +78,21 @@ impl Gateway {
         let _ = self.stages.send(BlockStatus::new(header, stage));
     }
 
-    /// Ends a block and its descendants. Their parent is free only once that is on disk, or a
-    /// restart would deliver them beside their replacements.
+    /// Ends a block, and the descendants that end with it. Their parent is free only once that is on
+    /// disk, or a restart would deliver them beside their replacements.
     async fn bury(self: &Arc<Self>, header: &Header, why: Undelivered) {
         let (block, number) = (header.id(), header.number);
-        tracing::warn!(target: "lattice::block", %block, number, %why, "failed");
+        tracing::warn!(target: "lattice::block", %block, number, %why, "ended without a proof");
         let _writing = self.writing.lock().await;
-        let mut family = vec![match why {
-            Undelivered::Refused(reason) => {
-                BlockStatus { reason: Some(reason), ..BlockStatus::new(header, Stage::Refused) }
+        let mut family = vec![own_end(header, &why)];
+        // If a block of its number is final, it may be this one, so each child has its own end.
+        if family[0].stage.is_dead() || number > self.ledger.borrow().final_number() {
+            for descendant in self.ledger.borrow().family(block).into_iter().skip(1) {
+                descendant.task.iter().for_each(|task| task.abort());
+                let end = inherited_end(&descendant.header, &why);
+                tracing::debug!(target: "lattice::block", block = %end.id, "{}", end.stage);
+                family.push(end);
             }
-            Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
-            Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
-        }];
-        for descendant in self.ledger.borrow().family(header.id()).into_iter().skip(1) {
-            descendant.task.iter().for_each(|task| task.abort());
-            tracing::debug!(target: "lattice::block", block = %descendant.header.id(), "orphaned");
-            family.push(BlockStatus::new(&descendant.header, Stage::Orphaned));
         }
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;
         let forgotten = self.change(|ledger| ledger.bury(&family));
@@ -94,7 +114,31 @@ impl Gateway {
                 Ok(value) => return value,
                 Err(error) => tracing::error!(%error, "the gateway's disk fails"),
             }
-            tokio::time::sleep(Duration::from_secs(2)).await;
+            tokio::time::sleep(RETRY).await;
         }
+    }
+}
+
+fn refused(header: &Header, reason: String) -> BlockStatus {
+    BlockStatus { reason: Some(reason), ..BlockStatus::new(header, Stage::Refused) }
+}
+
+fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
+    match why {
+        Undelivered::Refused(reason) | Undelivered::RefusedByTerms(reason) => {
+            refused(header, reason.clone())
+        }
+        Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
+        Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
+        Undelivered::Undetermined(_) => BlockStatus::new(header, Stage::Expired),
+    }
+}
+
+/// The end of a block whose ancestor ended for this reason. It claims no more than that does.
+fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
+    match why {
+        Undelivered::RefusedByTerms(_) => refused(header, format!("an ancestor is {why}")),
+        Undelivered::Undetermined(_) => BlockStatus::new(header, Stage::Expired),
+        _ => BlockStatus::new(header, Stage::Orphaned),
     }
 }

@@ -3,8 +3,8 @@
 //! | file | holds |
 //! |---|---|
 //! | `owner` | the format's version, and the genesis and chain that it belongs to; locked while a gateway runs |
-//! | `queue/NUMBER-ID` | an accepted block that has not ended |
-//! | `dead/NUMBER-ID` | the status of a block that will not be final |
+//! | `queue/NUMBER-ID` | an accepted block that has not ended, and the version of the terms that it was built from |
+//! | `dead/NUMBER-ID` | the status of a block that ended without a finality proof |
 //! | `final` | the newest block that was seen final |
 
 use lattice_client::{Draft, describes};
@@ -90,7 +90,10 @@ impl Disk {
     pub fn accept(&self, draft: &Draft) -> Result<(), DiskError> {
         let header = &draft.header.body;
         self.forget(header)?;
-        write(&self.path("queue", header), &encode(&(&draft.header, &draft.bundle)))
+        write(
+            &self.path("queue", header),
+            &encode(&(&draft.header, &draft.bundle, draft.chain_updates)),
+        )
     }
 
     pub fn load(&self, header: &Header) -> Result<Draft, DiskError> {
@@ -147,14 +150,15 @@ impl Disk {
 
     /// The signature and the chunk root serve as checksums.
     fn read(&self, path: &Path) -> Result<Draft, DiskError> {
-        let parts: Option<(SignedHeader, bytes::Bytes)> =
+        let parts: Option<(SignedHeader, bytes::Bytes, Option<u64>)> =
             decode(&fs::read(path).map_err(at(path))?).ok();
-        let whole = parts.filter(|(header, bundle)| {
+        let whole = parts.filter(|(header, bundle, _)| {
             header.check(&self.validator_set).is_ok()
                 && describes(&self.validator_set, &header.body, bundle)
         });
-        let (header, bundle) = whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
-        Ok(Draft { header, bundle })
+        let (header, bundle, chain_updates) =
+            whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
+        Ok(Draft { header, bundle, chain_updates })
     }
 }
 

@@ -99,6 +99,11 @@ impl Ledger {
         alive.or_else(ruled).or_else(|| self.dead.iter().find(|dead| dead.id == id).cloned())
     }
 
+    /// Whether the chain's final tip leaves no place for `header` to be included in.
+    pub fn has_passed(&self, header: &Header) -> bool {
+        self.finalized.is_some_and(|tip| header.number - 1 <= tip.number && !header.extends(&tip))
+    }
+
     pub fn final_number(&self) -> u64 {
         self.finalized.map_or(0, |tip| tip.number)
     }
@@ -148,7 +153,7 @@ impl Ledger {
         self.terms = Ok(terms);
     }
 
-    fn raise(&mut self, tip: Tip) {
+    pub fn raise(&mut self, tip: Tip) {
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 
@@ -200,7 +205,7 @@ impl Ledger {
             let delivery = self.alive.remove(&status.number).and_then(|block| block.task);
             delivery.filter(|_| generation > 0).inspect(AbortHandle::abort);
             self.dead.push_back(status.clone());
-            self.counts.dead += 1;
+            self.counts.dead += u64::from(status.stage.is_dead());
         }
         self.dead.drain(..self.dead.len().saturating_sub(REMEMBERED)).collect()
     }

@@ -149,6 +149,9 @@ async fn post_block(
         let reached = gateway.reached(status.id, awaited, Duration::from_millis(limit));
         status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
     }
+    if status.stage == Stage::Expired {
+        return Err(Code::Expired.because(status.reason.unwrap_or_default()));
+    }
     if status.stage.is_dead() {
         let reason = status.reason.as_deref().unwrap_or_default();
         let problem = Code::BlockFailed.because(format!("the block is {}: {reason}", status.stage));

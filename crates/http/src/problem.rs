@@ -95,6 +95,7 @@ impl Code {
             detail: detail.to_string(),
             code: self,
             retry_after_ms: self.is_passing().then_some(DEFAULT_RETRY_MS),
+            chain_updates: None,
             block: None,
         }
     }
@@ -115,6 +116,9 @@ pub struct Problem {
     /// `Retry-After`, without the rounding to seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// In a refusal of a header: how many chain updates the validator has seen its chain get.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chain_updates: Option<u64>,
     #[serde(flatten)]
     #[schema(ignore, value_type = Object)]
     pub block: Option<Box<BlockStatus>>,

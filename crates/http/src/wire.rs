@@ -18,7 +18,7 @@ pub const MAX_TEAM: usize = 10;
 /// How often a backer that is at work says so. It is how a producer tells busy from frozen.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
-/// How far a block has come. The last four are ends.
+/// How far a block has come. The last five are ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Stage {
@@ -29,6 +29,8 @@ pub enum Stage {
     Approved,
     Disputed,
     Final,
+    /// The proof that would say whether it is final has expired. Only a gateway says this.
+    Expired,
     Refused,
     Invalid,
     Orphaned,
@@ -41,7 +43,7 @@ impl Stage {
 
     /// Whether the block will not become final.
     pub fn is_dead(self) -> bool {
-        self > Self::Final
+        self > Self::Expired
     }
 
     pub fn name(self) -> &'static str {
@@ -53,6 +55,7 @@ impl Stage {
             Self::Approved => "approved",
             Self::Disputed => "disputed",
             Self::Final => "final",
+            Self::Expired => "expired",
             Self::Refused => "refused",
             Self::Invalid => "invalid",
             Self::Orphaned => "orphaned",
@@ -61,6 +64,7 @@ impl Stage {
 
     fn reason(self) -> Option<&'static str> {
         match self {
+            Self::Expired => Some("it may be final, but the proof that would tell has expired"),
             Self::Invalid => Some("a dispute found it invalid"),
             Self::Orphaned => Some("an ancestor will never be final"),
             _ => None,
@@ -95,7 +99,7 @@ pub struct BlockStatus {
     pub parent: BlockId,
     pub head: Head,
     pub stage: Stage,
-    /// Why it is refused, invalid or orphaned.
+    /// Why it is expired, refused, invalid or orphaned.
     pub reason: Option<String>,
     /// What must happen next, unless it has ended.
     pub waiting_for: Option<String>,

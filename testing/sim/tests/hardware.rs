@@ -36,10 +36,10 @@ fn delay_bytes_and_cost_each_lengthen_the_wait_by_at_least_what_they_must() {
     // The hand-in, saving, two relay blocks of three hops each, and the proof.
     let far = run(200, 1000, 1000, 1);
     assert!(far.waits_ms()[0] > 10 * 100, "{far}");
-    // The first two copies of a megabyte share the producer's link of 5 MB/s.
+    // The three copies of a megabyte share the producer's link of 5 MB/s.
     let thin = run(2, 40, 1_000_000, 1);
     let upload_ms = thin.journeys[0].received_ms.unwrap() - thin.journeys[0].made_ms;
-    assert!((390..440).contains(&upload_ms), "{thin}");
+    assert!((590..640).contains(&upload_ms), "{thin}");
     let dear = run(2, 1000, 1000, 700);
     assert!(dear.waits_ms()[0] > 700, "{dear}");
     assert_eq!(thin, run(2, 40, 1_000_000, 1), "the figures repeat exactly");

@@ -96,7 +96,7 @@ impl Producer {
 
     fn claiming(&self, parent: Tip, head: Head, bundle: &str) -> Draft {
         let (client, bundle) = (self.client(), bundle.to_string().into());
-        Draft::new(
+        let draft = Draft::new(
             client.validator_set(),
             &self.key,
             self.chain.clone(),
@@ -104,7 +104,8 @@ impl Producer {
             self.rules,
             head,
             bundle,
-        )
+        );
+        Draft { chain_updates: Some(0), ..draft }
     }
 
     pub fn draft(&self, parent: Tip, bundle: &str) -> Draft {
@@ -201,11 +202,26 @@ pub fn losers_and_their_children_end_rightly(net: &Devnet, chain: &str) {
         refused(ending, "wrong head");
         assert_eq!(child_ending, Err(Undelivered::Orphaned));
 
-        producer.rules = Digest::ZERO;
-        refused(deliver(&producer.draft(tip, "x")).await, "rules");
+        let by_terms = |ending: Result<_, _>, why: &str| match ending {
+            Err(Undelivered::RefusedByTerms(reason)) => assert!(reason.contains(why), "{reason}"),
+            other => panic!("{other:?}, not {why}"),
+        };
+        let undetermined = |ending: Result<_, _>, why: &str| match ending {
+            Err(Undelivered::Undetermined(reason)) => assert!(reason.contains(why), "{reason}"),
+            other => panic!("{other:?}, not {why}"),
+        };
+        let rules = std::mem::replace(&mut producer.rules, Digest::ZERO);
+        let misnamed = producer.draft(tip, "x");
+        let unversioned = Draft { chain_updates: None, ..producer.draft(tip, "y") };
+        undetermined(deliver(&unversioned).await, "rules");
+        producer.rules = rules;
+        let child = producer.draft(misnamed.tip(), "child");
+        let (ending, child_ending) = tokio::join!(deliver(&misnamed), deliver(&child));
+        by_terms(ending, "rules");
+        undetermined(child_ending, "parent");
         producer.key = SigningKey::new(&lattice_protocol::Seed([7; 32]));
-        refused(deliver(&producer.draft(tip, "x")).await, "producers");
+        by_terms(deliver(&producer.draft(tip, "x")).await, "producers");
         producer.chain = "nobody".parse().unwrap();
-        refused(deliver(&producer.draft(tip, "x")).await, "no chain");
+        undetermined(deliver(&producer.draft(tip, "x")).await, "no chain");
     });
 }

@@ -1,101 +1,125 @@
-//! Whether a block that is getting nowhere can still become final.
+//! The facts on which a delivery may end. `docs/answers.md` lists them.
 //!
 //! Backers' refusals are only the reason to ask: a group of ten may be all liars. An answer comes
-//! from a proof, from running the rules here, or from `faulty + 1` validators.
+//! from a proof, from a check on this machine, or from `faulty + 1` validators.
 
-use super::{Undelivered, ending};
+use super::{Ending, Undelivered};
 use crate::{Client, Code, Draft, Error, RunError, blocking, draft::describes};
-use lattice_protocol::{Header, Proof, RulingKind};
+use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, ValidatorIndex};
 
-/// Refusals that every honest validator gives alike, and that waiting does not cure.
-const LASTING: [Code; 7] = [
-    Code::UnknownChain,
-    Code::UnknownProducer,
-    Code::WrongRules,
-    Code::EmptyBundle,
-    Code::TooLarge,
-    Code::BadSignature,
-    Code::Expired,
-];
-
-/// Which questions are worth their cost.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Leads {
-    /// No delivery here is following the parent.
-    pub parent: bool,
-    /// Backers object, or cannot be found.
-    pub admission: bool,
-}
+/// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
+const BY_TERMS: [Code; 3] = [Code::WrongRules, Code::UnknownProducer, Code::TooLarge];
 
 impl Client {
-    pub(super) async fn diagnosis(
-        &self,
-        draft: &Draft,
-        leads: Leads,
-    ) -> Option<Result<Proof, Undelivered>> {
+    /// Why no chain would take this header, if none would.
+    pub(super) fn malformed(&self, Draft { header, .. }: &Draft) -> Option<String> {
+        if !(1..=MAX_BUNDLE_BYTES).contains(&header.body.bundle_bytes) {
+            return Some(format!("a bundle has 1 to {MAX_BUNDLE_BYTES} bytes"));
+        }
+        header.check(self.validator_set()).err().map(|bad| bad.to_string())
+    }
+
+    /// The end of a block that is getting nowhere, if it has one. Its parent is looked at only if
+    /// no delivery here is following that.
+    pub(super) async fn diagnosis(&self, draft: &Draft, with_parent: bool) -> Option<Ending> {
         let header = &draft.header.body;
-        if let Ok(proof) = self.hasty().final_block(&header.chain, header.number).await {
-            return Some(against_final(header, proof));
+        match self.final_block(&header.chain, header.number).await {
+            Ok(proof) => return Some(against_final(header, proof)),
+            // This claims nothing, but it takes `faulty + 1`, or liars could stop the work.
+            Err(error) if matches!(error.code(), Some(Code::Expired | Code::UnknownChain)) => {
+                return Some(Err(Undelivered::Undetermined(error.to_string())));
+            }
+            Err(_) => {}
         }
-        if leads.parent && self.parent_is_dead(header).await {
-            return Some(Err(Undelivered::Orphaned));
+        if with_parent && let Some(why) = self.by_parent(header).await {
+            return Some(Err(why));
         }
-        if !leads.admission {
-            return None;
+        self.by_terms(draft).await.map(Err)
+    }
+
+    async fn by_parent(&self, header: &Header) -> Option<Undelivered> {
+        let number = header.number.checked_sub(1).filter(|&number| number > 0)?;
+        match self.hasty().final_block(&header.chain, number).await {
+            Ok(proof) if proof.ruling.block != header.parent => Some(Undelivered::Orphaned),
+            Ok(proof) => (proof.header.head != header.parent_head)
+                .then(|| Undelivered::Refused("it does not start from its parent's head".into())),
+            Err(error) if error.code() == Some(Code::Expired) => {
+                let tip = self.certain_chain(&header.chain).await.ok()?.finalized;
+                let why = "the chain's final tip is not its parent, and that proof has expired";
+                (tip.number == number && !header.extends(&tip))
+                    .then(|| Undelivered::Undetermined(why.into()))
+            }
+            Err(_) => {
+                let proof = self.hasty().ruling(header.parent).await.ok()?;
+                let is_dead =
+                    matches!(proof.ruling.kind, RulingKind::Invalid | RulingKind::Orphaned);
+                is_dead.then_some(Undelivered::Orphaned)
+            }
         }
+    }
+
+    async fn by_terms(&self, draft: &Draft) -> Option<Undelivered> {
+        let mut why = String::new();
         // A few are asked first, so that two lying backers cannot make us ask hundreds.
         for count in [self.witnesses(), self.certain()] {
-            match self.agreed(count, |at| self.admission(at, &draft.header)).await {
-                Err(Error::Problem(problem)) if LASTING.contains(&problem.code) => {
-                    if count == self.certain() {
-                        return Some(Err(Undelivered::Refused(problem.detail)));
-                    }
-                }
-                _ => break,
-            }
+            let refusal = self.agreed(count, |at| self.current_admission(at, draft)).await.err()?;
+            refusal.code().filter(|code| BY_TERMS.contains(code))?;
+            why = refusal.to_string();
         }
-        None
+        Some(match draft.chain_updates {
+            Some(_) => Undelivered::RefusedByTerms(why),
+            None => Undelivered::Undetermined(why),
+        })
     }
 
-    async fn parent_is_dead(&self, header: &Header) -> bool {
-        if header.number <= 1 {
-            return false;
-        }
-        match self.hasty().final_block(&header.chain, header.number - 1).await {
-            Ok(proof) => !header.extends(&proof.header.tip()),
-            Err(_) => {
-                let ruling = self.hasty().ruling(header.parent).await;
-                ruling.is_ok_and(|proof| proof.ruling.kind != RulingKind::Final)
+    /// An honest validator that lags truly refuses a block of newer terms, so it must not count.
+    async fn current_admission(&self, at: ValidatorIndex, draft: &Draft) -> Result<(), Error> {
+        match self.admission(at, &draft.header).await {
+            Err(Error::Problem(problem)) if problem.chain_updates < draft.chain_updates => {
+                Err(Code::NotSynced.because("it has not seen the block's terms").into())
             }
+            answer => answer,
         }
     }
 
-    /// R1, on this machine: why the block is invalid, if it is. `Err` is no verdict.
-    pub(super) async fn flaw(&self, draft: &Draft) -> Result<Option<String>, ()> {
-        let Draft { header, bundle } = draft.clone();
-        let header = header.body;
+    /// R1, on this machine: what is wrong with the block, if anything. `Err` is no verdict.
+    pub(super) async fn flaw(&self, draft: &Draft) -> Result<Option<Undelivered>, ()> {
+        let (header, bundle) = (draft.header.body.clone(), draft.bundle.clone());
         let rules =
             self.hasty().rules(&header.chain, header.number, header.rules).await.map_err(drop)?;
         let client = self.clone();
         blocking(move || {
             if !describes(client.validator_set(), &header, &bundle) {
-                return Ok(Some("the header does not describe the bundle".into()));
+                // Somebody else may have the right one.
+                let why = "the header does not describe the bundle";
+                return Ok(Some(Undelivered::Undetermined(why.into())));
             }
-            match client.0.runner.run(&rules, header.parent_head, bundle) {
-                Ok(ran) if ran.head == header.head => Ok(None),
-                Ok(ran) => Ok(Some(format!("wrong head: the chain's rules give {}", ran.head))),
-                Err(invalid @ RunError::Invalid(_)) => Ok(Some(invalid.to_string())),
-                Err(RunError::Fault(_)) => Err(()),
-            }
+            let why = match client.0.runner.run(&rules, header.parent_head, bundle) {
+                Ok(ran) if ran.head == header.head => return Ok(None),
+                Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
+                Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
+                Err(RunError::Fault(_)) => return Err(()),
+            };
+            Ok(Some(Undelivered::Refused(why)))
         })
         .await
     }
 }
 
+/// The end of a block, given the verified proof of that end.
+pub(super) fn by_proof(proof: Proof) -> Ending {
+    match proof.ruling.kind {
+        RulingKind::Final => Ok(proof),
+        RulingKind::Invalid => Err(Undelivered::Invalid),
+        RulingKind::Orphaned => Err(Undelivered::Orphaned),
+        RulingKind::Upheld => Err(Undelivered::Undetermined("a dispute upheld it".into())),
+    }
+}
+
 /// The end of `header`, given the proof of the final block with its number.
-fn against_final(header: &Header, proof: Proof) -> Result<Proof, Undelivered> {
+fn against_final(header: &Header, proof: Proof) -> Ending {
     if proof.header == *header {
-        ending(proof)
+        Ok(proof)
     } else if proof.header.parent == header.parent {
         Err(Undelivered::Refused(format!("it lost to its sibling {}", proof.ruling.block)))
     } else {

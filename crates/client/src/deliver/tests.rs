@@ -1,30 +1,39 @@
-use super::{
-    lineage::Fate,
-    plan::{DeliveryStep, Plan, Timeouts},
-};
-use crate::Code;
-use std::time::Duration;
+use super::machine::{Event, Machine, State, Step, View};
+use crate::{Code, Config};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::collections::BTreeSet;
 
 const GROUP: [u16; 10] = [10, 11, 12, 13, 14, 15, 16, 17, 18, 19];
 
-fn ms(ms: u64) -> Duration {
-    Duration::from_millis(ms)
-}
-
-/// A plan, played forward in steps of 10 ms.
+/// A machine, played forward in steps of 10 ms. A block is overdue after a second.
 struct Play {
-    plan: Plan,
+    machine: Machine,
+    view: View<'static>,
+    rng: StdRng,
     now: u64,
-    parent: Fate,
     frozen: Vec<u16>,
-    steps: Vec<(u64, DeliveryStep)>,
+    steps: Vec<(u64, Step)>,
 }
 
 impl Play {
     fn new() -> Self {
-        let timeout = Timeouts { silence: ms(200), saving: ms(1000), including: ms(800) };
-        let (frozen, steps) = (Vec::new(), Vec::new());
-        Self { plan: Plan::new(timeout), now: 0, parent: Fate::Final, frozen, steps }
+        let parent = State::Included;
+        Self {
+            machine: Machine::new(Config::default()),
+            view: View { validators: 600, group: &GROUP, parent, round_trip_ms: 0, saving_ms: 250 },
+            rng: StdRng::seed_from_u64(0),
+            now: 0,
+            frozen: Vec::new(),
+            steps: Vec::new(),
+        }
+    }
+
+    /// One whose first three backers gave their certificates at 100 ms.
+    fn saved() -> Self {
+        let mut play = Self::new();
+        play.until(100);
+        (10..13).for_each(|backer| play.note(Event::Saved(backer)));
+        play
     }
 
     /// Whom it asks, and when, before `end`. Backers that are not frozen send heartbeats.
@@ -32,26 +41,46 @@ impl Play {
         let seen = self.steps.len();
         while self.now < end {
             for backer in GROUP.into_iter().filter(|backer| !self.frozen.contains(backer)) {
-                self.plan.heard(backer, ms(self.now));
+                self.machine.note(Event::Heard(backer), self.now);
             }
-            let steps = self.plan.step(&GROUP, self.parent, ms(self.now));
+            let steps = self.machine.step(self.view, self.now, &mut self.rng);
             self.steps.extend(steps.into_iter().map(|step| (self.now, step)));
             self.now += 10;
         }
         let asked = self.steps[seen..].iter().filter_map(|(at, step)| match step {
-            DeliveryStep::HandIn { to, .. } => Some((*at, to.clone())),
+            Step::HandIn { to, .. } => Some((*at, to.clone())),
             _ => None,
         });
         asked.collect()
     }
 
-    fn fail(&mut self, backer: u16, code: Option<Code>, retry_after: Option<u64>) {
-        self.plan.failed(backer, code, retry_after.map(ms), ms(self.now));
+    /// The same, while each backer answers at once.
+    fn answering(&mut self, end: u64, answer: impl Fn(u16) -> Event) -> Vec<(u64, Vec<u16>)> {
+        let mut asked = Vec::new();
+        while self.now < end {
+            for (at, to) in self.until(self.now + 10) {
+                to.iter().for_each(|&backer| self.note(answer(backer)));
+                asked.push((at, to));
+            }
+        }
+        asked
     }
 
-    fn times(&self, wanted: &DeliveryStep) -> Vec<u64> {
-        self.steps.iter().filter(|(_, step)| step == wanted).map(|(at, _)| *at).collect()
+    fn note(&mut self, event: Event) {
+        self.machine.note(event, self.now);
     }
+
+    fn times(&self, is_wanted: impl Fn(&Step) -> bool) -> Vec<u64> {
+        self.steps.iter().filter(|(_, step)| is_wanted(step)).map(|(at, _)| *at).collect()
+    }
+
+    fn offers(&self) -> Vec<u64> {
+        self.times(|step| matches!(step, Step::Offer(_)))
+    }
+}
+
+fn refusal(backer: u16, code: Code, retry_after_ms: u64) -> Event {
+    Event::Failed { backer, code: Some(code), retry_after_ms: Some(retry_after_ms) }
 }
 
 #[test]
@@ -59,182 +88,188 @@ fn a_dead_backer_is_replaced_at_once_and_a_frozen_one_soon() {
     let mut play = Play::new();
     play.frozen = vec![11];
     assert_eq!(play.until(10), [(0, vec![10, 11, 12])]);
-    play.fail(10, None, None);
-    assert_eq!(play.until(900), [(10, vec![13]), (200, vec![14])]);
-    assert_eq!(play.times(&DeliveryStep::Frozen(11)), [200]);
-    let last = DeliveryStep::HandIn { to: vec![14], team: vec![12, 13, 14] };
-    assert_eq!(play.times(&last), [200], "only those at work share the spreading");
+    play.note(Event::Failed { backer: 10, code: None, retry_after_ms: None });
+    assert_eq!(play.until(900), [(10, vec![13]), (250, vec![14])]);
+    assert_eq!(play.times(|step| *step == Step::Avoid(11)), [250]);
+    let last = Step::HandIn { to: vec![14], team: vec![12, 13, 14] };
+    assert_eq!(play.times(|step| *step == last), [250], "only those at work share the spreading");
 }
 
 #[test]
-fn backers_that_only_pretend_to_work_are_outnumbered() {
-    let asked = Play::new().until(60_000);
+fn backers_that_only_pretend_to_work_are_outnumbered_and_nobody_gets_a_second_copy() {
+    let mut play = Play::new();
+    let asked = play.until(60_000);
     let wider =
-        [(1000, vec![13, 14]), (2000, vec![15, 16]), (3000, vec![17, 18]), (5000, vec![19])];
+        [(1000, vec![13, 14]), (2000, vec![15, 16]), (4000, vec![17, 18]), (6000, vec![19])];
     assert_eq!(asked[1..], wider);
+    assert_eq!(play.times(|step| *step == Step::Avoid(10))[0], 1000);
 }
 
 #[test]
-fn a_block_behind_an_unsaved_parent_is_not_widened() {
+fn no_measurement_puts_the_next_backers_off_beyond_the_cap() {
     let mut play = Play::new();
-    play.parent = Fate::Unsaved;
-    assert_eq!(play.until(5000).len(), 1);
-    play.parent = Fate::Saved;
-    assert_eq!(play.until(5010), [(5000, vec![13, 14])]);
+    (play.view.saving_ms, play.view.round_trip_ms) = (3_600_000, 3_600_000);
+    let times: Vec<_> = play.until(60_000).into_iter().map(|(at, _)| at).collect();
+    assert_eq!(times, [0, 4000, 8000, 12_000, 16_000]);
 }
 
 #[test]
-fn busy_backers_are_left_alone_for_as_long_as_they_ask() {
+fn backers_that_are_only_slow_to_be_heard_are_replaced_ever_more_slowly() {
     let mut play = Play::new();
-    let mut asked = Vec::new();
-    while play.now < 20_000 {
-        for (at, to) in play.until(play.now + 10) {
-            to.iter().for_each(|&backer| play.fail(backer, Some(Code::Busy), Some(4000)));
-            asked.extend(to.into_iter().map(|backer| (backer, at)));
-        }
-    }
-    asked.sort_unstable();
-    assert!(asked.len() > GROUP.len(), "it never gives up");
-    assert!(asked.windows(2).all(|pair| pair[0].0 != pair[1].0 || pair[1].1 >= pair[0].1 + 4000));
+    (play.frozen, play.view.saving_ms) = (GROUP.into(), 2000);
+    let mut asked = play.until(700);
+    play.frozen.clear();
+    asked.extend(play.until(4000));
+    assert_eq!(asked, [(0, vec![10, 11, 12]), (250, vec![13, 14, 15])]);
 }
 
-/// Plays a network that refuses the block until `open_ms`. Gives the hand-ins after that.
-fn wait_for_a_turn(play: &mut Play, open_ms: u64) -> Vec<(u64, Vec<u16>)> {
-    while play.now < open_ms {
-        for (_, to) in play.until(play.now + 10) {
-            to.iter().for_each(|&backer| play.fail(backer, Some(Code::Busy), Some(500)));
+#[test]
+fn a_busy_backer_is_left_alone_for_as_long_as_it_asks_up_to_the_cap() {
+    for (asked_ms, rest_ms) in [(0, 250), (3000, 3000), (u64::MAX, 4000)] {
+        let asked = Play::new().answering(20_000, |backer| refusal(backer, Code::Busy, asked_ms));
+        for backer in GROUP {
+            let own: Vec<_> = asked.iter().filter(|(_, to)| to.contains(&backer)).collect();
+            assert!(own.len() >= 5, "it never gives up");
+            let is_kept = |gap_ms| (rest_ms..rest_ms + 50).contains(&gap_ms);
+            assert!(own.windows(2).all(|pair| is_kept(pair[1].0 - pair[0].0)), "{own:?}");
         }
     }
-    play.until(open_ms + 900)
+}
+
+#[test]
+fn a_block_that_one_backer_has_taken_asks_the_busy_again_sooner() {
+    let mut play = Play::new();
+    play.view.group = &GROUP[..3];
+    play.until(20);
+    [10, 11].into_iter().for_each(|backer| play.note(refusal(backer, Code::Busy, 3000)));
+    assert_eq!(play.until(900), [(270, vec![10, 11])]);
 }
 
 #[test]
 fn a_turn_is_taken_within_the_time_to_retry_and_by_three_backers_only() {
     for open_ms in (9000..12_000).step_by(130) {
-        let asked = wait_for_a_turn(&mut Play::new(), open_ms);
-        let [(at, to)] = &asked[..] else { panic!("{asked:?} after {open_ms} ms") };
-        assert!(*at <= open_ms + 500 && to.len() == 3, "{asked:?} after {open_ms} ms");
+        let mut play = Play::new();
+        play.answering(open_ms, |backer| refusal(backer, Code::Busy, 500));
+        let asked = play.until(open_ms + 900);
+        assert_eq!(asked.iter().flat_map(|(_, to)| to).count(), 3, "{asked:?} after {open_ms} ms");
+        assert!(asked.iter().all(|(at, _)| *at <= open_ms + 500), "{asked:?} after {open_ms} ms");
     }
 }
 
 #[test]
-fn once_one_backer_has_taken_a_block_the_busy_are_replaced_at_once() {
-    let mut play = Play::new();
-    play.until(20);
-    // Its next heartbeat is a while off.
-    play.frozen = vec![12];
-    [10, 11].into_iter().for_each(|backer| play.fail(backer, Some(Code::Busy), Some(500)));
-    assert!(!play.plan.is_overloaded(GROUP.len()));
-    assert_eq!(play.until(300), [(20, vec![13, 14])]);
-}
-
-#[test]
-fn one_backer_can_neither_pause_a_delivery_nor_start_an_diagnosis() {
-    for code in [Code::Busy, Code::UnknownChain, Code::AlreadyIncluded] {
+fn no_refusal_pauses_the_hand_ins_and_one_starts_no_inquiry() {
+    for code in [Code::Busy, Code::UnknownChain, Code::AlreadyIncluded, Code::TooSlow] {
         let mut play = Play::new();
         play.until(10);
-        play.fail(10, Some(code), Some(u64::MAX));
+        play.note(refusal(10, code, u64::MAX));
         assert_eq!(play.until(900), [(10, vec![13])], "{code:?}");
-        assert_eq!(play.times(&DeliveryStep::Inquire), [0; 0]);
+        assert_eq!(play.times(|step| *step == Step::Inquire), [0; 0]);
+        (11..14).for_each(|liar| play.note(refusal(liar, code, u64::MAX)));
+        assert_eq!(play.until(910), [(900, vec![14, 15, 16])], "{code:?}");
     }
 }
 
 #[test]
-fn a_saved_block_is_nudged_and_sent_again_only_once_it_has_lapsed() {
+fn objections_hasten_inquiries_at_a_bounded_rate_and_nothing_stops_them() {
     let mut play = Play::new();
-    play.parent = Fate::Saved;
-    play.until(100);
-    GROUP.into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
-    assert_eq!(play.until(3000), []);
-    play.parent = Fate::Included;
-    assert_eq!(play.until(11_500), []);
-    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [3790, 4590, 6190, 7790, 10_990]);
-    assert_eq!(play.until(60_000), []);
-    [1, 2].into_iter().for_each(|witness| play.plan.lapsed(witness, ms(60_000)));
-    assert_eq!(play.until(60_010), [(60_000, vec![13, 14, 15])]);
-}
+    play.answering(12_000, |backer| refusal(backer, Code::NotBacker, 0));
+    assert_eq!(play.times(|step| *step == Step::Inquire), [250, 750, 1750, 3750, 7750, 11_750]);
 
-#[test]
-fn false_witnesses_do_not_stop_the_hand_ins() {
-    let mut play = Play::new();
-    play.until(10);
-    [10, 11, 12].into_iter().for_each(|liar| play.fail(liar, Some(Code::AlreadyIncluded), None));
-    let asked = play.until(3000);
-    assert_eq!(asked.first().map(|(_, to)| &to[..]), Some(&[13, 14, 15][..]));
-}
-
-#[test]
-fn a_block_that_two_backers_saved_without_the_third_is_nudged_at_once() {
-    let mut play = Play::new();
-    play.until(100);
-    [10, 11].into_iter().for_each(|backer| play.plan.saved(backer, ms(100)));
-    play.until(1000);
-    assert_eq!(play.times(&DeliveryStep::Rebroadcast), [150, 900]);
-    assert_eq!(play.times(&DeliveryStep::Neglected), [900]);
-}
-
-#[test]
-fn in_an_outage_only_the_oldest_block_knocks() {
-    let (mut parent, mut child) = (Play::new(), Play::new());
-    parent.frozen = GROUP.into();
-    parent.until(10);
-    assert!(!parent.plan.is_blocked());
-    [10, 11, 12]
-        .into_iter()
-        .for_each(|backer| parent.fail(backer, Some(Code::NotSynced), Some(1000)));
-    parent.until(20);
-    assert!(parent.plan.is_blocked());
-    child.parent = Fate::Blocked;
-    assert_eq!(child.until(60_000), []);
-
-    parent.frozen.clear();
-    parent.until(30);
-    assert!(!parent.plan.is_blocked());
-    child.parent = Fate::Unsaved;
-    assert_eq!(child.until(60_010), [(60_000, vec![10, 11, 12])]);
+    let mut play = Play::saved();
+    [1, 2].into_iter().for_each(|liar| play.note(Event::Included(liar)));
+    play.until(25_000);
+    assert_eq!(play.times(|step| *step == Step::Inquire), [12_000, 24_000]);
 }
 
 #[test]
 fn a_child_leaves_scarce_room_to_its_parent() {
     let mut play = Play::new();
-    play.parent = Fate::Unsaved;
-    play.until(10);
-    [10, 11, 12].into_iter().for_each(|backer| play.fail(backer, Some(Code::Busy), Some(500)));
-    assert_eq!(play.until(9000), []);
-    play.parent = Fate::Saved;
+    play.view.parent = State::HandingIn;
+    let asked = play.answering(9000, |backer| refusal(backer, Code::Busy, 500));
+    assert_eq!(asked, [(0, vec![10, 11, 12])]);
+    play.view.parent = State::Saved;
     assert_eq!(play.until(9010), [(9000, vec![13, 14, 15])]);
 }
 
 #[test]
-fn a_lapsed_candidate_is_handed_in_again_while_its_parent_is_still_waiting() {
-    let mut play = Play::new();
-    play.parent = Fate::Saved;
-    play.until(100);
-    (10..13).for_each(|backer| play.plan.saved(backer, ms(100)));
-    assert!(play.until(4200).is_empty());
-    assert!(play.steps.iter().any(|(_, step)| *step == DeliveryStep::Rebroadcast));
-    play.plan.lapsed(1, ms(4200));
-    assert!(play.until(4300).is_empty(), "one may be lying");
-    play.plan.lapsed(2, ms(4300));
-    assert_eq!(play.until(4400).len(), 1);
+fn a_saved_block_is_offered_to_others_again_and_again() {
+    let mut play = Play::saved();
+    assert_eq!(play.until(12_000), []);
+    assert_eq!(play.offers(), [1100, 3100, 7100, 11_100]);
+    let offered = play.steps.iter().flat_map(|(_, step)| match step {
+        Step::Offer(to) => to.clone(),
+        _ => Vec::new(),
+    });
+    assert_eq!(offered.collect::<BTreeSet<_>>().len(), 12);
 }
 
 #[test]
-fn two_false_witnesses_do_not_keep_a_lapsed_block_from_being_sent_again() {
+fn a_block_that_two_backers_saved_without_the_third_is_offered_sooner() {
     let mut play = Play::new();
     play.until(100);
-    (10..13).for_each(|backer| play.plan.saved(backer, ms(100)));
-    [1, 2].into_iter().for_each(|liar| play.plan.included(liar));
-    [3, 4].into_iter().for_each(|witness| play.plan.lapsed(witness, ms(100)));
-    assert_eq!(play.until(20_500), [(20_100, vec![13, 14, 15])]);
+    [10, 11].into_iter().for_each(|backer| play.note(Event::Saved(backer)));
+    play.until(1000);
+    assert_eq!(play.offers(), [600]);
 }
 
 #[test]
-fn backers_that_are_only_slow_to_be_heard_are_not_outnumbered() {
-    let mut play = Play::new();
-    play.frozen = GROUP.into();
-    let mut asked = play.until(500);
-    play.frozen.clear();
-    asked.extend(play.until(7000));
-    assert_eq!(asked, [(0, vec![10, 11, 12]), (200, vec![13, 14, 15])]);
+fn a_saved_block_is_handed_in_again_whatever_anybody_says() {
+    for parent in [State::Saved, State::Included] {
+        let mut play = Play::saved();
+        play.view.parent = parent;
+        (0..600).for_each(|liar| play.note(Event::Included(liar)));
+        let asked = play.answering(21_000, |backer| refusal(backer, Code::AlreadyIncluded, 0));
+        let again = [(12_100, vec![13, 14, 15]), (16_100, vec![16, 17]), (20_100, vec![18, 19])];
+        assert_eq!(asked, again);
+        assert_eq!(play.offers(), [4100, 8100, 12_100, 16_100, 20_100]);
+    }
+}
+
+#[test]
+fn claims_that_it_has_lapsed_hasten_a_hand_in_at_a_bounded_rate() {
+    let mut play = Play::saved();
+    [1, 2].into_iter().for_each(|liar| play.note(Event::Included(liar)));
+    play.note(Event::Lapsed(3));
+    assert_eq!(play.until(1000), [], "one may be lying");
+    let mut times = Vec::new();
+    while play.now < 10_000 {
+        [3, 4].into_iter().for_each(|witness| play.note(Event::Lapsed(witness)));
+        times.extend(play.answering(play.now + 10, Event::Saved).into_iter().map(|(at, _)| at));
+    }
+    assert_eq!(times, [1000, 5000, 9000]);
+}
+
+/// Two backers are honest, and at work once asked. The others say anything at any time. The machine
+/// is stepped only when it is told something or has asked to be woken, as its owners do.
+#[test]
+fn eight_liars_in_a_group_of_ten_cannot_keep_the_honest_two_waiting_beyond_four_caps() {
+    let codes = [Code::Busy, Code::AlreadyIncluded, Code::TooSlow, Code::NotSynced, Code::Stale];
+    for seed in 0..500 {
+        let Play { mut machine, mut view, .. } = Play::new();
+        let rng = &mut StdRng::seed_from_u64(seed);
+        (view.saving_ms, view.round_trip_ms) =
+            (rng.random_range(0..9000), rng.random_range(0..2000));
+        view.parent = [State::Saved, State::Included][seed as usize % 2];
+        let (mut now, mut open) = (0, BTreeSet::new());
+        let gap_ms = rng.random_range(10..9000);
+        while !(open.contains(&18) && open.contains(&19)) {
+            assert!(now <= 16_000, "seed {seed}");
+            for step in machine.step(view, now, rng) {
+                if let Step::HandIn { to, .. } = step {
+                    assert!(to.into_iter().all(|backer| open.insert(backer)), "a second copy");
+                }
+            }
+            now = machine.wake_ms().min(now + rng.random_range(1..gap_ms));
+            let liar = rng.random_range(10..18);
+            let event = match rng.random_range(0..9) {
+                0 => Event::Included(liar),
+                1 => Event::Lapsed(liar),
+                2 if open.remove(&liar) => {
+                    refusal(liar, codes[rng.random_range(0..5)], rng.random_range(0..9000))
+                }
+                _ => Event::Heard(liar),
+            };
+            machine.note(event, now);
+        }
+    }
 }

@@ -20,8 +20,8 @@ use lattice_protocol::{
     BlockId, Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
     ValidatorIndex, decode,
 };
-use lattice_relay::{Refusal, Standing};
-use lattice_validator::{Declined, HandIn, Missing};
+use lattice_relay::Standing;
+use lattice_validator::{Declined, HandIn};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc};
 use tokio::{task::JoinHandle, time::timeout};
@@ -174,14 +174,11 @@ pub async fn admission(
     let turn = api.header_checks.wait(Caller::current()).await;
     header.check(api.validator.validator_set()).map_err(|bad| Code::BadSignature.because(bad))?;
     drop(turn);
-    let Err(refusal) = api.state()?.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
-    if refusal == Refusal::Stale {
-        let rival = api.validator.final_block(&header.body.chain, header.body.number).await;
-        if let Err(expired @ Missing::Expired) = rival {
-            return Err(problems::missing(expired));
-        }
-    }
-    Err(problems::refusal(&refusal))
+    let state = api.state()?;
+    let Err(refusal) = state.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
+    let chain = state.chain(&header.body.chain);
+    let chain_updates = chain.map(|chain| chain.sequence.saturating_add(chain.registrar_sequence));
+    Err(Problem { chain_updates, ..problems::refusal(&refusal) })
 }
 
 /// Reads a JSON body, and gives it to `check` off the async threads.

@@ -11,6 +11,8 @@ mod reads;
 mod records;
 mod waiting;
 
+pub use problems::declined;
+
 use axum::{
     Router,
     routing::{get, post},

@@ -1,0 +1,72 @@
+//! All of the client's tuning, in one place.
+
+use lattice_policy::Backoff;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// Backers kept at work. Two must sign, so with three one may fail at no cost.
+    pub backers_at_work: usize,
+    /// Backers brought in each time that a block is overdue.
+    pub backers_added: usize,
+    /// How many validators are offered a saved block at a time.
+    pub offered_to: usize,
+    /// Pauses begin at this length, and double.
+    pub first_pause_ms: u64,
+    /// No claim and no measurement puts a step off for longer.
+    pub longest_pause_ms: u64,
+    /// A saved block without a proof is handed in again after this long, whatever anybody says.
+    pub hand_in_again_ms: u64,
+    /// So much of a bundle goes with its header, and the rest once the backer has agreed. That
+    /// costs a large bundle a round trip, and makes a refusal as cheap as the header.
+    pub unasked_bytes: usize,
+    /// The time limit for an answer that takes the validator no work.
+    pub request_time: Duration,
+    /// The time limit for handing a bundle in, or fetching one.
+    pub transfer_time: Duration,
+    /// How long a validator may hold a poll.
+    pub poll_time: Duration,
+    /// How long a validator that failed is asked last, unless it makes up for it.
+    pub avoid_time: Duration,
+    /// Like answers that make an unprovable, but harmless, claim worth repeating.
+    pub witnesses: usize,
+    /// The most validators asked for something that any one of them can prove.
+    pub most_asked: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            backers_at_work: 3,
+            backers_added: 2,
+            offered_to: 3,
+            first_pause_ms: 250,
+            longest_pause_ms: 4000,
+            hand_in_again_ms: 12_000,
+            unasked_bytes: 16 << 10,
+            request_time: Duration::from_secs(5),
+            transfer_time: Duration::from_secs(90),
+            poll_time: Duration::from_secs(4),
+            avoid_time: Duration::from_secs(120),
+            witnesses: 4,
+            most_asked: 24,
+        }
+    }
+}
+
+impl Config {
+    /// A pause that begins at `first_ms`, has doubled `times`, and keeps to the cap.
+    pub(crate) fn doubled_ms(&self, first_ms: u64, times: u32) -> u64 {
+        Backoff::new(first_ms.min(self.longest_pause_ms), self.longest_pause_ms).pause_ms(times)
+    }
+
+    /// The pause after `earlier` others.
+    pub(crate) fn pause_ms(&self, earlier: u32) -> u64 {
+        self.doubled_ms(self.first_pause_ms, earlier)
+    }
+
+    /// How long a validator may stay silent before another is asked in its place.
+    pub fn silence_ms(&self, round_trip_ms: u64) -> u64 {
+        (round_trip_ms * 4).clamp(self.first_pause_ms, self.longest_pause_ms)
+    }
+}

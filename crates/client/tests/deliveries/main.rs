@@ -1,0 +1,6 @@
+//! Whole deliveries, among validators whose every answer a test chooses.
+
+mod expiry;
+mod network;
+mod refusals;
+mod uploads;

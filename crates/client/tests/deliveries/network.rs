@@ -1,0 +1,105 @@
+//! A genesis with one chain, and a client whose requests a function answers.
+
+use axum::{
+    Json,
+    body::Body,
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, future::BoxFuture};
+use lattice_client::{Carrier, Client, Draft, Error, wire::ChainInfo};
+use lattice_protocol::{Head, Params, Registration, Seed, SigningKey, Tip, ValidatorSet, deal};
+use lattice_relay::testing::{chain, rules};
+use rand::{SeedableRng, rngs::StdRng};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(50);
+pub const PRODUCER: Seed = Seed([1; 32]);
+
+pub struct Network {
+    pub validator_set: Arc<ValidatorSet>,
+    pub info: ChainInfo,
+}
+
+/// A request, with the validator that it is for and the parts of its path after `/v1`.
+pub struct Request {
+    pub to: u16,
+    pub path: Vec<String>,
+    pub body: Body,
+}
+
+impl Request {
+    pub fn new(path: &str, body: Body) -> Self {
+        let parts: Vec<_> = path.split('/').map(String::from).collect();
+        Self { to: parts[1].parse().unwrap(), path: parts.into_iter().skip(3).collect(), body }
+    }
+
+    pub fn path(&self) -> Vec<&str> {
+        self.path.iter().map(String::as_str).collect()
+    }
+}
+
+impl Network {
+    /// Everybody is said to be a backer, up to the size of a group.
+    pub fn new(validators: u16, host: &str) -> Self {
+        let own = Registration::new(chain(0), SigningKey::new(&PRODUCER).public(), rules(0));
+        let place = |index| (String::new(), format!("http://{host}/{index}"));
+        let rng = &mut StdRng::seed_from_u64(0);
+        let genesis = deal(rng, validators, Params::default(), vec![own.clone()], place).genesis;
+        let info = ChainInfo {
+            name: own.name.clone(),
+            finalized: own.origin(),
+            included: own.origin(),
+            backers: (0..validators.min(10)).collect(),
+            spare_backers: Vec::new(),
+            rules: own.rules.hash(),
+            limits: own.rules.limits,
+            schedule: Vec::new(),
+            owner: own.owner,
+            producers: own.producers.clone(),
+            interval_ms: own.interval_ms,
+            burst: own.burst,
+            sequence: 0,
+            registrar_sequence: 0,
+            allowance: own.allowance(),
+            suspended: false,
+            module_bytes: 0,
+            upload: None,
+        };
+        Self { validator_set: ValidatorSet::new(genesis).unwrap(), info }
+    }
+
+    /// A valid block.
+    pub fn draft(&self, parent: Tip, bytes: usize) -> Draft {
+        let (key, bundle) = (SigningKey::new(&PRODUCER), vec![0; bytes]);
+        let head = Head(lattice_executor::toy::head(0, parent.head.0, &bundle));
+        let rules = self.info.rules;
+        Draft::new(&self.validator_set, &key, chain(0), parent, rules, head, bundle.into())
+    }
+
+    /// It uses no sockets, so a test may pause the clock. Questions about the chain are answered.
+    pub fn client<F: Future<Output = Response> + Send + 'static>(
+        &self,
+        answer: impl Fn(Request) -> F + Send + Sync + 'static,
+    ) -> Client {
+        let info = self.info.clone();
+        let carrier: Carrier = Arc::new(move |mut sent| {
+            let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
+            let request = Request::new(sent.url().path(), body);
+            let response: BoxFuture<Response> = match request.path()[..] {
+                ["chains", _] => {
+                    let answer = Json(&info).into_response();
+                    sleep(ROUND_TRIP).map(|()| answer).boxed()
+                }
+                _ => answer(request).boxed(),
+            };
+            let limited = timeout(*sent.timeout().expect("a time limit"), response);
+            let passed_on = |response: Response| {
+                response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into()
+            };
+            let late = |_| Error::Unreachable("timed out".into());
+            limited.map(move |answer| answer.map(passed_on).map_err(late)).boxed()
+        });
+        Client::over(self.validator_set.clone(), || carrier.clone())
+    }
+}
