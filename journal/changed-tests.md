@@ -110,3 +110,4 @@ No second reader has checked these yet.
 | **Two tests of uploading in turn** are deleted, and **a thin link's first upload** ends at 590 to 640 ms, not 390 to 440. | Yes, with the mechanism. Three copies share the link again. | The window is as narrow. |
 | **Losers and their children** (`cli/clients`) expects `RefusedByTerms` for wrong rules and keys, and `Undetermined` for an unknown chain. | Yes, "refused" claimed too much. | It has two more cases. |
 | **The simulator's honest producers** run the client's machine, and censors lie to them. | Yes. | Every seed's run differs. Honest producers no longer repeat a hand-in at each turn, so a batch failed for want of `hand_in_merged`. The `oversize` producer now hands each block in twice. |
+| **Every warning shows when blocks wait** (`sim/http`) now requires `/readyz` to stay 200. | Yes, liars could make every validator unready. | Yes. `lag_s` and the alert are checked as before. |

@@ -16,9 +16,9 @@ async fn get(world: &mut World, server: &Server, path: &str) -> String {
     server.ask(world, request.into(), u64::MAX).await.unwrap()
 }
 
-/// Whether `/readyz`, `lag_s` and the alert's rule each say that blocks wait.
-async fn warnings(world: &mut World, server: &Server) -> [bool; 3] {
-    let is_unready = get(world, server, "/readyz").await.starts_with("HTTP/1.1 503");
+/// Whether `lag_s` and the alert's rule each say that blocks wait. The validator must stay ready.
+async fn warnings(world: &mut World, server: &Server) -> [bool; 2] {
+    assert!(get(world, server, "/readyz").await.starts_with("HTTP/1.1 200"));
     let status = get(world, server, "/v1/status").await;
     let status: serde_json::Value =
         serde_json::from_str(status.split_once("\r\n\r\n").unwrap().1).unwrap();
@@ -31,7 +31,7 @@ async fn warnings(world: &mut World, server: &Server) -> [bool; 3] {
     let series = metrics.lines().filter(|line| line.starts_with(metric));
     let highest = series.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).max();
     let fires = highest.unwrap() > limit.parse::<u64>().unwrap();
-    [is_unready, status["lag_s"].as_f64().unwrap() > 30.0, fires]
+    [status["lag_s"].as_f64().unwrap() > 30.0, fires]
 }
 
 fn two_chains(seed: u64) -> Setup {
@@ -55,15 +55,15 @@ fn every_warning_shows_when_blocks_wait_although_the_relay_chain_moves() {
             _ => Fate::Deliver,
         });
         include_one_of_each(world).await;
-        assert_eq!(warnings(world, &server).await, [false; 3]);
+        assert_eq!(warnings(world, &server).await, [false; 2]);
         world.run_for(35_000).await;
-        assert_eq!(warnings(world, &server).await, [true; 3]);
+        assert_eq!(warnings(world, &server).await, [true; 2]);
         world.net().release();
         world
             .expect("both are final", 30_000, |world| world.checker().tally().finalized == 2)
             .await;
         world.run_heights(1).await;
-        assert_eq!(warnings(world, &server).await, [false; 3]);
+        assert_eq!(warnings(world, &server).await, [false; 2]);
     })
     .unwrap();
 }

@@ -24,8 +24,6 @@ use utoipa::{
 };
 
 const LONGEST_WAIT_MS: u64 = 60_000;
-/// Half of the wait that the network promises never to reach.
-const READY_WAITING_S: f64 = 30.0;
 
 /// Where the answers come from. After `wait`, each gives the answer that it has then.
 #[async_trait]
@@ -53,8 +51,6 @@ pub trait Reads: Send + Sync + 'static {
     /// The chain's blocks as they reach stages other than final. It may miss some.
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
     async fn status(&self) -> NodeStatus;
-    /// As in [`NodeStatus`].
-    fn waiting_s(&self) -> f64;
     /// Why it cannot serve now, if it cannot.
     fn readiness(&self) -> Result<(), Problem>;
     fn metrics(&self) -> String;
@@ -272,17 +268,12 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether it is worth sending requests here.
+/// Whether it is worth sending requests here. How long blocks wait plays no part: that is the same
+/// everywhere, and a few chains and liars can bring it about.
 #[utoipa::path(get, path = "/readyz",
     responses((status = 200, description = "It is", body = String)))]
 async fn readiness(State(site): State<Site>) -> Result<&'static str, Problem> {
     site.reads.readiness()?;
-    // Only this route says so. Refusing reads and hand-ins too would add to the trouble.
-    let waiting_s = site.reads.waiting_s();
-    if waiting_s > READY_WAITING_S {
-        let why = format!("blocks have waited {waiting_s:.0} s; the limit is {READY_WAITING_S} s");
-        return Err(Code::NotSynced.because(why));
-    }
     Ok("ready\n")
 }
 

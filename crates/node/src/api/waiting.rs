@@ -1,6 +1,6 @@
 //! How long blocks wait although the relay chain moves.
 //!
-//! The figure decides `/readyz`, so it counts only waits that a single chain or a single liar
+//! The figure raises an alert, so it counts only waits that a single chain or a single liar
 //! cannot bring about. All times are relay time.
 
 use lattice_protocol::{BlockId, Candidate, ChainName, Entry, ValidatorSet, WINDOW};
@@ -79,7 +79,7 @@ impl Saved {
 
 /// The wait for finality that more than half of the chains with pending blocks share, and two at
 /// least. Chains with a disputed block are left out, since any one validator can open a dispute.
-/// So are those whose own checks are slow, or one owner could make every validator unready.
+/// So are those whose own checks are slow, or one owner could page every operator.
 pub fn finality_ms(state: &State) -> u64 {
     let mut chains = BTreeMap::<_, Option<u64>>::new();
     for block in state.pending() {
