@@ -286,6 +286,47 @@ fn replays_of_a_members_opening_cannot_end_its_handshake() {
 }
 
 #[test]
+fn replays_get_a_handshake_every_250_ms_and_do_not_lock_the_member_out() {
+    test(|context| async move {
+        let (mut ports, addresses) = ports(3);
+        let path = ports.remove(2);
+        let advertised = [addresses[0], addresses[2]];
+        let high = mesh::start(&context, ports.remove(1), config(1, &advertised)).unwrap();
+        let _low = mesh::start(&context, ports.remove(0), config(0, &advertised)).unwrap();
+        let mut opening = Vec::with_capacity(1024);
+        path.accept().await.unwrap().0.read_buf(&mut opening).await.unwrap();
+        let replay = async || {
+            let mut stream = TcpStream::connect(addresses[1]).await.unwrap();
+            stream.write_all(&opening).await.unwrap();
+            stream
+        };
+
+        // The first is new to the listener, and the second begins the replays' pace. A slow machine
+        // can only make this take longer.
+        let start = std::time::Instant::now();
+        for _ in 0..6 {
+            replay().await.read_u8().await.unwrap();
+        }
+        assert!(start.elapsed() >= 4 * Duration::from_millis(250));
+
+        // The member calls again, and is given this one call while the replays go on.
+        let mut near = path.accept().await.unwrap().0;
+        let mut far = TcpStream::connect(addresses[1]).await.unwrap();
+        let flood = async {
+            loop {
+                let _held = replay().await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            () = until(|| high.links.connected(0)) => {}
+            () = far_end_hangs_up(&mut near, &mut far) => panic!("the member was locked out"),
+            () = flood => {}
+        }
+    });
+}
+
+#[test]
 fn a_crowd_from_one_address_does_not_push_out_a_caller_from_another() {
     test(|context| async move {
         let (mut ports, addresses) = ports(2);

@@ -21,11 +21,13 @@ use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpStream},
     task::{AbortHandle, JoinSet},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// Callers whose greeting has not arrived, beyond one for each member.
 const SPARE_CALLERS: usize = 256;
+/// A handshake costs the listener more than its caller, so each place begins one no more often.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// The most sockets that the listener holds open.
@@ -47,10 +49,30 @@ struct Places {
     newest_us: u64,
     /// Where its newest greeting came from, or else its address in the genesis.
     source: Option<IpAddr>,
-    fresh: Option<AbortHandle>,
+    fresh: Place,
     /// For a greeting that is no newer than the last. A replay must not disturb the member, and a
     /// member whose clock went back must still get in.
-    stale: Option<AbortHandle>,
+    stale: Place,
+}
+
+/// Each has a pace of its own, so that replays cannot use up the member's.
+#[derive(Default)]
+struct Place {
+    handshake: Option<AbortHandle>,
+    begins: Option<Instant>,
+}
+
+impl Place {
+    /// When the next handshake may begin. It takes over the turn of one that is still waiting, so
+    /// that nobody is refused and no queue forms.
+    fn next_turn(&mut self) -> Instant {
+        let now = Instant::now();
+        *self.begins.insert(match self.begins {
+            Some(turn) if turn > now => turn,
+            Some(last) => now.max(last + HANDSHAKE_GAP),
+            None => now,
+        })
+    }
 }
 
 struct Listener {
@@ -165,7 +187,9 @@ impl Listener {
             let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
             return;
         }
+        let turn = place.next_turn();
         let task = self.handshakes.spawn(async move {
+            sleep_until(turn).await;
             let answer = Box::pin(handshake::answer(&shared, from, stream));
             match timeout(handshake::TIMEOUT, answer).await.unwrap_or_else(|late| Err(late.into()))
             {
@@ -173,6 +197,6 @@ impl Listener {
                 Err(cause) => refuse(&shared, &cause),
             }
         });
-        place.replace(task).inspect(AbortHandle::abort);
+        place.handshake.replace(task).inspect(AbortHandle::abort);
     }
 }
