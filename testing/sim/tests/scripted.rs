@@ -9,6 +9,8 @@ const TWO_CHAINS: &str = "name = 'test'\nseed = 1\nduration_s = 9\nvalidators = 
     [[chains]]\ncount = 2\ninterval_ms = 4000\nphase = 'aligned'
     bundle_bytes = [2000000, 2000000]\ncost_ms = [200, 200]\n";
 
+const ONE_HOST: Hosts = Hosts { count: 1, cores: 32.0, message_us: 35, slow: 0, slowdown: 1.0 };
+
 fn run(text: &str, change: impl FnOnce(&mut Setup)) -> Figures {
     let mut plan = Script::parse(text).unwrap().plan(100, 2).unwrap();
     change(&mut plan.setup);
@@ -26,9 +28,7 @@ fn total_ms(figures: &Figures) -> u64 {
 
 #[test]
 fn too_few_shared_cores_lengthen_the_wait_and_the_run_repeats_exactly() {
-    let on = |cores| {
-        run(TWO_CHAINS, |setup| setup.hosts = Some(Hosts { count: 1, cores, message_us: 35 }))
-    };
+    let on = |cores| run(TWO_CHAINS, |setup| setup.hosts = Some(Hosts { cores, ..ONE_HOST }));
     let short = on(1.0);
     assert!(total_ms(&short) > total_ms(&on(32.0)) * 3 / 2, "{short}");
     assert_eq!(short, on(1.0));
@@ -78,4 +78,21 @@ fn in_an_overload_only_accepted_blocks_must_end_and_no_chain_may_starve() {
 fn a_fault_that_is_never_undone_lasts_beyond_the_load() {
     let text = format!("{TWO_CHAINS}[[faults]]\nat_s = 6\naction = 'kill'\ncount = 3");
     assert_eq!(run(&text, |_| {}).waits_ms().len(), 2);
+}
+
+#[test]
+fn slow_hosts_lengthen_the_wait() {
+    let with = |slow| {
+        run(TWO_CHAINS, |setup| setup.hosts = Some(Hosts { slow, slowdown: 4.0, ..ONE_HOST }))
+    };
+    // A backer's check alone takes 600 ms longer.
+    assert!(total_ms(&with(1)) > total_ms(&with(0)) + 4 * 500);
+}
+
+#[test]
+fn on_a_drills_clock_the_first_blocks_are_due_at_the_start() {
+    // They are due at 0, 4 and 8 s, and only those at 0 are final before the quorum is lost.
+    let text = format!("{TWO_CHAINS}[[faults]]\nat_s = 4\naction = 'kill'\ncount = 3");
+    let figures = run(&text, |setup| setup.drill_clock = true);
+    assert_eq!((figures.journeys.len(), figures.waits_ms().len()), (6, 2));
 }

@@ -54,7 +54,11 @@ fn in_one_queue_a_vote_waits_for_a_bundle_and_packets_can_have_a_price() {
 /// Sends (millisecond, bytes) over one connection with slow start, at 100 ms and 500 Mbit/s, and
 /// gives the milliseconds that the last message took.
 fn last_takes(messages: &[(u64, usize)]) -> u64 {
-    let mut links = Links::new(Hardware { slow_start: true, ..Hardware::REFERENCE }, 2);
+    last_takes_on(Hardware::REFERENCE, messages)
+}
+
+fn last_takes_on(hardware: Hardware, messages: &[(u64, usize)]) -> u64 {
+    let mut links = Links::new(Hardware { slow_start: true, ..hardware }, 2);
     for &(at_ms, bytes) in messages {
         let route = Route { from: 0, to: 1, lane: Lane::Bulk };
         links.send(Duration::from_millis(at_ms), route, bytes, at_ms);
@@ -86,4 +90,11 @@ fn a_connection_cools_when_idle_unless_a_few_bytes_keep_it_warm() {
     };
     assert!(after_a_trickle(200) < 250);
     assert!(after_a_trickle(5000) > 850);
+}
+
+#[test]
+fn a_connection_that_stays_warm_is_slow_only_the_first_time() {
+    let hardware = Hardware { stays_warm: true, ..Hardware::REFERENCE };
+    assert!(last_takes_on(hardware, &[(0, 5 << 20)]) > 850);
+    assert!(last_takes_on(hardware, &[(0, 5 << 20), (6000, 5 << 20)]) < 250);
 }

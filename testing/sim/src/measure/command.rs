@@ -33,6 +33,9 @@ pub struct Scripted {
     /// Replace a value of the policy's `Config`, as in `spare_checkers=4`. It can be repeated.
     #[arg(long, value_name = "NAME=VALUE", requires = "scenario")]
     set: Vec<String>,
+    /// Start as the first aligned blocks fall due, so that faults meet the bursts as in a drill.
+    #[arg(long, requires = "scenario")]
+    drill_clock: bool,
     /// Save memory and time: each byte of a bundle stands for this many.
     #[arg(long, default_value = "1", requires = "scenario")]
     scale: NonZeroU32,
@@ -57,6 +60,9 @@ struct LinkOptions {
     /// Connections start slowly, and again after idleness, as with Linux's default settings.
     #[arg(long, requires = "scenario")]
     slow_start: bool,
+    /// They start slowly only once, as with `tcp_slow_start_after_idle=0`.
+    #[arg(long, requires = "slow_start")]
+    stay_warm: bool,
     /// How connections share a link.
     #[arg(long, value_enum, default_value = "fair", requires = "scenario")]
     sharing: Sharing,
@@ -80,6 +86,12 @@ struct MachineOptions {
     /// The CPU time of one message at each end. `journal/mesh.md` has about 70 for both.
     #[arg(long, default_value_t = 35, requires = "cores")]
     message_us: u64,
+    /// How many of the hosts are slow.
+    #[arg(long, default_value_t = 0, requires = "cores")]
+    slow_hosts: usize,
+    /// How many times as long their work takes.
+    #[arg(long, default_value_t = 2.0, requires = "slow_hosts")]
+    slowdown: f64,
 }
 
 impl Scripted {
@@ -116,15 +128,27 @@ impl Scripted {
     }
 
     fn plan(&self, script: &Script) -> Fallible<Plan> {
-        let MachineOptions { checkers, cores, hosts, message_us } = self.machines;
+        let MachineOptions { checkers, cores, hosts, message_us, slow_hosts, slowdown } =
+            self.machines;
         if cores.is_some_and(|cores| !(0.01..=1e6).contains(&cores)) {
             return Err("--cores must be 0.01 to a million".into());
+        }
+        if slow_hosts > hosts.get() || !(1.0..=1000.0).contains(&slowdown) {
+            return Err("--slow-hosts must be at most --hosts, and --slowdown 1 to 1000".into());
         }
         let mut plan = script.plan(self.block_time_ms, checkers)?;
         let setup = &mut plan.setup;
         setup.quick = self.quick;
-        setup.hosts = cores.map(|cores| Hosts { count: hosts.get(), cores, message_us });
+        setup.hosts = cores.map(|cores| Hosts {
+            count: hosts.get(),
+            cores,
+            message_us,
+            slow: slow_hosts,
+            slowdown,
+        });
+        setup.drill_clock = self.drill_clock;
         if let Some(hardware) = &mut setup.hardware {
+            hardware.stays_warm = self.links.stay_warm;
             hardware.sharing = self.links.sharing;
             hardware.packet_us = self.links.packet_us;
         }
