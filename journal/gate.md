@@ -23,3 +23,13 @@ The model loses no packet, so it flatters a connection that fills a router's que
 
 Any change to the validator makes a seed another run, so the gate compares means over four seeds. A hundred validators
 with a fifth of the bytes on a fifth of the link keep that to 175 CPU-seconds.
+
+Four changes that should not matter, such as a timer that is 1 ms longer, moved the figures by at most this much:
+
+| | mean wait | p99 | checks | messages | bytes |
+|---|---|---|---|---|---|
+| healthy | 0.1% | 0.2% | 2.4% | 1.0% | 2.0% |
+| a quarter down | 0.4% | 8.7% | 0.9% | 1.0% | 0.7% |
+
+That is inside the slack, though narrowly for the healthy checks. Three more spare checkers raise the checks by 10% and 7%,
+and so fail both scenarios. A gain does not fail the gate, so it is kept only if somebody records it.
