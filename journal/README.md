@@ -96,3 +96,4 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |
 | [simulated-tail](simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |
 | [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |
+| [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |

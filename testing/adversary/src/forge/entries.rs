@@ -1,0 +1,56 @@
+//! Entries in the names of the honest validators whose votes and commitments the relay chain still
+//! lacks. They reach each leader before the real ones, and only a signature check can tell.
+
+use crate::outbound::Outbound;
+use lattice_consensus::{Consensus, wire::ConsensusMessage};
+use lattice_net::{Lane, To};
+use lattice_protocol::{
+    Beacon, Entry, PageNode, Signed, TicketCommitment, ValidatorIndex, Verdict, Votes,
+};
+use lattice_relay::State;
+use rand::{Rng, RngExt, seq::IndexedRandom};
+
+/// More than a leader has room for from one sender.
+const COMMITMENTS: usize = 5;
+/// Honest validators send to two.
+const LEADERS: usize = 4;
+
+pub fn send(outbound: &Outbound, consensus: &Consensus, rng: &mut impl Rng) {
+    let liar = &outbound.liar_state;
+    let Some(state) = liar.state.lock().clone() else { return };
+    let honest = liar.honest();
+    // A real signature, on something else.
+    let other = Votes { validator: liar.me, verdicts: Vec::new() };
+    let signature = Signed::new(&liar.validator_set, &liar.identity, other).signature;
+
+    let votes = missing_votes(&state, &honest, rng).map(|body| Signed { body, signature });
+    let mut entries: Vec<_> = votes.map(Entry::Votes).into_iter().collect();
+    let due = |&validator: &_| Some((validator, *state.commitments_due(validator).first()?));
+    let due: Vec<_> = honest.iter().filter_map(due).collect();
+    for &(validator, number) in due.sample(rng, COMMITMENTS) {
+        let pages = std::array::from_fn(|_| PageNode(rng.random()));
+        let body = TicketCommitment { validator, number, pages };
+        entries.push(Entry::Commitment(Box::new(Signed { body, signature })));
+    }
+    let real = state.pending().find_map(|block| Some(block.beacon?.signature));
+    let beacon = |&height| Some(Entry::Beacon(Beacon { height, signature: real? }));
+    entries.extend(state.awaited_beacons().iter().filter_map(beacon));
+
+    let mut leaders = consensus.leaders(LEADERS);
+    leaders.retain(|&leader| !liar.is_ally(leader));
+    if !entries.is_empty() {
+        let message = ConsensusMessage::Entries(entries).encode();
+        outbound.links.send(To::Some(leaders), Lane::Log, message);
+    }
+}
+
+/// What one of the `honest` validators who have not voted yet would say.
+fn missing_votes(state: &State, honest: &[ValidatorIndex], rng: &mut impl Rng) -> Option<Votes> {
+    let open: Vec<_> = state.pending().filter(|block| block.is_disputed()).collect();
+    let owed = |&validator: &_| {
+        let lacking = open.iter().filter(|block| !block.has_voted(validator));
+        let verdicts: Vec<_> = lacking.map(|block| (block.serial, Verdict::Valid)).collect();
+        (!verdicts.is_empty()).then_some(Votes { validator, verdicts })
+    };
+    honest.iter().filter_map(owed).collect::<Vec<_>>().choose(rng).cloned()
+}

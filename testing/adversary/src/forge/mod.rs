@@ -1,0 +1,5 @@
+//! Forgeries that look like what honest validators are waiting for.
+
+pub mod certificates;
+pub mod entries;
+pub mod pieces;
