@@ -16,7 +16,7 @@ mod transfer;
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_rules_sdk::{Head, export_rules};
+use lattice_rules_sdk::{Head, crypto, export_rules};
 
 pub use accounts::{Account, Accounts, Address};
 pub use state::State;
@@ -92,20 +92,10 @@ fn validate_up_to(max_amount: u64, parent_head: &Head, bundle: &[u8]) -> Result<
 
 /// Each kind of thing has its own tag, so that none can pass for another.
 fn hash(tag: u8, thing: &impl BorshSerialize) -> [u8; 32] {
-    struct Sink(blake3::Hasher);
-
-    impl borsh::io::Write for Sink {
-        fn write(&mut self, bytes: &[u8]) -> borsh::io::Result<usize> {
-            self.0.update(bytes);
-            Ok(bytes.len())
-        }
-
-        fn flush(&mut self) -> borsh::io::Result<()> {
-            Ok(())
-        }
-    }
-
-    let mut sink = Sink(blake3::Hasher::new());
-    (tag, thing).serialize(&mut sink).expect("hashing cannot fail");
-    sink.0.finalize().into()
+    // The SDK's allocator never frees, and nothing that is hashed is longer than this.
+    let mut buffer = [0; 128];
+    let mut rest = &mut buffer[..];
+    (tag, thing).serialize(&mut rest).expect("it fits the buffer");
+    let unused = rest.len();
+    crypto::blake3(&buffer[..buffer.len() - unused])
 }

@@ -1,7 +1,9 @@
 //! An order to pay, signed by the payer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+#[cfg(not(target_arch = "wasm32"))]
+use ed25519_dalek::{Signer, SigningKey};
+use lattice_rules_sdk::crypto::ed25519_verify;
 
 use crate::{Address, Error, hash};
 
@@ -22,6 +24,7 @@ pub struct Transfer {
 
 impl Transfer {
     /// A transfer from the account of `key`.
+    #[cfg(not(target_arch = "wasm32"))]
     pub fn sign(
         key: &SigningKey,
         currency: &[u8; 32],
@@ -35,10 +38,8 @@ impl Transfer {
     }
 
     pub(crate) fn verify(&self, currency: &[u8; 32]) -> Result<(), Error> {
-        let signature = Signature::from_bytes(&self.signature);
-        VerifyingKey::from_bytes(&self.from)
-            .and_then(|key| key.verify_strict(&self.message(currency), &signature))
-            .map_err(|_| Error::Forged)
+        let is_signed = ed25519_verify(&self.from, &self.signature, &self.message(currency));
+        is_signed.then_some(()).ok_or(Error::Forged)
     }
 
     fn message(&self, currency: &[u8; 32]) -> [u8; 32] {

@@ -19,6 +19,9 @@
 //! `cargo rustc --release --target wasm32-unknown-unknown --crate-type cdylib` then makes the
 //! module. An error or a panic makes the block invalid, and the `alloc` crate is available. On any
 //! other target the macro adds nothing, so a producer and its tests can call the same function.
+//!
+//! Rules are interpreted, so take hashes and signatures from [`crypto`], which validators compute
+//! natively.
 
 #![no_std]
 #![warn(missing_docs)]
@@ -26,6 +29,11 @@
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod guest;
+
+#[cfg(target_arch = "wasm32")]
+pub mod crypto;
+#[cfg(not(target_arch = "wasm32"))]
+pub use lattice_executor::crypto;
 
 /// A chain's own commitment to its state.
 pub type Head = [u8; 32];

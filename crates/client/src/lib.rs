@@ -85,7 +85,7 @@ impl Client {
         &self.0.validator_set
     }
 
-    /// Runs rules, and keeps those that it has compiled.
+    /// Runs rules, and keeps those that it has prepared.
     pub fn runner(&self) -> &Runner {
         &self.0.runner
     }

@@ -1,12 +1,12 @@
 //! Running a chain's rules on the client's own machine.
 
 use bytes::Bytes;
-use lattice_executor::{Executor, Limits, Outcome, Program};
+use lattice_executor::{Limits, Outcome, Program, Refused};
 use lattice_protocol::{Digest, Head, Rules};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, sync::OnceLock};
+use std::collections::VecDeque;
 
-/// Compiled rules that are kept. The oldest make room.
+/// Prepared rules that are kept. The oldest make room.
 const PROGRAMS: usize = 8;
 
 /// The end of a valid run.
@@ -29,27 +29,27 @@ pub enum RunError {
 /// Runs rules as validators do.
 #[derive(Default)]
 pub struct Runner {
-    executor: OnceLock<Executor>,
     programs: Mutex<VecDeque<(Digest, Program)>>,
 }
 
 impl Runner {
     /// Blocks for as long as the rules run.
     pub fn run(&self, rules: &Rules, parent_head: Head, bundle: Bytes) -> Result<Ran, RunError> {
-        let outcome = self.program(rules).and_then(|program| program.run(parent_head.0, bundle));
+        let program = self.program(rules).map_err(|why| RunError::Fault(why.to_string()))?;
+        let outcome = program.run(parent_head.0, bundle);
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
             Outcome::Head { head, fuel_used } => Ok(Ran { head: Head(head), fuel: fuel_used }),
             Outcome::Invalid(why) => Err(RunError::Invalid(why.to_string())),
         }
     }
 
-    fn program(&self, rules: &Rules) -> Result<Program, lattice_executor::Fault> {
+    fn program(&self, rules: &Rules) -> Result<Program, Refused> {
         let hash = rules.hash();
         if let Some((_, program)) = self.programs.lock().iter().find(|kept| kept.0 == hash) {
             return Ok(program.clone());
         }
         let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
-        let program = self.executor.get_or_init(Executor::new).compile(&rules.module, limits)?;
+        let program = Program::prepare(&rules.module, limits)?;
         let mut programs = self.programs.lock();
         programs.push_front((hash, program.clone()));
         programs.truncate(PROGRAMS);

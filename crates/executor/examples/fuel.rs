@@ -1,14 +1,18 @@
 //! How well fuel tracks time, for ordinary loops and for the slowest that we could write:
 //! `cargo run --release -p lattice-executor --example fuel [MIB_OF_MEMORY]`.
 
-use std::time::Instant;
+use lattice_executor::{Invalid, Limits, Outcome, Program, toy::thread_cpu_time};
 
-use lattice_executor::{Executor, Invalid, Limits, Outcome};
-
-const FUEL: u64 = 300_000_000;
+const FUEL: u64 = 100_000_000;
 /// Locals: `$p` is a place in memory, and `$x` and `$one` are a subnormal number and 1.
 const LOCALS: &str =
     "(local $p i32) (local $q i32) (local $x f64) (local $one f64) (local $v v128)";
+const IMPORTS: &str = r#"
+    (import "lattice" "blake3" (func $blake3 (param i32 i32 i32)))
+    (import "lattice" "sha256" (func $sha256 (param i32 i32 i32)))
+    (import "lattice" "keccak256" (func $keccak256 (param i32 i32 i32)))
+    (import "lattice" "ed25519_verify" (func $ed25519_verify (param i32 i32 i32 i32) (result i32)))
+    (import "lattice" "secp256k1_recover" (func $secp256k1_recover (param i32 i32 i32) (result i32)))"#;
 
 /// Each loop's name, the module's further items, and the loop's body.
 fn loops(bytes: u64) -> Vec<(&'static str, String, String)> {
@@ -32,12 +36,10 @@ fn loops(bytes: u64) -> Vec<(&'static str, String, String)> {
     let bit = "(i32.and (i32.load (local.get $p)) (i32.const 0x100000))";
     let ways = [0x1234540, 0x7654c0].map(|by| next("$p", &format!("(i32.const {by})")));
     let guess = format!("(if {bit} (then {} drop) (else {} drop))", ways[0], ways[1]);
-    let targets = format!("{} (elem (i32.const 0) {})", "(func)".repeat(4096), numbers(4096));
+    let targets = format!("{} (elem (i32.const 0) {})", "(func)".repeat(4096), numbers(5..4101));
     let pick = format!("(i32.and (i32.shr_u {random} (i32.const 12)) (i32.const 4095))");
     let (open, close) = ("block ".repeat(1024), "end (global.set $g (local.get $p)) (br $again)");
-    let switch = format!("{open} (br_table {} (i32.shr_u {pick} (i32.const 2)))", numbers(1024));
-    let wide = "v128 ".repeat(32);
-    let pass = format!("(func $f (param {wide}) (result {wide}) {})", each_local(32));
+    let switch = format!("{open} (br_table {} (i32.shr_u {pick} (i32.const 2)))", numbers(0..1024));
     let half = bytes / 2;
     let plain = [
         ("arithmetic", through("local.get $p i32.xor i32.const 77 i32.mul ")),
@@ -65,24 +67,60 @@ fn loops(bytes: u64) -> Vec<(&'static str, String, String)> {
     let load = "(func $f (param i32) (result i32) (i32.load (local.get 0)))";
     all.push(("chase by calls", load.into(), through("call $f ")));
     all.push(("indirect calls", targets, format!("(call_indirect {pick})")));
-    let calls = ["local.get $v ", "call $f ", "drop "].map(|step| step.repeat(32)).concat();
-    all.push(("wide calls", pass, calls));
+    all.push((
+        "cleared locals",
+        format!("(func $f (local {}))", "v128 ".repeat(9_000)),
+        "call $f".into(),
+    ));
+    for hash in ["blake3", "sha256", "keccak256"] {
+        for len in [0, 64, 136, 1025, 8 << 20] {
+            let at = if len < 4096 {
+                format!("(i32.shr_u {random} (i32.const 1))")
+            } else {
+                "(i32.const 0)".into()
+            };
+            let body =
+                format!("(call ${hash} {at} (i32.const {len}) (i32.shr_u {random} (i32.const 2)))");
+            all.push((format!("{hash} of {len}").leak(), String::new(), body));
+        }
+    }
+    all.extend(signature_loops());
     all
 }
 
-fn numbers(count: usize) -> String {
-    (0..count).map(|i| format!("{i} ")).collect()
+/// Any point will do for a key or an `R`. Dense scalars take longest.
+fn signature_loops() -> [(&'static str, String, String); 3] {
+    let (point, dense) = (r"\58".to_owned() + &r"\66".repeat(31), r"\a7".repeat(31));
+    let store = |bytes: String| format!(r#"(data $d "{bytes}")"#);
+    let load = |len| format!("(memory.init $d (i32.const 64) (i32.const 0) (i32.const {len}))");
+    let verify = |len: u32| {
+        format!(
+            "{} i32.const 64 i32.const 96 i32.const 0 i32.const {len} call $ed25519_verify drop",
+            load(96)
+        )
+    };
+    let signed = store(format!(r"{point}{point}{dense}\07"));
+    let recoverable = store(format!(r"{dense}\a7{dense}\00{dense}\a7\00"));
+    let recover = format!(
+        "{} i32.const 64 i32.const 96 i32.const 256 call $secp256k1_recover i32.eqz if unreachable end",
+        load(97)
+    );
+    [
+        ("ed25519_verify of 32", signed.clone(), verify(32)),
+        ("ed25519_verify of 8 MiB", signed, verify(8 << 20)),
+        ("secp256k1_recover", recoverable, recover),
+    ]
 }
 
-fn each_local(count: usize) -> String {
-    (0..count).rev().map(|i| format!("local.get {i} ")).collect()
+fn numbers(range: std::ops::Range<usize>) -> String {
+    range.map(|i| format!("{i} ")).collect()
 }
 
 /// Rules that link all of memory into one cycle of pointers, and then run `body` for ever.
 fn rules(bytes: u64, items: &str, body: &str) -> Vec<u8> {
     let (pages, mask) = (bytes >> 16, bytes - 64);
     let text = format!(
-        r#"(module (memory (export "memory") {pages}) (table 4096 funcref) {items}
+        r#"(module {IMPORTS} (memory (export "memory") {pages}) (table 4096 funcref) {items}
             (global $g (mut i32) (i32.const 0))
             (func (export "alloc") (param i32) (result i32) (i32.const 0))
             (func (export "validate") (param i32 i32 i32) (result i32) {LOCALS}
@@ -102,13 +140,17 @@ fn rules(bytes: u64, items: &str, body: &str) -> Vec<u8> {
 
 fn main() {
     let mib: u64 = std::env::args().nth(1).map_or(64, |mib| mib.parse().unwrap());
-    let (executor, limits) = (Executor::new(), Limits { fuel: FUEL, memory_bytes: mib << 20 });
     for (name, items, body) in loops(mib << 20) {
-        let program = executor.compile(&rules(mib << 20, &items, &body), limits).unwrap();
-        let began = Instant::now();
-        let outcome = program.run([0; 32], "x".into());
-        let seconds = began.elapsed().as_secs_f64() * 1e9 / FUEL as f64;
-        assert_eq!(outcome, Ok(Outcome::Invalid(Invalid::OutOfFuel)), "{name}");
-        println!("{name:>20}: {seconds:6.2} s for 10⁹ fuel");
+        let rules = rules(mib << 20, &items, &body);
+        let time = |fuel| {
+            let program = Program::prepare(&rules, Limits { fuel, memory_bytes: mib << 20 });
+            let (program, began) = (program.unwrap(), thread_cpu_time());
+            let outcome = program.run([0; 32], "x".into());
+            assert_eq!(outcome, Ok(Outcome::Invalid(Invalid::OutOfFuel)), "{name}");
+            (thread_cpu_time() - began).as_secs_f64()
+        };
+        // Linking the memory takes under half a unit of fuel for each byte.
+        let seconds = (time((mib << 19) + FUEL) - time(mib << 19)) * 1e9 / FUEL as f64;
+        println!("{name:>24}: {seconds:6.2} s for 10⁹ fuel");
     }
 }

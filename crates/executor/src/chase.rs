@@ -7,11 +7,11 @@
 //! The analysis is a graph of which values come from which. It ignores the order of instructions,
 //! and takes time linear in the module. It decides fuel, so it is part of the protocol.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use wasmparser::Operator;
 
-type Node = usize;
+type Node = u32;
 
 /// Whatever reaches this node steers a load or a jump.
 const ADDRESS: Node = 0;
@@ -30,8 +30,10 @@ enum Place {
 }
 
 pub(crate) struct Flows {
-    /// For each node, the nodes that its value comes from.
-    sources: Vec<Vec<Node>>,
+    /// For each node, the newest of the edges that lead to it.
+    newest: Vec<Option<u32>>,
+    /// Where each edge comes from, and the edge before it that leads to the same node.
+    edges: Vec<(Node, Option<u32>)>,
     places: BTreeMap<Place, Node>,
     /// Each load's result, with its offset in the module.
     loads: Vec<(Node, usize)>,
@@ -42,7 +44,7 @@ pub(crate) struct Flows {
 impl Flows {
     pub fn new() -> Self {
         let (places, loads, operands) = (BTreeMap::new(), Vec::new(), Vec::new());
-        Self { sources: vec![Vec::new(); 2], places, loads, function: 0, operands }
+        Self { newest: vec![None; 2], edges: Vec::new(), places, loads, function: 0, operands }
     }
 
     pub fn enter(&mut self, function: u32, parameters: u32) {
@@ -89,47 +91,62 @@ impl Flows {
             _ if at.is_load => {
                 self.steer(&inputs[..inputs.len().min(1)]);
                 // A load into a lane also passes on the rest of its vector.
-                let result = self.node(inputs.get(1..).unwrap_or_default().to_vec());
+                let result = self.node(inputs.get(1..).unwrap_or_default());
                 self.loads.push((result, at.offset));
                 result
             }
             _ if inputs.is_empty() => CONSTANT,
-            _ => self.node(inputs),
+            _ if inputs.len() == 1 => inputs[0],
+            _ => self.node(&inputs),
         };
         self.operands.resize(height, output);
     }
 
-    /// The offsets of the loads whose results can steer a load or a jump.
-    pub fn chased_loads(mut self) -> BTreeSet<usize> {
-        let mut reached = vec![false; self.sources.len()];
+    /// The offsets of the loads whose results can steer a load or a jump, in ascending order.
+    pub fn chased_loads(mut self) -> Vec<usize> {
+        let mut reached = vec![false; self.newest.len()];
         let mut next = vec![ADDRESS];
         while let Some(node) = next.pop() {
-            reached[node] = true;
-            next.append(&mut self.sources[node]);
+            reached[node as usize] = true;
+            let mut edge = self.newest[node as usize].take();
+            while let Some((source, earlier)) = edge.map(|edge| self.edges[edge as usize]) {
+                next.push(source);
+                edge = earlier;
+            }
         }
-        self.loads.iter().filter(|(node, _)| reached[*node]).map(|(_, offset)| *offset).collect()
+        let chased = self.loads.iter().filter(|(node, _)| reached[*node as usize]);
+        chased.map(|(_, offset)| *offset).collect()
     }
 
-    fn node(&mut self, sources: Vec<Node>) -> Node {
-        self.sources.push(sources);
-        self.sources.len() - 1
+    fn node(&mut self, sources: &[Node]) -> Node {
+        let node = self.newest.len() as Node;
+        self.newest.push(None);
+        self.connect(node, sources);
+        node
+    }
+
+    fn connect(&mut self, node: Node, sources: &[Node]) {
+        for &source in sources.iter().filter(|&&source| source != CONSTANT) {
+            let earlier = self.newest[node as usize].replace(self.edges.len() as u32);
+            self.edges.push((source, earlier));
+        }
     }
 
     fn place(&mut self, place: Place) -> Node {
         *self.places.entry(place).or_insert_with(|| {
-            self.sources.push(Vec::new());
-            self.sources.len() - 1
+            self.newest.push(None);
+            self.newest.len() as Node - 1
         })
     }
 
     fn put(&mut self, place: Place, values: &[Node]) -> Node {
         let node = self.place(place);
-        self.sources[node].extend(values);
+        self.connect(node, values);
         node
     }
 
     fn steer(&mut self, values: &[Node]) -> Node {
-        self.sources[ADDRESS].extend(values);
+        self.connect(ADDRESS, values);
         CONSTANT
     }
 }

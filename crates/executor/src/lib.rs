@@ -4,7 +4,10 @@
 //! wrong because of the module is an [`Invalid`] outcome. Whatever goes wrong because of this
 //! machine is a [`Fault`], and is no verdict.
 //!
-//! A module has no imports, and exports:
+//! Rules run in an interpreter, so preparing a module takes time in proportion to its size, and
+//! admitting a module is preparing it: whatever is admitted can run.
+//!
+//! A module may import the functions of [`crypto`], and exports:
 //!
 //! | export | meaning |
 //! |---|---|
@@ -13,10 +16,10 @@
 //! | `validate(parent_head, bundle, bundle_len) -> ptr` | the 32-byte new head; a trap is invalid |
 //!
 //! ```
-//! use lattice_executor::{Executor, Limits, Outcome, toy};
+//! use lattice_executor::{Limits, Outcome, Program, toy};
 //!
 //! let limits = Limits { fuel: 1_000_000, memory_bytes: 1 << 20 };
-//! let program = Executor::new().compile(&toy::module(7), limits).unwrap();
+//! let program = Program::prepare(&toy::module(7), limits).unwrap();
 //! let mut bundle = vec![1; 100];
 //! toy::set_cost(&mut bundle, 50);
 //! let expected = toy::head(7, [0; 32], &bundle);
@@ -27,19 +30,22 @@
 #![warn(missing_docs)]
 
 mod admit;
+mod caps;
 mod chase;
-mod engine;
-mod frame;
+pub mod crypto;
 mod growth;
-mod instrument;
+mod host;
 mod outcome;
 mod prices;
+mod program;
+mod rewrite;
 mod run;
 pub mod toy;
 
-pub use admit::{MAX_MODULE_BYTES, Refused, admit, to_binary};
-pub use engine::{Executor, Program};
+pub use admit::{Refused, admit, fits, to_binary};
+pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use outcome::{Fault, Invalid, Outcome};
+pub use program::Program;
 pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.

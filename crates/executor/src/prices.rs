@@ -1,57 +1,79 @@
-//! What each instruction costs in fuel. This table decides verdicts, so it is part of the protocol.
+//! What work costs in fuel. These prices decide verdicts, so they are part of the protocol.
 //!
-//! An instruction costs 1 unless it is named here; `drop`, `block`, `else`, `end`, `return` and
-//! `unreachable` are free. Bulk instructions also cost 1 for each byte. The prices aim at the worst
-//! that an instruction can take, as `examples/fuel.rs` measures it.
+//! An instruction costs 1 unless it is named here; `drop`, `block`, `loop`, `else`, `end`, `return`
+//! and `unreachable` are free. A function, a turn of a loop and an arm of an `if` each cost 1 more,
+//! and pay as they begin for all of their instructions that are in no inner loop or arm, even for
+//! those that a branch then skips. A call also costs 1 for each eight locals that it clears.
+//!
+//! The prices aim at the worst that the work can take, as the two examples measure it.
 
-use wasmtime::OperatorCost;
+use wasmi::{CustomFuelCosts, OperatorCost};
 
-/// A surcharge is a `nop` that [`instrument`](crate::instrument) adds. A load that can hold up
-/// another (see [`chase`](crate::chase)) gets this many, and so costs 48.
-pub(crate) const CHASE_SURCHARGES: u32 = 11;
-/// A call or a branch gets one surcharge for each this many values that it takes and gives.
-pub(crate) const VALUES_PER_SURCHARGE: u32 = 8;
+/// The price of a host function.
+#[derive(Clone, Copy)]
+pub(crate) struct HostPrice {
+    pub call: u64,
+    /// For each byte of input.
+    pub byte: u64,
+}
 
-pub(crate) fn table() -> OperatorCost {
-    let mut table = OperatorCost::new();
+pub(crate) const BLAKE3: HostPrice = HostPrice { call: 200, byte: 1 };
+/// Priced for a processor without instructions for SHA-256.
+pub(crate) const SHA256: HostPrice = HostPrice { call: 300, byte: 2 };
+pub(crate) const KECCAK256: HostPrice = HostPrice { call: 400, byte: 2 };
+pub(crate) const ED25519_VERIFY: HostPrice = HostPrice { call: 30_000, byte: 2 };
+pub(crate) const SECP256K1_RECOVER: HostPrice = HostPrice { call: 30_000, byte: 0 };
+
+/// For filling, copying and growing memories and tables. Translating is done before any run.
+pub(crate) const BULK: CustomFuelCosts = CustomFuelCosts {
+    bytes_copied_per_fuel: 8,
+    fuel_per_bytes_translated: 0,
+    fuel_per_bytes_validated: 0,
+};
+
+pub(crate) fn instructions() -> OperatorCost {
+    let mut table = OperatorCost::default();
     macro_rules! price {
         ($fuel:literal: $($instruction:ident)*) => { $(table.$instruction = $fuel;)* };
     }
-    // Entering a loop looks at the fuel, which is work too.
-    price!(1: Loop);
-    price!(4: Nop);
-    price!(4: I32Load I64Load F32Load F64Load I32Load8S I32Load8U I32Load16S I32Load16U
-        I64Load8S I64Load8U I64Load16S I64Load16U I64Load32S I64Load32U
-        I32Store I64Store F32Store F64Store I32Store8 I32Store16 I64Store8 I64Store16 I64Store32
-        V128Load V128Load8x8S V128Load8x8U V128Load16x4S V128Load16x4U V128Load32x2S
-        V128Load32x2U V128Load8Splat V128Load16Splat V128Load32Splat V128Load64Splat
-        V128Load32Zero V128Load64Zero V128Load8Lane V128Load16Lane V128Load32Lane V128Load64Lane
-        V128Store V128Store8Lane V128Store16Lane V128Store32Lane V128Store64Lane);
-    price!(8: Call BrTable);
-    // Each result is also tested for NaN, and some of these become a dozen instructions.
-    price!(8: F32Add F64Add F32Sub F64Sub F32x4Add F64x2Add F32x4Sub F64x2Sub
-        F32Min F64Min F32Max F64Max F32x4Min F64x2Min F32x4Max F64x2Max
-        F32Ceil F64Ceil F32Floor F64Floor F32Trunc F64Trunc F32Nearest F64Nearest
-        F32x4Ceil F64x2Ceil F32x4Floor F64x2Floor F32x4Trunc F64x2Trunc F32x4Nearest F64x2Nearest
-        I32TruncF32S I32TruncF32U I32TruncF64S I32TruncF64U
-        I64TruncF32S I64TruncF32U I64TruncF64S I64TruncF64U
-        I32TruncSatF32S I32TruncSatF32U I32TruncSatF64S I32TruncSatF64U
-        I64TruncSatF32S I64TruncSatF32U I64TruncSatF64S I64TruncSatF64U
-        I32x4TruncSatF32x4S I32x4TruncSatF32x4U I32x4TruncSatF64x2SZero I32x4TruncSatF64x2UZero
-        F32ConvertI64U F64ConvertI64U F32x4ConvertI32x4U);
+    // `rewrite` puts one before each load that can hold up another, which so costs 48.
+    price!(44: nop);
+    price!(4: i32_load i64_load f32_load f64_load i32_load8_s i32_load8_u i32_load16_s i32_load16_u
+        i64_load8_s i64_load8_u i64_load16_s i64_load16_u i64_load32_s i64_load32_u
+        i32_store i64_store f32_store f64_store i32_store8 i32_store16 i64_store8 i64_store16
+        i64_store32 v128_load v128_load8x8_s v128_load8x8_u v128_load16x4_s v128_load16x4_u
+        v128_load32x2_s v128_load32x2_u v128_load8_splat v128_load16_splat v128_load32_splat
+        v128_load64_splat v128_load32_zero v128_load64_zero v128_load8_lane v128_load16_lane
+        v128_load32_lane v128_load64_lane v128_store v128_store8_lane v128_store16_lane
+        v128_store32_lane v128_store64_lane);
+    price!(8: call br_table);
+    price!(16: call_indirect table_get table_set
+        i32_div_s i32_div_u i32_rem_s i32_rem_u i64_div_s i64_div_u i64_rem_s i64_rem_u);
+    // The interpreter takes many steps for these, and for vectors goes lane by lane.
+    price!(4: f32_ceil f32_floor f32_trunc f32_nearest f64_ceil f64_floor f64_trunc f64_nearest
+        i64_trunc_f32_u i64_trunc_f64_u);
+    price!(8: i8x16_shuffle i8x16_replace_lane i16x8_replace_lane i32x4_replace_lane
+        i64x2_replace_lane f32x4_replace_lane f64x2_replace_lane i8x16_swizzle i8x16_eq i8x16_ne
+        i8x16_lt_s i8x16_lt_u i8x16_gt_s i8x16_gt_u i8x16_le_s i8x16_le_u i8x16_ge_s i8x16_ge_u
+        i16x8_eq i16x8_ne i16x8_lt_s i16x8_lt_u i16x8_gt_s i16x8_gt_u i16x8_le_s i16x8_le_u
+        i16x8_ge_s i16x8_ge_u i32x4_gt_u i8x16_abs i8x16_neg i8x16_popcnt i8x16_all_true
+        i8x16_bitmask i8x16_narrow_i16x8_s i8x16_narrow_i16x8_u i8x16_shl i8x16_shr_s i8x16_shr_u
+        i8x16_add_sat_s i8x16_add_sat_u i8x16_sub_sat_s i8x16_sub_sat_u i8x16_min_s i8x16_min_u
+        i8x16_max_s i8x16_max_u i8x16_avgr_u i16x8_ext_add_pairwise_i8x16_s
+        i16x8_ext_add_pairwise_i8x16_u i16x8_abs i16x8_q15_mulr_sat_s i16x8_narrow_i32x4_s
+        i16x8_narrow_i32x4_u i16x8_extend_low_i8x16_s i16x8_extend_high_i8x16_s
+        i16x8_extend_low_i8x16_u i16x8_extend_high_i8x16_u i16x8_shl i16x8_shr_s i16x8_shr_u
+        i16x8_add_sat_s i16x8_add_sat_u i16x8_sub_sat_s i16x8_sub_sat_u i16x8_mul i16x8_min_s
+        i16x8_min_u i16x8_max_s i16x8_max_u i16x8_avgr_u i16x8_ext_mul_low_i8x16_s
+        i16x8_ext_mul_high_i8x16_s i16x8_ext_mul_low_i8x16_u i16x8_ext_mul_high_i8x16_u
+        i32x4_dot_i16x8_s f32x4_ceil f32x4_floor f32x4_trunc f32x4_nearest f32x4_min f32x4_max
+        f64x2_ceil f64x2_floor f64x2_trunc f64x2_nearest i32x4_trunc_sat_f32x4_s
+        i32x4_trunc_sat_f32x4_u i32x4_trunc_sat_f64x2_szero i32x4_trunc_sat_f64x2_uzero);
     // Some processors take over a hundred cycles for these when a number is subnormal.
-    price!(32: F32DemoteF64 F64PromoteF32 F32x4DemoteF64x2Zero F64x2PromoteLowF32x4);
-    price!(32: F32Mul F64Mul F32x4Mul F64x2Mul
-        F32Div F64Div F32Sqrt F64Sqrt F32x4Div F64x2Div F32x4Sqrt F64x2Sqrt);
-    price!(16: CallIndirect TableGet TableSet
-        I32DivS I32DivU I32RemS I32RemU I64DivS I64DivU I64RemS I64RemU);
-    // These may leave the compiled code for the runtime.
-    price!(32: MemoryCopy MemoryFill MemoryInit DataDrop);
-    price!(255: MemoryGrow TableGrow TableCopy TableFill TableInit ElemDrop RefFunc);
-    table.variable.memory_grow_per_page = 255;
-    table.variable.table_copy_per_element = 16;
-    table.variable.table_fill_per_element = 16;
-    table.variable.table_init_per_element = 16;
-    table.variable.table_grow_per_element = 16;
+    price!(32: f32_demote_f64 f64_promote_f32 f32_mul f64_mul f32_div f64_div f32_sqrt f64_sqrt);
+    price!(64: f32x4_demote_f64x2_zero f64x2_promote_low_f32x4 f32x4_mul f64x2_mul
+        f32x4_div f64x2_div f32x4_sqrt f64x2_sqrt);
+    price!(32: memory_copy memory_fill memory_init memory_grow data_drop
+        table_copy table_fill table_init table_grow elem_drop);
     table
 }

@@ -1,22 +1,26 @@
 //! One block's run, in a fresh instance, a slice of fuel at a time.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use wasmtime::{Error, Global, Instance, Memory, Store, Trap, Val, WasmParams, WasmResults};
+use wasmi::errors::{ErrorKind, InstantiationError};
+use wasmi::{
+    Error, Instance, Memory, Store, TrapCode, TypedResumableCall, WasmParams, WasmResults,
+};
 
-use crate::frame::STACK_SLOTS;
 use crate::growth::Growth;
-use crate::instrument::{STACK_EXPORT, START_EXPORT};
+use crate::host::{self, Host};
+use crate::rewrite::START_EXPORT;
 use crate::{Fault, Invalid, Outcome, Program};
 
-/// The fuel in one [`Run::step`]: about 10 ms of ordinary work, but 200 ms of nothing but cache
+/// The fuel in one [`Run::step`]: about 20 ms of ordinary work, but 300 ms of nothing but cache
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
 pub const SLICE_FUEL: u64 = 50_000_000;
 
-/// The most that a run holds beside its linear memory: a full stack, and the largest program.
-pub const RUN_OVERHEAD_BYTES: u64 = STACK_SLOTS as u64 * 16 + (16 << 20);
+/// The most that a run holds beside its linear memory: the largest program, and a full stack.
+pub const RUN_OVERHEAD_BYTES: u64 = 48 << 20;
 
 type Ending = Result<Outcome, Fault>;
 
@@ -58,7 +62,7 @@ impl Run {
 }
 
 impl Program {
-    /// Prepares a run. Nothing is allocated or executed before its first step.
+    /// Begins a run. Nothing is allocated or executed before its first step.
     pub fn start(&self, parent_head: [u8; 32], bundle: Bytes) -> Run {
         self.start_sliced(parent_head, bundle, SLICE_FUEL)
     }
@@ -77,83 +81,78 @@ impl Program {
     }
 
     async fn judge(self, parent_head: [u8; 32], bundle: Bytes, slice_fuel: u64) -> Ending {
-        let mut store = Store::new(self.module.engine(), Growth::new(self.limits.memory_bytes));
-        store.limiter(|growth| growth);
-        // Wasmtime looks at the fuel only now and then, and reports an overdraft as none left.
-        // With one unit to spare, none left means exactly that the limit was exceeded.
-        let fuel = self.limits.fuel.saturating_add(1);
-        store.fuel_async_yield_interval(Some(slice_fuel.max(1))).map_err(Fault::new)?;
-        store.set_fuel(fuel).map_err(Fault::new)?;
-
-        let result = match Instance::new_async(&mut store, &self.module, &[]).await {
-            Ok(instance) => Guest::new(&mut store, instance).validate(parent_head, bundle).await,
-            Err(error) => Err(error),
+        let growth = Growth::new(self.limits.memory_bytes);
+        let host = Host { growth, reserve: self.limits.fuel, memory: None };
+        let mut store = Store::new(self.module.engine(), host);
+        store.limiter(|host| &mut host.growth);
+        let result = match Guest::new(&mut store, &self, slice_fuel) {
+            Ok(guest) => guest.validate(parent_head, bundle).await,
+            Err(stop) => Err(stop),
         };
-        let fuel_left = store.get_fuel().map_err(Fault::new)?;
-        Ok(match result {
-            Ok(_) if fuel_left == 0 => Outcome::Invalid(Invalid::OutOfFuel),
-            Ok(head) => Outcome::Head { head, fuel_used: fuel - fuel_left },
-            Err(error) => Outcome::Invalid(blame(&error, store.data())?),
-        })
+        match result {
+            Ok(head) => {
+                let left = store.get_fuel().map_err(Fault::new)? + store.data().reserve;
+                Ok(Outcome::Head { head, fuel_used: self.limits.fuel - left })
+            }
+            Err(Stop::Invalid(Invalid::Trap(_) | Invalid::BadPointer))
+                if store.data().growth.refused_memory =>
+            {
+                Ok(Outcome::Invalid(Invalid::Memory))
+            }
+            Err(Stop::Invalid(why)) => Ok(Outcome::Invalid(why)),
+            Err(Stop::Fault(fault)) => Err(fault),
+        }
     }
+}
+
+/// Why a run gave no head.
+enum Stop {
+    Invalid(Invalid),
+    Fault(Fault),
 }
 
 /// Tells the module's failures from this machine's.
-fn blame(error: &Error, growth: &Growth) -> Result<Invalid, Fault> {
-    let invalid = match (error.downcast_ref::<Invalid>(), error.downcast_ref::<Trap>()) {
-        (Some(invalid), _) => invalid.clone(),
-        (_, Some(Trap::OutOfFuel)) => Invalid::OutOfFuel,
-        // The counted stack should overflow first. Where the native one does is up to the machine.
-        (_, Some(Trap::StackOverflow) | None) => return Err(Fault::new(error)),
-        (_, Some(trap)) => Invalid::Trap(trap.to_string().replace("wasm trap: ", "")),
-    };
-    Ok(match invalid {
-        Invalid::Trap(_) | Invalid::BadPointer if growth.refused_memory => Invalid::Memory,
-        invalid => invalid,
-    })
-}
-
-/// Backs fresh memory with one system call, rather than a fault for each page. Only a hint.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn prefault(room: &mut [u8]) {
-    const ALIGNMENT: usize = 1 << 16;
-    if let Some(pages) = room.get_mut(room.as_ptr().align_offset(ALIGNMENT)..) {
-        // SAFETY: the memory is ours, and this advice changes none of its contents.
-        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_POPULATE_WRITE) };
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        let trap = match error.kind() {
+            ErrorKind::Instantiation(InstantiationError::ElementSegmentDoesNotFit { .. }) => {
+                Some(TrapCode::TableOutOfBounds)
+            }
+            _ => error.as_trap_code(),
+        };
+        match trap {
+            // `Growth` limits growth in this way only when this machine has failed to give it.
+            Some(TrapCode::OutOfSystemMemory | TrapCode::GrowthOperationLimited) | None => {
+                Self::Fault(Fault::new(error))
+            }
+            Some(TrapCode::OutOfFuel) => Self::Invalid(Invalid::OutOfFuel),
+            Some(TrapCode::StackOverflow) => Self::Invalid(Invalid::Stack),
+            Some(trap) => Self::Invalid(Invalid::Trap(trap.to_string())),
+        }
     }
-}
-
-/// Asks for huge pages, under which a cache miss needs no walk of the page tables as well. The
-/// start of the memory is left out, so that small runs stay cheap. Only a hint.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn prefer_huge_pages(memory: *mut u8, most_bytes: u64) {
-    const SMALL_BYTES: usize = 8 << 20;
-    let length = (most_bytes.min(1 << 32) as usize).saturating_sub(SMALL_BYTES);
-    // SAFETY: the engine reserves 4 GiB for each memory, and this advice changes no contents.
-    unsafe { libc::madvise(memory.wrapping_add(SMALL_BYTES).cast(), length, libc::MADV_HUGEPAGE) };
 }
 
 /// An instance, seen through the interface of rules.
 struct Guest<'a> {
-    store: &'a mut Store<Growth>,
+    store: &'a mut Store<Host>,
     instance: Instance,
     memory: Memory,
-    stack: Global,
+    slice_fuel: u64,
 }
 
 impl<'a> Guest<'a> {
-    fn new(store: &'a mut Store<Growth>, instance: Instance) -> Self {
-        let memory = instance.get_memory(&mut *store, "memory").expect("admission checked it");
-        let stack = instance.get_global(&mut *store, STACK_EXPORT).expect("compiling added it");
-        #[cfg(target_os = "linux")]
-        prefer_huge_pages(memory.data_ptr(&*store), store.data().memory_bytes);
-        Self { store, instance, memory, stack }
+    fn new(store: &'a mut Store<Host>, program: &Program, slice_fuel: u64) -> Result<Self, Stop> {
+        let linker = host::linker(store.engine()).map_err(Error::from)?;
+        let instance = linker.instantiate_and_start(&mut *store, &program.module)?;
+        let memory = instance.get_memory(&*store, "memory").expect("admission checked it");
+        store.data_mut().memory = Some(memory);
+        let mut guest = Self { store, instance, memory, slice_fuel };
+        guest.refuel(0)?;
+        Ok(guest)
     }
 
-    async fn validate(mut self, parent_head: [u8; 32], bundle: Bytes) -> Result<[u8; 32], Error> {
-        if self.instance.get_func(&mut *self.store, START_EXPORT).is_some() {
+    async fn validate(mut self, parent_head: [u8; 32], bundle: Bytes) -> Result<[u8; 32], Stop> {
+        if self.instance.get_func(&*self.store, START_EXPORT).is_some() {
             self.call::<(), ()>(START_EXPORT, ()).await?;
         }
         let (parent_at, _) = self.hand_over(&parent_head).await?;
@@ -162,34 +161,61 @@ impl<'a> Guest<'a> {
         let head_at: u32 = self.call("validate", (parent_at, bundle_at, bundle_len)).await?;
         let mut head = [0; 32];
         let read = self.memory.read(&*self.store, head_at as usize, &mut head);
-        read.map_err(|_| Invalid::BadPointer)?;
+        read.map_err(|_| Stop::Invalid(Invalid::BadPointer))?;
         Ok(head)
     }
 
     /// Copies bytes to where the module wants them, and returns their place and length.
-    async fn hand_over(&mut self, bytes: &[u8]) -> Result<(u32, u32), Error> {
-        let len = u32::try_from(bytes.len()).map_err(|_| Invalid::Memory)?;
+    async fn hand_over(&mut self, bytes: &[u8]) -> Result<(u32, u32), Stop> {
+        let len = u32::try_from(bytes.len()).map_err(|_| Stop::Invalid(Invalid::Memory))?;
         let at: u32 = self.call("alloc", len).await?;
-        let from_there = self.memory.data_mut(&mut *self.store).get_mut(at as usize..);
-        let room = from_there.and_then(|rest| rest.get_mut(..bytes.len()));
-        let room = room.ok_or(Invalid::BadPointer)?;
-        #[cfg(target_os = "linux")]
-        prefault(room);
-        room.copy_from_slice(bytes);
+        let written = self.memory.write(&mut *self.store, at as usize, bytes);
+        written.map_err(|_| Stop::Invalid(Invalid::BadPointer))?;
         Ok((at, len))
     }
 
-    async fn call<P, R>(&mut self, export: &str, params: P) -> Result<R, Error>
-    where
-        P: WasmParams + Sync,
-        R: WasmResults + Sync,
-    {
-        let function = self.instance.get_typed_func::<P, R>(&mut *self.store, export)?;
-        self.stack.set(&mut *self.store, Val::I32(0))?;
-        let result = function.call_async(&mut *self.store, params).await;
-        if self.stack.get(&mut *self.store).unwrap_i32() > STACK_SLOTS as i32 {
-            return Err(Invalid::Stack.into());
+    async fn call<P: WasmParams, R: WasmResults>(
+        &mut self,
+        export: &str,
+        params: P,
+    ) -> Result<R, Stop> {
+        let function = self.instance.get_typed_func::<P, R>(&*self.store, export)?;
+        let mut call = function.call_resumable(&mut *self.store, params)?;
+        loop {
+            match call {
+                TypedResumableCall::Finished(results) => return Ok(results),
+                TypedResumableCall::HostTrap(stopped) => {
+                    let trap = stopped.host_error().as_trap_code();
+                    let other = || Error::new(stopped.host_error().to_string());
+                    return Err(trap.map_or_else(other, Error::from).into());
+                }
+                TypedResumableCall::OutOfFuel(paused) => {
+                    self.refuel(paused.required_fuel())?;
+                    end_slice().await;
+                    call = paused.resume(&mut *self.store)?;
+                }
+            }
         }
-        result
     }
+
+    /// Gives the interpreter the fuel for a slice, or `required` if that is more.
+    fn refuel(&mut self, required: u64) -> Result<(), Stop> {
+        let left = self.store.get_fuel()? + self.store.data().reserve;
+        if left < required {
+            return Err(Stop::Invalid(Invalid::OutOfFuel));
+        }
+        let slice = self.slice_fuel.clamp(required, left);
+        self.store.data_mut().reserve = left - slice;
+        Ok(self.store.set_fuel(slice)?)
+    }
+}
+
+/// Makes this [`Run::step`] return, and the next one go on from here.
+async fn end_slice() {
+    let mut has_ended = false;
+    let poll = |_: &mut Context<'_>| match std::mem::replace(&mut has_ended, true) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    };
+    poll_fn(poll).await;
 }

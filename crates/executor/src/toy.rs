@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Executor, Limits};
+use crate::{Limits, Program};
 
 const SOURCE: &str = include_str!("../../../chains/toy/toy.wat");
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -34,7 +34,7 @@ pub fn fuel_for(rounds: u32, bundle_len: usize) -> u64 {
     2_000 + 40 * u64::from(rounds) + 2 * bundle_len as u64
 }
 
-/// The head that [`module`] gives, computed natively. It takes about as long.
+/// The head that [`module`] gives, computed natively. It takes under half as long.
 pub fn head(variant: u64, parent_head: [u8; 32], bundle: &[u8]) -> [u8; 32] {
     let mut lanes = words(&parent_head);
     for block in bundle.chunks(32) {
@@ -62,14 +62,14 @@ fn words(bytes: &[u8]) -> [u64; 4] {
     block.map(u64::from_le_bytes)
 }
 
-/// How many rounds this machine runs in a millisecond of CPU time. Measuring takes about 30 ms.
+/// How many rounds this machine runs in a millisecond of CPU time. Measuring takes about 80 ms.
 ///
 /// # Panics
 /// If this machine cannot run rules at all.
-pub fn rounds_per_ms(executor: &Executor) -> u32 {
+pub fn rounds_per_ms() -> u32 {
     const ROUNDS: u32 = 1_000_000;
     let limits = Limits { fuel: fuel_for(ROUNDS, 4), memory_bytes: 1 << 20 };
-    let program = executor.compile(&module(0), limits).expect("the toy compiles");
+    let program = Program::prepare(&module(0), limits).expect("the toy is admitted");
     let mut times = [(); 5].map(|()| {
         let before = thread_cpu_time();
         program.run([0; 32], ROUNDS.to_le_bytes().to_vec().into()).expect("the toy runs");

@@ -1,6 +1,6 @@
-//! A module is refused with its reason, or else it compiles and runs to a verdict.
+//! A module is refused with its reason, or else it runs to a verdict.
 
-use lattice_executor::{Executor, Limits, Refused, admit, to_binary, toy};
+use lattice_executor::{Limits, Program, Refused, admit, fits, to_binary, toy};
 
 const LIMITS: Limits = Limits { fuel: 100_000, memory_bytes: 1 << 20 };
 const MEMORY: &str = r#"(memory (export "memory") 1)"#;
@@ -42,6 +42,9 @@ fn the_interface_is_checked() {
     assert_eq!(with(""), Ok(()));
     for refused in [
         with(r#"(import "env" "now" (func))"#),
+        with(r#"(import "env" "sha256" (func (param i32 i32 i32)))"#),
+        with(r#"(import "lattice" "sha256" (func (param i32 i32 i64)))"#),
+        with(r#"(import "lattice" "sha256" (global i32))"#),
         with(r#"(func (export "lattice:start"))"#),
         judge(&["(memory 1)", ALLOC, VALIDATE]),
         judge(&[MEMORY, VALIDATE]),
@@ -52,36 +55,66 @@ fn the_interface_is_checked() {
     }
 }
 
+/// `with_so_many` is admitted with `limit` of something, and refused by name with one more.
+fn cap(what: &'static str, limit: usize, with_so_many: impl Fn(usize) -> String) {
+    assert_eq!(with(&with_so_many(limit)), Ok(()), "{what}");
+    let (found, limit) = (limit as u64 + 1, limit as u64);
+    let refused = with(&with_so_many(found as usize)).unwrap_err();
+    assert_eq!(refused, Refused::TooLarge { what, found, limit });
+    assert!(refused.to_string().ends_with(&format!("{what}: {found}, where the limit is {limit}")));
+}
+
+#[test]
+fn each_cap_is_exact_and_its_refusal_names_it() {
+    let numbers = |count| "i32 ".repeat(count);
+    let locals = |count| format!("(func (local {}))", numbers(count));
+    cap("bytes in a function", 128 << 10, |n| format!("(func {})", "nop ".repeat(n - 2)));
+    cap("functions", 10_000, |n| "(func)".repeat(n - 2));
+    cap("locals in a function", 10_000, locals);
+    cap("locals in all functions", 200_000, |n| locals(10_000).repeat(19) + &locals(n - 190_004));
+    cap("operands on a function's stack", 1_000, |n| {
+        format!("(func {} return)", "i32.const 0 ".repeat(n))
+    });
+    cap("parameters of a function", 64, |n| format!("(func (param {}))", numbers(n)));
+    cap("results of a function or a block", 1, |n| {
+        format!("(func (result {}) unreachable)", numbers(n))
+    });
+    for block in ["block", "loop", "if"] {
+        cap("parameters of a block", 0, |n| {
+            format!("(type (func (param {}))) (func unreachable {block} (type 0) end)", numbers(n))
+        });
+    }
+    cap("tables", 4, |n| "(table 1 funcref)".repeat(n));
+    cap("table elements", 4_096, |n| format!("(table {n} funcref)"));
+    cap("globals", 1_000, |n| "(global i32 (i32.const 0))".repeat(n));
+}
+
 #[test]
 fn oversized_modules_are_refused() {
-    for refused in [
-        with(&format!(r#"(data "{}")"#, "x".repeat(lattice_executor::MAX_MODULE_BYTES))),
-        with("(table 4097 funcref)"),
-        with(&"(global i32 (i32.const 0))".repeat(1_001)),
-        with(&format!("(func (param {}))", "i32 ".repeat(65))),
-        judge(&[&MEMORY.replace('1', "17"), ALLOC, VALIDATE]),
+    let data = format!(r#"(data "{}")"#, "x".repeat(lattice_executor::MAX_MODULE_BYTES));
+    let long = format!("(func {})", "v128.const i64x2 0 0 drop ".repeat(6_000));
+    let global = format!("(global i32 i32.const 0 {})", "i32.const 1 i32.add ".repeat(100_000));
+    for (refused, cap) in [
+        (with(&data), "bytes"),
+        (with(&long.repeat(19)), "bytes of code"),
+        (with(&global), "bytes in a constant expression"),
+        (judge(&[&MEMORY.replace('1', "17"), ALLOC, VALIDATE]), "bytes of initial memory"),
     ] {
-        assert!(matches!(refused, Err(Refused::TooLarge { .. })), "{refused:?}");
+        assert!(matches!(refused, Err(Refused::TooLarge { what, .. }) if what == cap), "{cap}");
     }
 }
 
 #[test]
-fn small_modules_that_are_costly_to_compile_are_refused() {
-    let (locals, loops) = ("i64 ".repeat(5_000), "(loop)".repeat(1_000));
-    for items in [
-        format!("(func (local {locals}) {loops})"),
-        format!("(func {})", "(loop)".repeat(50_000)),
-        format!("(func {}{})", "loop ".repeat(1_000), "end ".repeat(1_000)),
-        format!("(func (br_table {} (i32.const 0)))", "0 ".repeat(70_000)),
-        "(func)".repeat(100_000),
-    ] {
-        let refused = with(&items).unwrap_err();
-        assert!(refused.to_string().contains("too costly to compile"), "{refused}");
+fn an_admitted_module_fits_the_limits_that_would_admit_it() {
+    for memory_bytes in [0, 65_535, 65_536] {
+        let (toy, limits) = (toy::module(0), Limits { memory_bytes, ..LIMITS });
+        assert_eq!(fits(&toy, limits), admit(&toy, limits));
+        assert_eq!(fits(&toy, limits).is_ok(), memory_bytes == 65_536);
     }
 }
 
 #[test]
-fn whatever_is_admitted_compiles_and_runs_to_a_verdict() {
+fn whatever_is_admitted_runs_to_a_verdict() {
     let text = r#"(module (memory (export "memory") 1) (table 2 funcref) (elem (i32.const 0) $f $g)
         (global $n (mut i32) (i32.const 3)) (data (i32.const 9) "abc") (start $s)
         (func $s (global.set $n (call $g (i32.const 2))))
@@ -91,7 +124,7 @@ fn whatever_is_admitted_compiles_and_runs_to_a_verdict() {
         (func (export "validate") (param i32 i32 i32) (result i32) (local i64)
           (memory.copy (local.get 0) (local.get 1) (local.get 2))
           (block (loop (br_table 1 0 (i32.load8_u (local.get 1))))) (call $f (local.get 2))))"#;
-    let (original, executor) = (to_binary(text.as_bytes()).unwrap(), Executor::new());
+    let original = to_binary(text.as_bytes()).unwrap();
     let mut admitted = 0;
     for (at, bit) in (0..original.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
         let mut wasm = original.clone();
@@ -99,37 +132,9 @@ fn whatever_is_admitted_compiles_and_runs_to_a_verdict() {
         // Flips in the names at the end would all be admitted, and show nothing new.
         if at < original.len() - 40 && admit(&wasm, LIMITS).is_ok() {
             admitted += 1;
-            let run = executor.compile(&wasm, LIMITS).and_then(|p| p.run([1; 32], "\0b".into()));
+            let run = Program::prepare(&wasm, LIMITS).unwrap().run([1; 32], "\0b".into());
             assert!(run.is_ok(), "byte {at}, bit {bit}: {run:?}");
         }
     }
     assert!(admitted > 100, "only {admitted} mutants were admitted");
-}
-
-/// Each of these took many seconds to compile when a call or a branch had one price.
-#[test]
-fn values_that_calls_and_branches_carry_count_as_work_for_the_compiler() {
-    let all = "v128 ".repeat(64);
-    let ends = format!("(func $give (result {all}) unreachable) (func $take (param {all}))");
-    let calls = format!("(func {})", "call $give call $take ".repeat(60));
-    let branches = "i32.const 0 i32.load br_if 0 ".repeat(1_000);
-    let branches = format!("(func (result {all}) call $give {branches})");
-    for functions in [calls.repeat(770), branches.repeat(50)] {
-        let refused = with(&format!("{ends} {functions}")).unwrap_err().to_string();
-        assert!(refused.contains("too costly to compile") && refused.contains("the limit is"));
-    }
-}
-
-#[test]
-fn long_constant_expressions_are_refused() {
-    let global = format!("(global i32 i32.const 0 {})", "i32.const 1 i32.add ".repeat(100_000));
-    assert!(matches!(with(&global), Err(Refused::TooLarge { .. })));
-}
-
-/// Every validator admits a module on the relay chain's path, so the work must stop at the limit.
-/// Had it gone on, it would have found the `i32.add` without operands.
-#[test]
-fn admission_stops_reading_a_function_that_is_too_costly_already() {
-    let refused = with(&format!("(func {} i32.add)", "nop ".repeat(1_000_000)));
-    assert!(matches!(refused, Err(Refused::TooCostly { .. })), "{refused:?}");
 }

@@ -1,13 +1,13 @@
 //! Slow instructions cost more fuel, and ordinary work still fits the default limits.
 
-use lattice_executor::{Executor, Limits, Outcome, to_binary};
+use lattice_executor::{Limits, Outcome, Program, to_binary};
 
 const DEFAULTS: Limits = Limits { fuel: 1_000_000_000, memory_bytes: 64 << 20 };
 /// What a load that can hold up another costs beyond an ordinary one.
 const CHASED: u64 = 44;
 
 fn fuel_of(text: &str, bundle: Vec<u8>) -> u64 {
-    let program = Executor::new().compile(&to_binary(text.as_bytes()).unwrap(), DEFAULTS).unwrap();
+    let program = Program::prepare(&to_binary(text.as_bytes()).unwrap(), DEFAULTS).unwrap();
     match program.run([0; 32], bundle.into()).unwrap() {
         Outcome::Head { fuel_used, .. } => fuel_used,
         invalid => panic!("{invalid:?}"),
@@ -74,7 +74,7 @@ fn a_call_pays_for_the_values_that_it_moves() {
             &format!("(call $f {arguments})"),
         )
     };
-    assert_eq!(call(64) - call(0), 64 + 32);
+    assert_eq!(call(64) - call(0), 64);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lattice_executor::{Executor, Invalid, Limits, Outcome, toy};
+use lattice_executor::{Invalid, Limits, Outcome, Program, toy};
 
 const LIMITS: Limits = Limits { fuel: 1_000_000_000, memory_bytes: 64 << 20 };
 
@@ -15,7 +15,7 @@ fn bundle(len: usize, rounds: u32) -> Vec<u8> {
 #[test]
 fn the_module_matches_its_native_twin_within_the_promised_fuel() {
     for variant in [0, 1, u64::MAX] {
-        let program = Executor::new().compile(&toy::module(variant), LIMITS).unwrap();
+        let program = Program::prepare(&toy::module(variant), LIMITS).unwrap();
         for len in [0, 1, 2, 3, 4, 31, 32, 33, 65_400, 65_440, 65_536, 5 << 20] {
             for rounds in [0, 100_000] {
                 let bundle = bundle(len, rounds);
@@ -47,7 +47,7 @@ fn the_head_depends_on_the_variant_the_parent_the_length_and_every_byte() {
 #[test]
 fn a_block_beyond_its_limits_is_invalid() {
     let limits = Limits { fuel: 1_000_000, memory_bytes: 1 << 20 };
-    let program = Executor::new().compile(&toy::module(0), limits).unwrap();
+    let program = Program::prepare(&toy::module(0), limits).unwrap();
     let run = |len, rounds| program.run([0; 32], bundle(len, rounds).into());
     assert_eq!(run(4, u32::MAX), Ok(Outcome::Invalid(Invalid::OutOfFuel)));
     assert_eq!(run(1 << 20, 0), Ok(Outcome::Invalid(Invalid::Memory)));

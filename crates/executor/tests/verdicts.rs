@@ -1,6 +1,6 @@
 //! Whatever a module does, the run ends in the same verdict on every machine (R1).
 
-use lattice_executor::{Executor, Invalid, Limits, Outcome, Program, Run, to_binary};
+use lattice_executor::{Invalid, Limits, Outcome, Program, Run, to_binary};
 
 const LIMITS: Limits = Limits { fuel: 20_000_000, memory_bytes: 4 << 16 };
 
@@ -14,8 +14,8 @@ fn rules(items: &str, body: &str) -> String {
     )
 }
 
-fn compile(text: &str, limits: Limits) -> Program {
-    Executor::new().compile(&to_binary(text.as_bytes()).unwrap(), limits).unwrap()
+fn prepare(text: &str, limits: Limits) -> Program {
+    Program::prepare(&to_binary(text.as_bytes()).unwrap(), limits).unwrap()
 }
 
 fn start(program: &Program, number: u32, slice: u64) -> Run {
@@ -24,13 +24,14 @@ fn start(program: &Program, number: u32, slice: u64) -> Run {
 
 /// Runs in slices of several sizes, which must all agree.
 fn run_with(program: &Program, number: u32) -> Outcome {
-    let outcomes = [u64::MAX, 1_000_003, 997].map(|slice| start(program, number, slice).finish());
+    let outcomes =
+        [u64::MAX, 1_000_003, 997, 1].map(|slice| start(program, number, slice).finish());
     assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "{outcomes:?}");
     outcomes[0].clone().unwrap()
 }
 
 fn run(items: &str, body: &str) -> Outcome {
-    run_with(&compile(&rules(items, body), LIMITS), 0)
+    run_with(&prepare(&rules(items, body), LIMITS), 0)
 }
 
 fn first_word(outcome: Outcome) -> u32 {
@@ -75,16 +76,15 @@ fn an_endless_loop_runs_out_of_fuel() {
 
 #[test]
 fn the_fuel_limit_is_exact() {
-    // The last instructions come after the last point at which the engine looks at the fuel.
     let text = rules(
         "",
         "(loop (br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1)))
                                   (i32.const 1000))))
          (i32.store (i32.const 0) (i32.const 7))",
     );
-    let with = |fuel| run_with(&compile(&text, Limits { fuel, ..LIMITS }), 0);
+    let with = |fuel| run_with(&prepare(&text, Limits { fuel, ..LIMITS }), 0);
     let needed = fuel(with(u64::MAX));
-    assert_eq!(needed, 7 * 1_000 + 13, "a change to the prices changes verdicts");
+    assert_eq!(needed, 8 * 1_000 + 13, "a change to the prices changes verdicts");
     assert_eq!(fuel(with(needed)), needed);
     for short in [needed - 1, needed - 2, 0] {
         assert_eq!(with(short), Outcome::Invalid(Invalid::OutOfFuel));
@@ -94,8 +94,8 @@ fn the_fuel_limit_is_exact() {
 #[test]
 fn bulk_memory_costs_by_its_length() {
     let copy = "(memory.copy (i32.const 0) (i32.const 9) (i32.load (local.get $bundle)))";
-    let program = compile(&rules("", copy), LIMITS);
-    assert_eq!(fuel(run_with(&program, 50_000)) - fuel(run_with(&program, 0)), 50_000);
+    let program = prepare(&rules("", copy), LIMITS);
+    assert_eq!(fuel(run_with(&program, 50_000)) - fuel(run_with(&program, 0)), 50_000 / 8);
 }
 
 #[test]
@@ -111,18 +111,18 @@ fn endless_recursion_overflows_the_counted_stack() {
     }
 }
 
-/// The frame holds far more values than the function has locals and operands: the optimiser keeps
-/// each product across the call, rather than compute it again.
+/// All that follows a call is paid for before it, and so is done without a pause.
 #[test]
-fn a_frame_swollen_by_the_optimiser_still_overflows_the_counted_stack_first() {
-    let store = |i| {
-        let product = format!("(i32x4.mul (local.get 0) (i32x4.splat (i32.const {i})))");
-        format!("(v128.store (i32.const 0) {product})")
-    };
-    let stores: String = (2..500).map(store).collect();
-    let items = format!("(func $f (param v128) {stores} (call $f (local.get 0)) {stores})");
-    let outcome = run(&items, "(call $f (v128.load (i32.const 0)))");
-    assert_eq!(outcome, Outcome::Invalid(Invalid::Stack));
+fn the_stack_holds_only_a_few_long_functions() {
+    let down = format!(
+        "(func $down (param i32)
+           (if (local.get 0) (then (call $down (i32.sub (local.get 0) (i32.const 1)))))
+           {})",
+        "(drop (i32.const 0))".repeat(40_000)
+    );
+    let program = prepare(&rules(&down, "(call $down (i32.load (local.get $bundle)))"), LIMITS);
+    assert!(matches!(run_with(&program, 130), Outcome::Head { .. }));
+    assert_eq!(run_with(&program, 150), Outcome::Invalid(Invalid::Stack));
 }
 
 #[test]
@@ -131,9 +131,9 @@ fn the_stack_overflows_at_an_exact_depth_and_is_freed_on_return() {
         (if (i32.eqz (local.get 0)) (then (return)))
         (call $down (i32.sub (local.get 0) (i32.const 1))))";
     let twice = "(call $down (i32.load (local.get $bundle)))".repeat(2);
-    let program = compile(&rules(down, &twice), LIMITS);
-    // `validate` takes 16 + 4 locals + 1 operand + 4 values; `down` takes 16 + 1 + 2 + 3.
-    let deepest = ((1 << 20) - 25) / 22 - 1;
+    let program = prepare(&rules(down, &twice), LIMITS);
+    // `validate` is one call, and the `down` of zero another.
+    let deepest = 16_384 - 2;
     assert!(matches!(run_with(&program, deepest), Outcome::Head { .. }));
     assert_eq!(run_with(&program, deepest + 1), Outcome::Invalid(Invalid::Stack));
 }
@@ -148,10 +148,15 @@ fn memory_and_tables_grow_to_their_limits_and_no_further() {
     assert_eq!(value("(table 1 funcref)", &grow(4_096)), u32::MAX);
     assert_eq!(value("(table 1 2 funcref)", &grow(2)), u32::MAX);
 
+    // With the smallest slices, these pause for their fuel and then try again.
+    let twice = format!("(drop {}) (drop (memory.grow (i32.const 1)))", grow(100)).repeat(2);
+    let sizes = format!("{twice} (i32.add (table.size) (memory.size))");
+    assert_eq!(value("(table 1 funcref)", &sizes), 201 + 3);
+
     let insist = "(if (i32.lt_s (memory.grow (i32.const 2)) (i32.const 0)) (then unreachable))";
     assert_eq!(run("", &insist.repeat(2)), Outcome::Invalid(Invalid::Memory));
     let own_maximum = rules("", insist).replace(r#""memory") 1"#, r#""memory") 1 2"#);
-    let outcome = run_with(&compile(&own_maximum, LIMITS), 0);
+    let outcome = run_with(&prepare(&own_maximum, LIMITS), 0);
     assert!(matches!(outcome, Outcome::Invalid(Invalid::Trap(_))), "{outcome:?}");
 }
 
@@ -161,7 +166,7 @@ fn a_pointer_outside_memory_is_invalid() {
     for at in [65_505, -1] {
         let pointer = format!("(i32.const {at})");
         assert_eq!(run("", &format!("(return {pointer})")), Outcome::Invalid(Invalid::BadPointer));
-        let bad_alloc = compile(&rules("", "").replace("(i32.const 1024)", &pointer), LIMITS);
+        let bad_alloc = prepare(&rules("", "").replace("(i32.const 1024)", &pointer), LIMITS);
         assert_eq!(run_with(&bad_alloc, 0), Outcome::Invalid(Invalid::BadPointer));
     }
 }
@@ -185,7 +190,7 @@ fn every_block_gets_a_fresh_instance_and_its_start_function_runs_once() {
 
 #[test]
 fn a_run_moves_between_threads_and_can_be_dropped_half_way() {
-    let program = compile(&rules("", "(loop (br 0))"), LIMITS);
+    let program = prepare(&rules("", "(loop (br 0))"), LIMITS);
     let mut abandoned = start(&program, 0, 1_000);
     assert_eq!(abandoned.step(), None);
     drop(abandoned);
@@ -197,6 +202,6 @@ fn a_run_moves_between_threads_and_can_be_dropped_half_way() {
             break ending;
         }
     };
-    assert_eq!((steps, &ending), (11, &Ok(Outcome::Invalid(Invalid::OutOfFuel))));
+    assert_eq!((steps, &ending), (10, &Ok(Outcome::Invalid(Invalid::OutOfFuel))));
     assert_eq!(run.step(), Some(ending));
 }

@@ -14,8 +14,6 @@ pub enum Urgency {
     Prompt,
     /// A slice of a check: coding, or running a chain's rules.
     Check,
-    /// Compiling a chain's rules, which takes up to seconds and cannot be paused.
-    Compile,
 }
 
 pub type WorkerJob = Box<dyn FnOnce() + Send>;
@@ -55,7 +53,6 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
 pub struct Threads {
     prompt: mpsc::Sender<WorkerJob>,
     check: mpsc::Sender<WorkerJob>,
-    compile: mpsc::Sender<WorkerJob>,
     checkers: usize,
 }
 
@@ -67,8 +64,7 @@ impl Threads {
         let checkers = checkers.max(1);
         let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
         let check = pool("check", checkers, Self::CHECK_NICENESS)?;
-        let compile = pool("compile", 1, Self::CHECK_NICENESS)?;
-        Ok(Self { prompt, check, compile, checkers })
+        Ok(Self { prompt, check, checkers })
     }
 }
 
@@ -77,7 +73,6 @@ impl Workers for Threads {
         let pool = match urgency {
             Urgency::Prompt => &self.prompt,
             Urgency::Check => &self.check,
-            Urgency::Compile => &self.compile,
         };
         // The threads end only when this sender is dropped.
         let _ = pool.send(job);
@@ -112,21 +107,5 @@ fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
         // A thread that keeps its priority still does its work.
         let _ = rustix::process::nice(niceness);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::time::Duration;
-
-    #[test]
-    fn a_check_does_not_wait_for_a_compile() {
-        let threads = Threads::start(1).unwrap();
-        let (_never, endless) = mpsc::channel::<()>();
-        let (checked, done) = mpsc::channel();
-        threads.submit(Urgency::Compile, Box::new(move || _ = endless.recv()));
-        threads.submit(Urgency::Check, Box::new(move || _ = checked.send(())));
-        done.recv_timeout(Duration::from_secs(20)).unwrap();
     }
 }

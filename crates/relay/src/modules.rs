@@ -33,9 +33,13 @@ impl Registered {
         Self::hashed(self.module_hash, Rules { module: self.rules.module.clone(), limits })
     }
 
-    pub(crate) fn admit(&self) -> Result<(), Rejection> {
+    /// Prepares the module, unless its chain keeps it, and so it has been admitted before. New
+    /// limits can touch three modules, and one relay block must not have to prepare them all.
+    pub(crate) fn admit(&self, chain: Option<&Chain>) -> Result<(), Rejection> {
         let Limits { fuel, memory_bytes, .. } = self.rules.limits;
-        lattice_executor::admit(&self.rules.module, lattice_executor::Limits { fuel, memory_bytes })
+        let is_kept = chain.is_some_and(|chain| chain.kept(self.module_hash).is_some());
+        let admit = if is_kept { lattice_executor::fits } else { lattice_executor::admit };
+        admit(&self.rules.module, lattice_executor::Limits { fuel, memory_bytes })
             .map_err(|refused| Rejection::Module(refused.to_string()))
     }
 }
@@ -168,4 +172,23 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
         }
     }
     Ok(chains)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Net, chain};
+
+    #[test]
+    fn a_kept_module_is_held_to_new_limits_and_not_prepared_again() {
+        // Preparing it would show that it has no exports.
+        let module = lattice_executor::to_binary(b"(module (memory 2))").unwrap().into();
+        let kept = Registered::new(Rules { module, limits: Limits::default() });
+        let mut chain = Net::new(4, 1).state.chain(&chain(0)).unwrap().clone();
+        assert!(kept.admit(Some(&chain)).is_err());
+        chain.rules = Arc::new(kept.clone());
+        let with = |memory_bytes| kept.with_limits(Limits { memory_bytes, ..Limits::default() });
+        assert!(with(2 << 16).admit(Some(&chain)).is_ok());
+        assert!(with(1 << 16).admit(Some(&chain)).is_err());
+    }
 }

@@ -119,8 +119,12 @@ pub enum Producer {
     SlowFuel,
     /// The same, through all the memory that a chain may have.
     MemoryHog,
-    /// Its owner keeps upgrading to modules that are slow to compile.
+    /// Its owner keeps upgrading to modules that are slow to prepare.
     SlowCompile,
+    /// Its module has a function of a shape that is costly to prepare, or once was.
+    HostileModule,
+    /// Its module is as large and as costly to prepare as the caps allow.
+    LargestModule,
 }
 
 /// Some malicious validators. All of them collude.

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use lattice_executor::{Executor, Invalid, Limits, Outcome, Program};
+use lattice_executor::{Invalid, Limits, Outcome, Program};
 use lattice_payments::rules::{self, Account, Accounts, Address, Bundle, Error, Transfer};
 use lattice_payments::wallet::{SigningKey, address};
 use lattice_payments::{Ledger, MODULE, MODULE_V2};
@@ -11,7 +11,7 @@ use lattice_payments::{Ledger, MODULE, MODULE_V2};
 const LIMITS: Limits = Limits { fuel: 1_000_000_000, memory_bytes: 64 << 20 };
 const CURRENCY: [u8; 32] = [7; 32];
 
-static V1: LazyLock<Program> = LazyLock::new(|| Executor::new().compile(MODULE, LIMITS).unwrap());
+static V1: LazyLock<Program> = LazyLock::new(|| Program::prepare(MODULE, LIMITS).unwrap());
 
 type Verdict = Result<[u8; 32], Error>;
 
@@ -135,7 +135,7 @@ fn a_witness_can_neither_lie_nor_leave_an_account_out() {
 
 #[test]
 fn the_second_version_caps_a_transfer_and_keeps_the_state() {
-    let (ledger, v2) = (ledger(), Executor::new().compile(MODULE_V2, LIMITS).unwrap());
+    let (ledger, v2) = (ledger(), Program::prepare(MODULE_V2, LIMITS).unwrap());
     let both = |amount| {
         let bundle = ledger.bundle(vec![ledger.sign(&key(0), of(1), amount)]);
         let native = rules::validate_v2(&ledger.head(), &bundle);

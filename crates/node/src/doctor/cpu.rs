@@ -3,7 +3,7 @@
 
 use super::{Finding, Grade, millis};
 use lattice_erasure::{Code, ProvenChunk};
-use lattice_executor::{Executor, Limits, toy};
+use lattice_executor::{Limits, Program, toy};
 use lattice_protocol::{MAX_BUNDLE_BYTES, Thresholds};
 use rand::Rng;
 use std::{
@@ -47,7 +47,7 @@ fn measure(thresholds: Thresholds, checkers: usize) -> Option<Duration> {
     toy::set_cost(&mut bundle, 0);
     let encoding = code.encode(&bundle);
     let limits = Limits { fuel: toy::fuel_for(0, bundle.len()), memory_bytes: 64 << 20 };
-    let program = Executor::new().compile(&toy::module(0), limits).ok()?;
+    let program = Program::prepare(&toy::module(0), limits).ok()?;
     // As when a third of the data chunks' holders are down.
     let first = code.data_chunks().div_ceil(3);
     let check = || {

@@ -117,7 +117,7 @@ impl State {
         if let Some((upload, limits)) = self.adopted(chain_update) {
             rules.push(Arc::new(upload.assemble(limits)?));
         }
-        rules.iter().try_for_each(|new| new.admit())?;
+        rules.iter().try_for_each(|new| new.admit(self.chain(chain_update.chain())))?;
         Ok(rules)
     }
 
@@ -127,7 +127,7 @@ impl State {
         registration: &Registration,
     ) -> Result<(), Rejection> {
         self.vet_registration(validator_set, registration)?;
-        Registered::new(registration.rules.clone()).admit()?;
+        Registered::new(registration.rules.clone()).admit(None)?;
         self.register(registration);
         Ok(())
     }

@@ -23,12 +23,12 @@ impl Producer {
         join_all(drafts.iter().map(|draft| self.push(draft, &backers))).await;
     }
 
-    /// Upgrades to a new module that is slow to compile, and hands in blocks that need it.
+    /// Upgrades to a new module that is slow to prepare, and hands in blocks that need it.
     pub(super) async fn upgrade_and_swamp(mut self, turn: Turn) {
         let (net, toy) = (self.stage.net.clone(), self.toy().clone());
         let (limits, name) = (self.registration().rules.limits, toy.name.clone());
         let rules =
-            blocking(move || super::rules::slow_to_compile(&toy, limits, turn.due_ms + 1)).await;
+            blocking(move || super::rules::slow_to_prepare(&toy, limits, turn.due_ms + 1)).await;
         let state = || net.ledger.lock().state().clone();
         let Some(sequence) = state().chain(&name).map(|chain| chain.sequence) else { return };
         self.rules = rules.hash();

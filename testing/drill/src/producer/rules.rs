@@ -1,20 +1,23 @@
 //! The rules and limits of a scenario's toy chains.
 
 use crate::scenario::{Chains, Producer};
-use lattice_adversary::costly;
+use lattice_adversary::{
+    costly,
+    shapes::{SHAPES, Shape},
+};
 use lattice_devnet::Toy;
-use lattice_executor::{Executor, toy};
-use lattice_protocol::{Limits, Params, Registration, Rules};
+use lattice_executor::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, admit, toy};
+use lattice_protocol::{Limits, PART_BYTES, Params, Registration, Rules};
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
 const MOST_ROUNDS_PER_MS: u32 = 400_000;
 
-/// More than admission accepts.
-const MOST_SLOW_FUNCTIONS: usize = 256;
+/// The shapes that take longest to prepare, and most memory once prepared.
+const WORST_SHAPES: [&str; 2] = ["long conversions", "tall growth"];
 
 /// How many rounds of work take a millisecond on this machine.
 pub fn calibrate() -> u32 {
-    toy::rounds_per_ms(&Executor::new()).min(MOST_ROUNDS_PER_MS)
+    toy::rounds_per_ms().min(MOST_ROUNDS_PER_MS)
 }
 
 /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
@@ -32,12 +35,26 @@ pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
         Producer::MemoryHog => {
             costly::chasing(chain.variant, Limits { memory_bytes, ..ample }, fuel)
         }
+        Producer::HostileModule => admitted_shape(chain, limits),
+        Producer::LargestModule => {
+            let shape = Shape::named(WORST_SHAPES[chain.variant as usize % WORST_SHAPES.len()]);
+            costly::shaped(chain.variant, limits, shape, MAX_CODE_BYTES, 0)
+        }
         _ => return usual,
     };
-    Registration { rules, ..usual }
+    Registration { module_quota: rules.usual_quota(), rules, ..usual }
 }
 
-/// Rules that give the same heads. Each `salt` gives another module.
-pub fn slow_to_compile(chain: &Toy, limits: Limits, salt: u64) -> Rules {
-    costly::slow_to_compile(chain.variant, limits, MOST_SLOW_FUNCTIONS, salt)
+/// The chain's own shape, or the next that admission accepts. Neighbouring chains have them all.
+fn admitted_shape(chain: &Toy, limits: Limits) -> Rules {
+    let bounds = lattice_executor::Limits { fuel: limits.fuel, memory_bytes: limits.memory_bytes };
+    let shapes = SHAPES.iter().cycle().skip(chain.variant as usize % SHAPES.len());
+    let mut all = shapes.map(|it| costly::shaped(chain.variant, limits, it, MAX_FUNCTION_BYTES, 0));
+    all.find(|rules| admit(&rules.module, bounds).is_ok()).expect("the shapes go round for ever")
+}
+
+/// Rules that give the same heads, and fill one chain update with the shape that is slowest to
+/// prepare. Each `salt` gives another module.
+pub fn slow_to_prepare(chain: &Toy, limits: Limits, salt: u64) -> Rules {
+    costly::shaped(chain.variant, limits, Shape::named(WORST_SHAPES[0]), PART_BYTES, salt)
 }

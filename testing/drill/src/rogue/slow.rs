@@ -3,8 +3,6 @@
 use super::Schedule;
 use crate::scenario::Action;
 use lattice_executor::toy::thread_cpu_time;
-use lattice_protocol::ChainName;
-use lattice_relay::Registered;
 use lattice_validator::{Case, Check, CheckStep, Validation};
 use std::{
     sync::Arc,
@@ -26,10 +24,6 @@ pub(super) fn wrap(inner: Arc<dyn Validation>, schedule: Arc<Schedule>) -> Arc<d
 impl Validation for Slow<Arc<dyn Validation>> {
     fn begin(&self, case: Case) -> Box<dyn Check> {
         Box::new(Slow { inner: self.inner.begin(case), schedule: self.schedule.clone() })
-    }
-
-    fn prepare(&self, chain: &ChainName, rules: &Registered) {
-        self.inner.prepare(chain, rules);
     }
 }
 

@@ -1,9 +1,9 @@
 //! Things that are read whole: snapshots, proofs, geneses and modules.
 
 use super::json;
-use crate::{Violation, World, world::EXECUTOR};
+use crate::{Violation, World};
 use lattice_adversary::Mutator;
-use lattice_executor::{Limits, admit};
+use lattice_executor::{Limits, Program};
 use lattice_protocol::{Proof, ValidatorSet, decode, encode};
 use lattice_relay::State;
 use rand::{RngExt, seq::IndexedRandom};
@@ -65,9 +65,8 @@ fn module(world: &mut World, rng: &mut ChaCha8Rng) {
         wasm[at] = rng.random();
     }
     let limits = Limits { fuel: 100_000, memory_bytes: 1 << 20 };
-    if admit(&wasm, limits).is_ok() {
-        let run = |program: lattice_executor::Program| program.run([7; 32], vec![0; 100].into());
-        if let Err(fault) = EXECUTOR.compile(&wasm, limits).and_then(run) {
+    if let Ok(program) = Program::prepare(&wasm, limits) {
+        if let Err(fault) = program.run([7; 32], vec![0; 100].into()) {
             refuse(world, &format!("an admitted module gives no verdict ({fault})"), &wasm);
         }
         world.count("modules that are admitted", 1);
