@@ -26,7 +26,7 @@ It built the whole system, and ran it with 600 validators.
 | **Bundles** | | |
 | [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. | |
 | [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. | |
-| [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | Its prices are **replaced** by [tenants](tenants.md). |
+| [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](interpreter.md). |
 | [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](delivery.md). |
 | [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
 | [repair](repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](answers.md). |
@@ -97,3 +97,4 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [simulated-tail](simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |
 | [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |
 | [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |
+| [interpreter](interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |

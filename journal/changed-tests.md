@@ -111,3 +111,17 @@ No second reader has checked these yet.
 | **Losers and their children** (`cli/clients`) expects `RefusedByTerms` for wrong rules and keys, and `Undetermined` for an unknown chain. | Yes, "refused" claimed too much. | It has two more cases. |
 | **The simulator's honest producers** run the client's machine, and censors lie to them. | Yes. | Every seed's run differs. Honest producers no longer repeat a hand-in at each turn, so a batch failed for want of `hand_in_merged`. The `oversize` producer now hands each block in twice. |
 | **Every warning shows when blocks wait** (`sim/http`) now requires `/readyz` to stay 200. | Yes, liars could make every validator unready. | Yes. `lag_s` and the alert are checked as before. |
+
+## The change of engine
+
+No second reader has checked these yet.
+
+| the change | why | is it as strict? |
+|---|---|---|
+| **Four tests of the estimate and of long expressions** in `executor/admission` were deleted. | The estimate is gone. | Each cap is now tested at its exact value, and `adversary/shapes` prepares such shapes at full size. |
+| **Three figures of fuel and the deepest call** in `executor/verdicts` and `executor/prices` changed, and a run of ten slices takes 10 steps, not 11. | Prices and the stack have changed. | Yes, all are still exact, and every run is also made in slices of 1 fuel. |
+| **The frame swollen by the optimiser** in `executor/verdicts` was deleted. | There is no native frame. | The review's larger one is among the shapes, and in `sim/unrunnable_rules`. |
+| **Five tests of the compiler's thread, accounts, queue and cache** in `net` and `validator` were deleted. | So was what they tested. | The cache that remains has a test. It no longer keeps one chain from pushing out another's program. |
+| **`slow-compile` owners use other modules,** in drills and in the simulator. | Theirs had several results, which are now refused. | Drills use the shape that is slowest to prepare. The simulator charges no time for either. |
+| **The review's two tests of unrunnable rules** (`sim/unrunnable_rules`) **failed twice as we brought them in, and were changed.** Their hostile chains now have 16 million more fuel. | Both times the test called an invalid block valid, and so blamed honest verdicts. First we had made its function recurse for ever, and went back to the review's. Then that function, which now pays in advance for arms that it skips, needed over a million fuel, more than its chain had. | We think so. The function, seed, times and expectations are the review's, and the upgrade must now be accepted, where the review let a refusal pass. With that fuel, both still fail on 53d84b8 as the review saw. |
+| **`every-owner-attack`** gained 41 hostile chains and a restart of every honest validator. | To hold the shapes to the promise. | Stricter. Its limit is the same. |
