@@ -6,9 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::telemetry::metrics::Counter;
 use lattice_erasure::Encoding;
-use lattice_protocol::{
-    Digest, Entry, RelayBlock, RelayHeader, Thresholds, ValidatorSet, decode, encode,
-};
+use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, ValidatorSet, decode, encode};
 use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
 use std::{
     io,
@@ -74,8 +72,8 @@ impl Block {
     }
 
     /// Everybody who holds the block makes the same pieces. `index` wraps around.
-    pub fn piece(&self, thresholds: Thresholds, index: usize) -> Piece {
-        let code = Shape::of(thresholds, self.bytes.len()).code();
+    pub fn piece(&self, validator_set: &ValidatorSet, index: usize) -> Piece {
+        let code = Shape::of(validator_set, self.bytes.len()).code();
         let pieces = self.pieces.get_or_init(|| code.encode_shared(self.bytes.clone()));
         Piece {
             view: self.header.view,

@@ -38,7 +38,7 @@ impl<E: Runtime> Importer<E> {
             view > applied_view && height.is_none()
         });
         if let Some((_, &(block, _))) = self.finalizations.last_key_value() {
-            self.want(block, Need::Notarized);
+            self.pulls.want(block, Need::Notarized);
         }
         while self.deliveries.len() < MAX_DELIVERIES
             && let Some((finalized, block)) = self.tree.finalize_next()
@@ -58,25 +58,24 @@ impl<E: Runtime> Importer<E> {
     }
 
     pub(super) fn on_new_tip(&mut self) {
-        let (now_ms, tip) = (self.now_ms(), &self.tree.tip);
+        let (now_ms, tip) = (self.ctx.now_ms, &self.tree.tip);
         let view = if self.final_block == tip.digest { self.final_view } else { tip.view() };
         self.applied_view = self.applied_view.max(view);
         self.stuck_ms = (self.final_view > self.applied_view).then_some(now_ms);
         self.catch_up.known = self.catch_up.known.max(tip.height());
-        self.pool.prune(&tip.state);
-        self.outbox.prune(&self.shared.validator_set, &tip.state);
-        if self.shared.schedule.lock().follow(&tip.state) {
-            self.shared.counters.reshuffles.inc();
+        self.entries.prune(&self.ctx, &tip.state);
+        if self.ctx.shared.schedule.lock().follow(&tip.state) {
+            self.ctx.shared.counters.reshuffles.inc();
         }
         self.again = true;
         // R12. Only the certificate's view is sure not to have been skipped before the nonce
         // existed. The header's may be earlier, if the block was proposed again.
         let certificate = tip.finality_certificate.as_ref().filter(|_| self.nonce.is_some());
         if let Some(certificate) = certificate.and_then(|finality_certificate| {
-            finality_certificate.finalization.parsed(&self.shared.validator_set)
+            finality_certificate.finalization.parsed(&self.ctx.shared.validator_set)
         }) && self
             .nonce
-            .take_if(|it| tip.state.nonce(self.shared.me) == Some(it.nonce))
+            .take_if(|it| tip.state.nonce(self.ctx.shared.me) == Some(it.nonce))
             .is_some()
         {
             self.engine.unfence(certificate.proposal.round.view().get());
@@ -99,12 +98,13 @@ impl<E: Runtime> Importer<E> {
         self.context.fill_bytes(&mut nonce.0);
         // A disk image cannot repeat the clock, even if it repeats the random numbers.
         let nonce = Digest::of("nonce", &(nonce, lattice_net::now_ms(&self.context)));
-        let validator = self.shared.me;
+        let validator = self.ctx.shared.me;
         let number = self.tree.tip.state.nonce_number(validator).saturating_add(1);
         let body = Nonce { validator, number, nonce };
         self.nonce = Some(body.clone());
-        self.submit(
-            Entry::Nonce(Signed::new(&self.shared.validator_set, &self.identity, body)),
+        self.entries.submit(
+            &self.ctx,
+            Entry::Nonce(Signed::new(&self.ctx.shared.validator_set, &self.identity, body)),
             Origin::Own,
         );
     }
@@ -116,10 +116,10 @@ impl<E: Runtime> Importer<E> {
             return !self.catch_up.replayed || unapplied;
         }
         let too_long_ms =
-            self.stuck_ms.map(|since_ms| since_ms + self.shared.timing.leader_timeout_ms);
+            self.stuck_ms.map(|since_ms| since_ms + self.ctx.shared.timing.leader_timeout_ms);
         let far = known > tip.height() + SLACK_HEIGHTS;
-        self.wake_at(too_long_ms.unwrap_or(u64::MAX));
-        far || too_long_ms.is_some_and(|at_ms| at_ms <= self.now_ms())
+        self.ctx.wake_at(too_long_ms.unwrap_or(u64::MAX));
+        far || too_long_ms.is_some_and(|at_ms| at_ms <= self.ctx.now_ms)
     }
 
     pub(super) fn update_mode(&mut self) {
@@ -134,7 +134,7 @@ impl<E: Runtime> Importer<E> {
         if mode != self.mode {
             tracing::info!(?mode, height = self.tree.tip.height(), "the log's mode has changed");
             self.mode = mode;
-            self.shared.schedule.lock().fit_to_lead = mode == Mode::Voting;
+            self.ctx.shared.schedule.lock().fit_to_lead = mode == Mode::Voting;
             self.engine.wake();
             self.deliveries.push_back(Delivery::Update(Update::Mode(mode)));
         }

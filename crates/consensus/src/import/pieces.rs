@@ -9,7 +9,7 @@ use super::{
 };
 use crate::wire::Piece;
 use lattice_erasure::ProvenChunk;
-use lattice_protocol::{Digest, Thresholds, ValidatorIndex};
+use lattice_protocol::{Digest, ValidatorIndex, ValidatorSet};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A third of the validators hold any block that is needed, and two pieces from each make it up.
@@ -34,9 +34,9 @@ pub struct Pieces {
 }
 
 /// The piece's chunk and its code's shape, if it belongs to its root.
-pub fn prove(thresholds: Thresholds, piece: &Piece) -> Option<(Shape, ProvenChunk)> {
+pub fn prove(validator_set: &ValidatorSet, piece: &Piece) -> Option<(Shape, ProvenChunk)> {
     let bytes = Some(piece.block_bytes as usize).filter(|&bytes| bytes <= MAX_ENCODED_BYTES)?;
-    let shape = Shape::of(thresholds, bytes);
+    let shape = Shape::of(validator_set, bytes);
     Some((shape, shape.code().prove(&piece.root, bytes, piece.chunk.clone()).ok()?))
 }
 
@@ -93,18 +93,19 @@ impl Pieces {
 #[cfg(test)]
 #[test]
 fn a_liar_can_neither_crowd_out_pieces_nor_take_back_one_that_it_sent_first() {
-    let (thresholds, mut pieces) = (Thresholds::new(100), Pieces::default());
-    let (block, bytes) = (Digest([1; 32]), 20_000);
+    let (net, mut pieces) = (lattice_relay::testing::Net::new(31, 0), Pieces::default());
+    let validator_set = &net.validator_set;
+    let (block, bytes) = (Digest([1; 32]), 100_000);
     let mut add = |from, content: u8, index| {
-        let encoding = Shape::of(thresholds, bytes).code().encode(&vec![content; bytes]);
+        let encoding = Shape::of(validator_set, bytes).code().encode(&vec![content; bytes]);
         let (root, chunk) = (encoding.root(), encoding.chunk(index));
         let piece = Piece { view: 0, block, root, block_bytes: bytes as u32, chunk };
-        pieces.add(from, &piece, prove(thresholds, &piece).unwrap(), 0);
+        pieces.add(from, &piece, prove(validator_set, &piece).unwrap(), 0);
     };
     add(9, 0, 0);
     add(1, 0, 0);
     (1..100).for_each(|junk| add(9, junk, 0));
-    add(2, 0, 1);
+    (1..8).for_each(|index| add(index as ValidatorIndex + 10, 0, index));
     assert_eq!(pieces.sets.len(), 1 + MOST_FROM_ONE);
     assert!(pieces.rebuild(block).is_some() && pieces.rebuild(block).is_none());
 }

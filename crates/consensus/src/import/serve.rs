@@ -1,15 +1,16 @@
 //! Answering peers that are missing something.
 
 use super::{
-    Done, Importer,
     block::Block,
     catch_up::{NEAR_HEIGHTS, PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    context::{Context, Done},
     requests::{BYTES_PER_SECOND, Request, Requests},
     route::Shape,
+    tree::Tree,
 };
 use crate::{budget::Budgets, wire::ConsensusMessage};
 use bytes::Bytes;
-use lattice_net::{Runtime, To};
+use lattice_net::To;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -54,97 +55,117 @@ impl BlockServer {
         self.finals.push_front(block);
         self.finals.truncate(NEAR_HEIGHTS as usize + 1);
     }
-}
 
-impl<E: Runtime> Importer<E> {
-    pub(super) fn on_request(&mut self, peer: ValidatorIndex, request: Request) {
-        let fits = self.server.requests.add(peer, request);
-        self.shared.counters.refused.inc_by(u64::from(!fits));
+    pub fn on_request(&mut self, ctx: &mut Context, peer: ValidatorIndex, request: Request) {
+        let fits = self.requests.add(peer, request);
+        ctx.shared.counters.refused.inc_by(u64::from(!fits));
     }
 
-    pub(super) fn serve(&mut self) {
-        let now_ms = self.now_ms();
-        while let Some((peer, request)) = self.server.requests.next(now_ms) {
+    pub fn serve(&mut self, ctx: &mut Context, tree: &Tree) {
+        let now_ms = ctx.now_ms;
+        while let Some((peer, request)) = self.requests.next(now_ms) {
             match request {
-                Request::Block { block, piece } => self.read_block(peer, block, piece),
-                Request::Finals { from } => self.serve_finals(peer, from),
-                Request::Snapshot { height, piece } => self.serve_snapshot(peer, height, piece),
+                Request::Block { block, piece } => self.read_block(ctx, peer, block, piece),
+                Request::Finals { from } => self.serve_finals(ctx, peer, from),
+                Request::Snapshot { height, piece } => {
+                    self.serve_snapshot(ctx, tree, peer, height, piece)
+                }
             }
         }
-        if let Some(due_ms) = self.server.requests.due_ms(now_ms) {
-            self.wake_at(due_ms);
+        if let Some(due_ms) = self.requests.due_ms(now_ms) {
+            ctx.wake_at(due_ms);
         }
     }
 
-    fn answer(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
-        self.server.requests.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
-        self.shared.send_consensus(To::One(peer), message);
+    fn answer(&mut self, ctx: &mut Context, peer: ValidatorIndex, message: &ConsensusMessage) {
+        self.requests.charge(peer, borsh::object_length(message).unwrap_or(0) as u64);
+        ctx.shared.send_consensus(To::One(peer), message);
     }
 
-    pub(super) fn on_answer_read(&mut self, peer: ValidatorIndex, message: &ConsensusMessage) {
-        self.server.requests.reading.remove(&peer);
-        self.answer(peer, message);
-    }
-
-    pub(super) fn on_want_block(
+    pub fn on_answer_read(
         &mut self,
+        ctx: &mut Context,
+        peer: ValidatorIndex,
+        message: &ConsensusMessage,
+    ) {
+        self.requests.reading.remove(&peer);
+        self.answer(ctx, peer, message);
+    }
+
+    pub fn on_want_block(
+        &mut self,
+        ctx: &mut Context,
+        tree: &Tree,
         peer: ValidatorIndex,
         digest: Digest,
         index: u16,
         others: u16,
     ) {
-        let thresholds = self.shared.validator_set.thresholds();
+        let validator_set = &ctx.shared.validator_set;
         // A third of those who are asked are sure to have the block.
         let enough = |block: &Block| {
-            self.shared.policy.pull_peers.max(3 * Shape::of(thresholds, block.bytes.len()).needed)
+            ctx.shared.policy.pull_peers.max(3 * Shape::of(validator_set, block.bytes.len()).needed)
         };
-        let (now_ms, server) = (self.now_ms(), &mut self.server);
-        let unfinalized = self.tree.get(&digest).map(|node| &node.block);
-        match unfinalized.or_else(|| server.finals.iter().find(|block| block.digest == digest)) {
+        let now_ms = ctx.now_ms;
+        let unfinalized = tree.get(&digest).map(|node| &node.block);
+        match unfinalized.or_else(|| self.finals.iter().find(|block| block.digest == digest)) {
             Some(block) if usize::from(others) >= enough(block) => {}
-            Some(block) if server.piece_budgets.wait_ms(peer, now_ms) == 0 => {
-                let piece = block.piece(thresholds, index.into());
-                server.piece_budgets.charge(peer, piece.chunk.data.len() as u64);
+            Some(block) if self.piece_budgets.wait_ms(peer, now_ms) == 0 => {
+                let piece = block.piece(validator_set, index.into());
+                self.piece_budgets.charge(peer, piece.chunk.data.len() as u64);
                 let message = ConsensusMessage::Piece { piece, relay: false };
-                self.shared.send_consensus(To::One(peer), &message);
+                ctx.shared.send_consensus(To::One(peer), &message);
             }
-            Some(_) => _ = self.shared.counters.refused.inc(),
-            None if self.shared.archive.has_block(digest) => {
-                self.on_request(peer, Request::Block { block: digest, piece: index });
+            Some(_) => _ = ctx.shared.counters.refused.inc(),
+            None if ctx.shared.archive.has_block(digest) => {
+                self.on_request(ctx, peer, Request::Block { block: digest, piece: index });
             }
             None => {}
         }
     }
 
-    fn read_block(&mut self, peer: ValidatorIndex, digest: Digest, piece: u16) {
-        self.server.requests.reading.insert(peer);
-        let archive = self.shared.archive.clone();
+    fn read_block(&mut self, ctx: &mut Context, peer: ValidatorIndex, digest: Digest, piece: u16) {
+        self.requests.reading.insert(peer);
+        let archive = ctx.shared.archive.clone();
         let read = async move { Done::Requested(peer, archive.block(digest).await, piece) };
-        self.jobs.push(Box::pin(read));
+        ctx.jobs.push(Box::pin(read));
     }
 
-    pub(super) fn on_block_read(&mut self, peer: ValidatorIndex, bytes: Option<Bytes>, piece: u16) {
-        self.server.requests.reading.remove(&peer);
+    pub fn on_block_read(
+        &mut self,
+        ctx: &mut Context,
+        peer: ValidatorIndex,
+        bytes: Option<Bytes>,
+        piece: u16,
+    ) {
+        self.requests.reading.remove(&peer);
         if let Some(block) = bytes.and_then(Block::read) {
             // Whoever makes us encode a block pays as if we had sent all of it.
-            self.server.requests.charge(peer, block.bytes.len() as u64);
-            let piece = block.piece(self.shared.validator_set.thresholds(), piece.into());
-            self.answer(peer, &ConsensusMessage::Piece { piece, relay: false });
+            self.requests.charge(peer, block.bytes.len() as u64);
+            let piece = block.piece(&ctx.shared.validator_set, piece.into());
+            self.answer(ctx, peer, &ConsensusMessage::Piece { piece, relay: false });
         }
     }
 
-    fn serve_finals(&mut self, peer: ValidatorIndex, from: u64) {
-        self.server.requests.reading.insert(peer);
-        let archive = self.shared.archive.clone();
-        self.jobs.push(Box::pin(async move {
+    fn serve_finals(&mut self, ctx: &mut Context, peer: ValidatorIndex, from: u64) {
+        self.requests.reading.insert(peer);
+        let archive = ctx.shared.archive.clone();
+        ctx.jobs.push(Box::pin(async move {
             let blocks = archive.run_of_certified(from, RUN_HEIGHTS, RUN_BYTES).await;
             Done::Answer(peer, ConsensusMessage::Finals { from, blocks })
         }));
     }
 
-    fn serve_snapshot(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
-        let now_ms = self.now_ms();
-        let offer = self.server.offer.as_ref();
+    fn serve_snapshot(
+        &mut self,
+        ctx: &mut Context,
+        tree: &Tree,
+        peer: ValidatorIndex,
+        height: u64,
+        piece: u32,
+    ) {
+        let now_ms = ctx.now_ms;
+        let offer = self.offer.as_ref();
         // An old offer stays while it is being fetched, but nobody can keep it for ever.
         let fresh = offer.is_some_and(|offer| {
             let in_use = offer.used_ms.abs_diff(now_ms) < SNAPSHOT_MS / 5;
@@ -152,33 +173,33 @@ impl<E: Runtime> Importer<E> {
         });
         if piece > 0 || fresh {
             let height = offer.filter(|_| piece == 0).map_or(height, |offer| offer.height);
-            return self.send_piece(peer, height, piece);
+            return self.send_piece(ctx, peer, height, piece);
         }
-        if self.server.waiting.is_empty() {
-            let tip = self.tree.tip.clone();
-            self.work(move || Done::Offer(tip.height(), tip.to_snapshot().unwrap_or_default()));
+        if self.waiting.is_empty() {
+            let tip = tree.tip.clone();
+            ctx.work(move || Done::Offer(tip.height(), tip.to_snapshot().unwrap_or_default()));
         }
-        self.server.waiting.insert(peer);
+        self.waiting.insert(peer);
     }
 
-    pub(super) fn on_offer(&mut self, height: u64, bytes: Bytes) {
-        let now_ms = self.now_ms();
-        self.server.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
-        for peer in std::mem::take(&mut self.server.waiting) {
+    pub fn on_offer(&mut self, ctx: &mut Context, height: u64, bytes: Bytes) {
+        let now_ms = ctx.now_ms;
+        self.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
+        for peer in std::mem::take(&mut self.waiting) {
             // Back into the queue, or all of them would be sent a piece outside the budget.
-            self.on_request(peer, Request::Snapshot { height, piece: 0 });
+            self.on_request(ctx, peer, Request::Snapshot { height, piece: 0 });
         }
     }
 
-    fn send_piece(&mut self, peer: ValidatorIndex, height: u64, piece: u32) {
-        let now_ms = self.now_ms();
+    fn send_piece(&mut self, ctx: &mut Context, peer: ValidatorIndex, height: u64, piece: u32) {
+        let now_ms = ctx.now_ms;
         let (mut pieces, mut bytes) = (0, Bytes::new());
-        if let Some(offer) = self.server.offer.as_mut().filter(|offer| offer.height == height)
+        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.height == height)
             && let Some(part) = offer.bytes.chunks(PIECE_BYTES).nth(piece as usize)
         {
             pieces = offer.bytes.len().div_ceil(PIECE_BYTES) as u32;
             (bytes, offer.used_ms) = (offer.bytes.slice_ref(part), now_ms);
         }
-        self.answer(peer, &ConsensusMessage::Snapshot { height, piece, pieces, bytes });
+        self.answer(ctx, peer, &ConsensusMessage::Snapshot { height, piece, pieces, bytes });
     }
 }
