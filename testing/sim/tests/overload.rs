@@ -113,7 +113,7 @@ fn assert_prompt_and_fair(figures: &Figures) {
 fn when_approval_is_the_bottleneck_the_budget_keeps_accepted_waits_short() {
     let figures = overload(25, 400, |setup| setup.policy.backing_queue_ms = 1 << 40);
     assert_prompt_and_fair(&figures);
-    assert!(figures.counts.get("dropped:hand_in_budget") > 0);
+    assert!(figures.counts.get("dropped:hand_in_unapproved") > 0);
 }
 
 #[test]
