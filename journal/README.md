@@ -74,10 +74,10 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |
 | **Rebuilding the pipeline** | |
 | [collectors](collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |
-| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. This replaces the first round's file. |
+| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](entries.md). |
 | [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |
-| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. |
-| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and all fetches share one window and one learned time-out. |
+| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](admission-window.md). |
+| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](fetching.md). |
 | [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
 | **Load** | |
 | [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |
@@ -98,3 +98,8 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |
 | [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |
 | [interpreter](interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |
+| [expiry](expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |
+| [entries](entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |
+| [fetching](fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |
+| [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |
+| [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |

@@ -125,3 +125,19 @@ No second reader has checked these yet.
 | **`slow-compile` owners use other modules,** in drills and in the simulator. | Theirs had several results, which are now refused. | Drills use the shape that is slowest to prepare. The simulator charges no time for either. |
 | **The review's two tests of unrunnable rules** (`sim/unrunnable_rules`) **failed twice as we brought them in, and were changed.** Their hostile chains now have 16 million more fuel. | Both times the test called an invalid block valid, and so blamed honest verdicts. First we had made its function recurse for ever, and went back to the review's. Then that function, which now pays in advance for arms that it skips, needed over a million fuel, more than its chain had. | We think so. The function, seed, times and expectations are the review's, and the upgrade must now be accepted, where the review let a refusal pass. With that fuel, both still fail on 53d84b8 as the review saw. |
 | **`every-owner-attack`** gained 41 hostile chains and a restart of every honest validator. | To hold the shapes to the promise. | Stricter. Its limit is the same. |
+
+## Pushed entries, the secret order of holders, and admission windows
+
+No second reader has checked these yet.
+
+| the change | why | is it as strict? |
+|---|---|---|
+| **`relay/inclusion`** no longer expects a saved certificate of a later period to be refused. | That refusal was a stall. | The refusal of an old period is still tested, and `sim/stalls` has the attack. |
+| **`consensus/entries`** counts entries sent, not fetched, and its test of spare entries is deleted. | Names are gone. | Unit tests of the outbox cover spare entries. |
+| **`consensus/blocks`** is rewritten for pieces. A relayer may send 11,200 bytes, not 11,000. The test of relayers has a block of 12 KiB. The test of halving is deleted. | Whole blocks no longer go through relayers, and a piece carries a proof. | The bound is 2% looser. The test of pulls later failed when pulls became quicker, and we changed the pulls. |
+| **Leaders that freeze together** may cost four deadlines, not one. | Doubting is deleted. | No. That property is given up. |
+| **A leader's pool** keeps one entry of votes from a sender, not 64. | A validator has one at a time. | Stricter. |
+| **`sim/attacks`** also decodes pieces when it censors. | Small blocks now travel as pieces. | Yes. |
+| **The tests of fetching** have other times, and those of data chunks first, peer scores, hedging and the old window are replaced. | So are the mechanisms. | The times are exact again. |
+| **`relay/admission`** is rewritten. | The budget is replaced. | It has the same cases of overload and fairness, but for backers that apply the window. The relay chain's own limit is now wider. |
+| **The outside check's wide form** sets `--idle-blocks 0` in place of a small budget, and **`mechanisms.txt`** loses two counters and renames one. | The option and the mechanisms are gone. | Refusals must still be provoked. |
