@@ -102,9 +102,9 @@ impl BlockServer {
         others: u16,
     ) {
         let validator_set = &ctx.shared.validator_set;
-        // A third of those who are asked are sure to have the block.
+        // Twice what is needed is usually enough. If only a third have the block, two rounds are.
         let enough = |block: &Block| {
-            ctx.shared.policy.pull_peers.max(3 * Shape::of(validator_set, block.bytes.len()).needed)
+            ctx.shared.policy.pull_peers.max(2 * Shape::of(validator_set, block.bytes.len()).needed)
         };
         let now_ms = ctx.now_ms;
         let unfinalized = tree.get(&digest).map(|node| &node.block);
