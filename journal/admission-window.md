@@ -29,6 +29,8 @@ With costly checks (`slow-checks.toml`), the budget gave 12, 30 and 36 s. The se
 
 - We deleted the measure of event-loop lag as needless, and expected slow relay blocks to show a shortage of CPU. They show it only after the harm is done, and not steadily. Whenever the sign went
   off, sixty producers handed in their backlogs at once. One comparison in the event loop brought the lag back.
+- One late waking seemed sign enough. But a validator that has been paused wakes late once, and it then refused the blocks with which a healthy network
+  catches up. An older test caught that. It now takes two within a span.
 - We thought that a gentler opening would cure that. It only made it less bad.
 
 **What is left.** Lying backers ignore the window, so their chains can bring up to the relay chain's wider limit. The window counts blocks and not bytes, so a network that cannot check one
