@@ -69,3 +69,10 @@ fn checks_that_fail_every_time_stop_no_other_chain() {
 fn checks_that_never_end_stop_no_other_chain() {
     assert_another_chain_goes_on(with_liars(10, &[BackInvalid, NoShow]), (3, 3), Defect::Endless);
 }
+
+/// They are older than any honest block, and too many to fetch again within one pause.
+#[test]
+#[ignore = "long"]
+fn many_checks_that_fail_every_time_stop_no_other_chain() {
+    assert_another_chain_goes_on(with_liars(10, &[BackInvalid, NoShow]), (6, 16), Defect::Fault);
+}
