@@ -5,8 +5,8 @@ use lattice_consensus::wire::{self, About, ConsensusMessage, EngineMessage};
 use lattice_net::Lane;
 use lattice_protocol::decode;
 use lattice_sim::{
-    Setup,
-    search::{Bounds, Judge, Strategy, explore, shrink},
+    PROMISED_WAIT_MS, Setup,
+    search::{Action, Bounds, Judge, Peers, Rule, Strategy, Who, explore, shrink},
     simulate,
 };
 use lattice_validator::wire::Message;
@@ -100,7 +100,8 @@ fn a_stall_scores_high_and_shrinks_to_the_rule_that_causes_it() {
 
 #[test]
 fn a_search_is_the_same_on_any_number_of_cores() {
-    let bounds = Bounds { seed: 3, runs: 104, sizes: vec![4], duration_s: 1, limit_ms: 60_000 };
+    let bounds =
+        Bounds { seed: 3, runs: 104, until: None, sizes: vec![4], duration_s: 1, limit_ms: 60_000 };
     let search = |jobs| {
         let trials = explore(&Judge::new(2000, 2000), &bounds, jobs, |_| {});
         Vec::from_iter(trials.into_iter().map(|trial| (trial.strategy, trial.score.to_string())))
@@ -108,6 +109,29 @@ fn a_search_is_the_same_on_any_number_of_cores() {
     let trials = search(2);
     assert_eq!(trials.len(), bounds.runs);
     assert_eq!(trials, search(5));
+}
+
+/// The kinds that some step's plain way needs. Every other kind is a hint.
+const NEEDED: &str = "Vote Certificate Resolver Ready Hello Shown Entries Piece WantBlock WantFinals \
+    Finals WantSnapshot Snapshot ChunkDelivery AskAvailabilityVote AvailabilityVote Backing Share \
+    Assignments Approvals Calls Want Chunk Lookup Found AskInventory Inventory";
+
+#[test]
+fn no_block_waits_a_minute_with_every_hint_dropped_and_every_liars_hint_false() {
+    let strategy = Strategy::parse(include_str!("../strategies/no-hints.toml")).unwrap();
+    let is_needed = |kind: &str| NEEDED.split(' ').any(|name| kind.ends_with(&format!(".{name}")));
+    for hint in Kind::all().iter().map(|kind| &kind.name).filter(|kind| !is_needed(kind)) {
+        let has = |action, by| {
+            let is_it = |it: &Rule| (it.action, it.by, it.peers) == (action, by, Peers::All);
+            strategy.rules.iter().any(|rule| rule.kind == *hint && is_it(rule))
+        };
+        assert!(has(Action::Drop, Who::Everybody), "{hint} is neither needed nor dropped");
+        assert!(has(Action::Send, Who::Liars), "{hint} is not falsified");
+    }
+    // `.ci/run` plays it at its full size.
+    let strategy = Strategy { validators: 13, duration_s: 20, ..strategy };
+    let score = Judge::new(PROMISED_WAIT_MS, u64::MAX).score(&strategy);
+    assert!(!score.reaches(PROMISED_WAIT_MS), "{score}");
 }
 
 #[test]

@@ -63,10 +63,6 @@ impl Kind {
         &KINDS
     }
 
-    pub fn named(name: &str) -> Option<&'static Self> {
-        KINDS.iter().find(|kind| kind.name == name)
-    }
-
     pub fn of(lane: Lane, message: &[u8]) -> Option<&'static Self> {
         let lane = if lane == Lane::Bulk { Lane::Duty } else { lane };
         KINDS.iter().find(|kind| kind.lane == lane && message.first() == Some(&kind.tag))
@@ -111,7 +107,7 @@ impl Kind {
             Definition::Sequence { elements, .. } => self.survey(schema, elements, elements, depth),
             Definition::Enum { variants, .. } => {
                 for (_, variant, inner) in variants {
-                    if depth < 3 && !self.variants.contains(&&**variant) {
+                    if depth < 4 && !self.variants.contains(&&**variant) {
                         self.variants.push(variant);
                     }
                     self.survey(schema, inner_name(name, variant), inner, depth + 1);

@@ -11,11 +11,9 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
+    time::{Duration, Instant},
 };
 use tracing_subscriber::EnvFilter;
-
-/// A search gives up a run after this many packets, which take about ten seconds to simulate.
-const SEARCH_PACKETS: u64 = 600_000;
 
 /// Looks for lies that make an honest block wait. It fails if a wait reaches the limit, or if any
 /// other promise is broken.
@@ -26,6 +24,10 @@ struct Args {
     /// A run ends, and fails, once a block has waited this long.
     #[arg(long, global = true, default_value_t = lattice_sim::PROMISED_WAIT_MS / 1000)]
     limit_s: u64,
+    /// Searching and shrinking cut a run short after this many steps, or four times as many if it
+    /// has shown promise. The default takes about six seconds to simulate.
+    #[arg(long, global = true, default_value_t = 300_000)]
+    steps: u64,
     /// How many runs at once [default: one for each core]. No result depends on it.
     #[arg(long, global = true)]
     jobs: Option<NonZeroUsize>,
@@ -59,10 +61,13 @@ enum Command {
 struct Explore {
     #[arg(long, default_value_t = 1000)]
     runs: usize,
+    /// Instead of a number of runs: begin no more after this long.
+    #[arg(long, conflicts_with = "runs")]
+    minutes: Option<u32>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The sizes of network to try.
-    #[arg(long, value_delimiter = ',', default_value = "7,13,22,31")]
+    #[arg(long, value_delimiter = ',', default_value = "4,7,13,22,31")]
     #[arg(value_parser = clap::value_parser!(u16).range(4..))]
     validators: Vec<u16>,
     /// For how long honest chains make blocks in each run.
@@ -80,20 +85,24 @@ type Passed = Result<bool, Box<dyn Error>>;
 
 fn main() -> ExitCode {
     if let Ok(filter) = EnvFilter::try_from_default_env() {
-        tracing_subscriber::fmt().with_env_filter(filter).with_timer(lattice_sim::Stamp).init();
+        tracing_subscriber::fmt()
+            .with_ansi(false)
+            .with_env_filter(filter)
+            .with_timer(lattice_sim::Stamp)
+            .init();
     }
     let passed = run(Args::parse()).inspect_err(|error| eprintln!("{error}"));
     if passed.unwrap_or(false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(Args { command, limit_s, jobs }: Args) -> Passed {
+fn run(Args { command, limit_s, steps, jobs }: Args) -> Passed {
     let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let limit_ms = limit_s * 1000;
+    let judge = Judge::new(limit_ms, steps);
     match command {
-        Command::Explore(options) => search(options, limit_ms, jobs),
+        Command::Explore(options) => search(&judge, options, limit_ms, jobs),
         Command::Shrink { file } => {
-            let (strategy, score) =
-                shrink(&Judge::new(limit_ms, SEARCH_PACKETS), read(&file)?, jobs);
+            let (strategy, score) = shrink(&judge, read(&file)?, jobs);
             print!("{}", commented(&score.to_string(), &strategy));
             Ok(true)
         }
@@ -130,9 +139,10 @@ fn commented(comment: &str, strategy: &Strategy) -> String {
     format!("# {}\n{strategy}", comment.replace('\n', "\n# "))
 }
 
-fn search(options: Explore, limit_ms: u64, jobs: usize) -> Passed {
-    let Explore { runs, seed, validators: sizes, duration_s, out, no_shrink } = options;
-    let judge = Judge::new(limit_ms, SEARCH_PACKETS);
+fn search(judge: &Judge, options: Explore, limit_ms: u64, jobs: usize) -> Passed {
+    let Explore { runs, minutes, seed, validators: sizes, duration_s, out, no_shrink } = options;
+    let until = minutes.map(|minutes| Instant::now() + minutes * Duration::from_secs(60));
+    let runs = if until.is_some() { usize::MAX } else { runs };
     out.iter().try_for_each(fs::create_dir_all)?;
     let kept = Mutex::new(Vec::<Trial>::new());
     let watch = |trial: &Trial| {
@@ -140,7 +150,7 @@ fn search(options: Explore, limit_ms: u64, jobs: usize) -> Passed {
         kept.push(trial.clone());
         *kept = winners(&kept).into_iter().cloned().collect();
         let Some(place) = kept.iter().position(|one| one.run == trial.run) else { return };
-        let line = format!("run {}: {}", trial.run, trial.score);
+        let line = format!("run {}, merit {:.1}: {}", trial.run, trial.merit, trial.score);
         if place == 0 {
             println!("{line}");
         }
@@ -149,13 +159,16 @@ fn search(options: Explore, limit_ms: u64, jobs: usize) -> Passed {
             eprintln!("run {} was not saved: {error}", trial.run);
         }
     };
-    let trials = explore(&judge, &Bounds { seed, runs, sizes, duration_s, limit_ms }, jobs, watch);
+    let bounds = Bounds { seed, runs, until, sizes, duration_s, limit_ms };
+    let trials = explore(judge, &bounds, jobs, watch);
+    let cut_short = trials.iter().filter(|trial| trial.score.is_cut_short()).count();
+    println!("{cut_short} runs were cut short");
     let failed = trials.last().filter(|last| last.score.reaches(limit_ms));
     let Some(best) = failed.or(winners(&trials).first().copied()) else { return Ok(true) };
     let verdict = if failed.is_some() { "FAILED" } else { "ok" };
     println!("{verdict} after {} runs. In run {} {}\n", trials.len(), best.run, best.score);
     let (strategy, score) = if failed.is_some() && !no_shrink {
-        shrink(&judge, best.strategy.clone(), jobs)
+        shrink(judge, best.strategy.clone(), jobs)
     } else {
         (best.strategy.clone(), best.score.clone())
     };

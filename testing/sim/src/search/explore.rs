@@ -6,17 +6,21 @@ use lattice_protocol::{Digest, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{collections::BTreeMap, thread};
+use std::{collections::BTreeMap, thread, time::Instant};
 
 /// A run is chosen from the results of all runs but this many before it. So the search is the same
 /// on any number of cores, and up to this many can work at once.
 const LAG: usize = 48;
 /// The share of later runs that are new strategies.
 const FRESH: f64 = 0.3;
+/// A ratio up to this is not worth a second seed.
+const NOTABLE: f64 = 2.0;
 
 pub struct Bounds {
     pub seed: u64,
     pub runs: usize,
+    /// No more runs begin after this.
+    pub until: Option<Instant>,
     /// The sizes of network to try.
     pub sizes: Vec<ValidatorIndex>,
     pub duration_s: u64,
@@ -30,6 +34,9 @@ pub struct Trial {
     pub run: usize,
     pub strategy: Strategy,
     pub score: Score,
+    /// Its ratio, or the lower of two seeds' if it looked like a winner. One block in some hundreds
+    /// is just unlucky, and varying a strategy that owes its score to that leads nowhere.
+    pub merit: f64,
 }
 
 #[derive(Default)]
@@ -50,19 +57,22 @@ pub fn explore(
     let (progress, changed) = (Mutex::new(Progress::default()), Condvar::new());
     let is_over =
         |trials: &[Trial]| trials.last().is_some_and(|last| last.score.reaches(bounds.limit_ms));
+    let has_time = || bounds.until.is_none_or(|until| Instant::now() < until);
     let work = || {
         let mut state = progress.lock();
-        while state.begun < bounds.runs && !is_over(&state.trials) {
+        while state.begun < bounds.runs && has_time() && !is_over(&state.trials) {
             let Some(known) = state.trials.get(..state.begun.saturating_sub(LAG)) else {
                 changed.wait(&mut state);
                 continue;
             };
             let run = state.begun + 1;
             let strategy = choose(bounds, run, known);
+            let rival = winners(known).into_iter().find(|it| sort(&it.strategy) == sort(&strategy));
+            let to_beat = rival.map_or(0.0, |rival| rival.merit);
             state.begun = run;
             drop(state);
             tracing::debug!(run, "SIM trying\n{strategy}");
-            let trial = Trial { run, score: judge.score(&strategy), strategy };
+            let trial = try_out(judge, run, strategy, to_beat);
             state = progress.lock();
             let Progress { trials, early, .. } = &mut *state;
             early.insert(run, trial);
@@ -77,6 +87,20 @@ pub fn explore(
     progress.into_inner().trials
 }
 
+fn try_out(judge: &Judge, run: usize, strategy: Strategy, to_beat: f64) -> Trial {
+    let score = judge.score(&strategy);
+    let first = Trial { run, merit: score.ratio(), strategy, score };
+    if first.merit <= to_beat.max(NOTABLE) {
+        return first;
+    }
+    let strategy = Strategy { seed: first.strategy.seed.wrapping_add(1), ..first.strategy.clone() };
+    let score = judge.score_patiently(&strategy);
+    let merit = first.merit.min(score.ratio());
+    // The longer wait is the one to show, and to hold against the limit.
+    let is_longer = first.score.wait.as_ref().is_ok_and(|wait| score.reaches(wait.ms));
+    if is_longer { Trial { run, strategy, score, merit } } else { Trial { merit, ..first } }
+}
+
 fn choose(bounds: &Bounds, run: usize, known: &[Trial]) -> Strategy {
     let rng = ChaCha8Rng::from_seed(Digest::of("search", &(bounds.seed, run as u64)).0);
     let mut dice = Dice { rng, bounds };
@@ -89,7 +113,7 @@ fn choose(bounds: &Bounds, run: usize, known: &[Trial]) -> Strategy {
         &winners[place as usize].strategy
     };
     let (parent, other) = (parent(), parent());
-    dice.child(parent, other)
+    Strategy { seed: bounds.seed, ..dice.child(parent, other) }
 }
 
 /// The best trial of each sort, best first. Keeping one of each stops a single lucky strategy from
@@ -97,15 +121,18 @@ fn choose(bounds: &Bounds, run: usize, known: &[Trial]) -> Strategy {
 pub fn winners(trials: &[Trial]) -> Vec<&Trial> {
     let mut best = BTreeMap::<_, &Trial>::new();
     for trial in trials {
-        let Strategy { validators, hostile, fault, behaviours, .. } = &trial.strategy;
-        let accuses = behaviours.contains(&Behaviour::FalseDispute);
-        let sort = (*validators, hostile.is_some(), fault.is_some(), accuses);
-        let held = best.entry(sort).or_insert(trial);
-        if trial.score.ratio() > held.score.ratio() {
+        let held = best.entry(sort(&trial.strategy)).or_insert(trial);
+        if trial.merit > held.merit {
             *held = trial;
         }
     }
     let mut winners: Vec<_> = best.into_values().collect();
-    winners.sort_by(|a, b| b.score.ratio().total_cmp(&a.score.ratio()));
+    winners.sort_by(|a, b| b.merit.total_cmp(&a.merit));
     winners
+}
+
+fn sort(strategy: &Strategy) -> (ValidatorIndex, bool, bool, bool) {
+    let Strategy { validators, hostile, fault, behaviours, accuse_every_ms, .. } = strategy;
+    let accuses = behaviours.contains(&Behaviour::FalseDispute) || accuse_every_ms.is_some();
+    (*validators, hostile.is_some(), fault.is_some(), accuses)
 }

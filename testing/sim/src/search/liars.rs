@@ -15,6 +15,7 @@ pub type Sends = Vec<(Duration, Packet)>;
 /// Larger messages are not kept as examples, since reading them again and again is slow.
 const EXAMPLE_BYTES: usize = 64 << 10;
 
+/// A rule, for one of its kinds.
 struct Active {
     rule: Rule,
     kind: &'static Kind,
@@ -28,7 +29,7 @@ pub struct Liars {
     liars: Vec<ValidatorIndex>,
     honest: Vec<ValidatorIndex>,
     keys: BTreeMap<ValidatorIndex, Keys>,
-    abstain: bool,
+    abstain_from_ms: Option<u64>,
     rules: Vec<Active>,
     /// The newest message of each kind, with its place in the order of hearing.
     newest: BTreeMap<&'static str, (u64, &'static Kind, Bytes)>,
@@ -47,15 +48,15 @@ impl Liars {
             (liar, Keys::new(world.validator_set().clone(), keys, liar))
         };
         let activate = |rule: &Rule| {
-            let kind = rule.check().expect("rules are checked when they are read");
-            Active { rule: rule.clone(), kind, example: None, turn: None }
+            let active = |kind| Active { rule: rule.clone(), kind, example: None, turn: None };
+            Vec::from_iter(rule.kinds().into_iter().map(active))
         };
         Self {
             keys: liars.iter().map(keys).collect(),
             liars,
             honest: world.checker().honest().to_vec(),
-            abstain: strategy.abstain,
-            rules: strategy.rules.iter().map(activate).collect(),
+            abstain_from_ms: strategy.abstain.then_some(strategy.abstain_after_ms),
+            rules: strategy.rules.iter().flat_map(activate).collect(),
             newest: BTreeMap::new(),
             hearings: 0,
             heard: Heard::default(),
@@ -89,7 +90,8 @@ impl Liars {
             return vec![(Duration::ZERO, packet.clone())];
         }
         let is_vote = |field: &Field| field.is_signed() && !field.holds("Invalid");
-        if self.abstain && self.is_liar(from) && field.as_ref().is_some_and(is_vote) {
+        let abstain = self.abstain_from_ms.is_some_and(|from_ms| self.age_ms >= Some(from_ms));
+        if abstain && self.is_liar(from) && field.as_ref().is_some_and(is_vote) {
             return Sends::new();
         }
         let applies = |one: &Active| {
@@ -189,7 +191,8 @@ impl Liars {
             Peers::One => place == 0,
             Peers::AllButOne => place > 0,
             Peers::Half => place % 2 == 0,
-            Peers::InTurn => place == turn / liars % self.honest.len(),
+            Peers::InTurn if rule.by == Who::InTurn => place == turn / liars % self.honest.len(),
+            Peers::InTurn => place == turn % self.honest.len(),
             Peers::Leaders => self.leaders.contains(&peer),
             Peers::AllButLeaders => !self.leaders.contains(&peer),
         }

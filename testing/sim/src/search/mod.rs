@@ -14,9 +14,11 @@ mod rule;
 mod shrink;
 mod strategy;
 mod vary;
+mod vary_rule;
 
 pub use explore::{Bounds, Trial, explore, winners};
 pub use judge::{Judge, Score};
+pub use play::Wait;
 pub use rule::{Action, Peers, Rule, Who};
 pub use shrink::shrink;
 pub use strategy::{Chains, Fault, Hostile, Seats, Strategy, Trouble};

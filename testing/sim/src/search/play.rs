@@ -5,8 +5,8 @@ use super::{
     liars::{Liars, Sends},
     producers::Batches,
 };
-use crate::{Failure, Packet, Setup, World, simulate};
-use lattice_protocol::ValidatorIndex;
+use crate::{Failure, Packet, Setup, World, process, simulate};
+use lattice_protocol::{Entry, Signed, ValidatorIndex, Verdict, Votes};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -23,8 +23,8 @@ const THIN_QUEUE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
     pub wait_ms: u64,
-    /// What the run may cost to simulate, counted in packets so that it ends alike everywhere.
-    pub packets: u64,
+    /// What the run may cost to simulate: packets, and polls of validators' tasks.
+    pub steps: u64,
 }
 
 /// What stands between the validators and their links.
@@ -54,22 +54,29 @@ impl Meddler {
     }
 }
 
-/// A block that is not final when the run is cut short counts as having waited until then.
-pub fn longest_wait_ms(strategy: &Strategy, patience: Patience) -> Result<u64, Failure> {
-    let (setup, mut longest_ms) = (strategy.setup(), 0);
-    simulate(&setup, async |world| longest_ms = play(world, strategy, &setup, patience).await)?;
-    Ok(longest_ms)
+/// An honest block's longest wait in one run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wait {
+    /// A block that is not final when the run is cut short counts as having waited until then.
+    pub ms: u64,
+    pub is_cut_short: bool,
 }
 
-async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: Patience) -> u64 {
+pub fn longest_wait(strategy: &Strategy, patience: Patience) -> Result<Wait, Failure> {
+    let (setup, mut wait) = (strategy.setup(), Wait::default());
+    simulate(&setup, async |world| wait = play(world, strategy, &setup, patience).await)?;
+    Ok(wait)
+}
+
+async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: Patience) -> Wait {
+    let first_step = process::steps();
     let began_ms = world.now_ms() + WARM_UP_MS;
     let mended_ms = began_ms + strategy.fault.map_or(0, |fault| fault.for_s * 1000);
     let lies_ms = began_ms.max(mended_ms - strategy.fault.map_or(0, |fault| fault.lead_ms));
     let retire_ms = mended_ms + strategy.duration_s * 1000;
     let seats: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();
-    for (place, &liar) in (0..).zip(&seats) {
-        world.machine(liar).lie_from_ms(lies_ms + place * strategy.stagger_ms);
-    }
+    seats.iter().for_each(|&liar| world.machine(liar).lie_from_ms(lies_ms));
+    let mut accusers = seats.clone().into_iter().cycle();
     let liars = Liars::new(strategy, seats, world);
     let meddler = Meddler { liars, thin: Vec::new(), free_at: Duration::ZERO, packets: 0 };
     let meddler = Arc::new(Mutex::new(meddler));
@@ -93,9 +100,11 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
         }
         if now_ms >= lies_ms {
             lie(world, &meddler, now_ms - lies_ms);
+            if strategy.accuse_every_ms.is_some_and(|ms| (now_ms - lies_ms) % ms.max(1) < TICK_MS) {
+                accusers.by_ref().take(setup.liars.len()).any(|liar| accuse(world, liar));
+            }
         }
-        let hand_ins: u64 = batches.iter_mut().map(|one| one.tick(world, now_ms - began_ms)).sum();
-        meddler.lock().packets += 10 * hand_ins;
+        batches.iter_mut().for_each(|one| one.tick(world, now_ms - began_ms, TICK_MS));
         if now_ms >= retire_ms {
             world.producers[..strategy.honest.count as usize].iter().for_each(|one| one.retire());
         }
@@ -103,7 +112,7 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
             let (longest_ms, all_final) = waits(world, mended_ms);
             if (all_final && now_ms >= retire_ms)
                 || longest_ms >= patience.wait_ms
-                || meddler.lock().packets + checking(world, strategy) >= patience.packets
+                || meddler.lock().packets + process::steps() - first_step >= patience.steps
                 || !world.checker().is_content()
             {
                 break;
@@ -111,7 +120,9 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
         }
         world.run_for(TICK_MS).await;
     }
-    waits(world, mended_ms).0
+    tracing::debug!(steps = process::steps() - first_step, packets = meddler.lock().packets, counts = ?world.counts(), "SIM end");
+    let (ms, all_final) = waits(world, mended_ms);
+    Wait { ms, is_cut_short: !all_final || world.now_ms() < retire_ms }
 }
 
 /// Gives the victims.
@@ -135,11 +146,18 @@ fn lie(world: &World, meddler: &Mutex<Meddler>, age_ms: u64) {
     sends.into_iter().for_each(|(delay, packet)| world.net().send(delay, packet));
 }
 
-/// As many packets as cost about the same to simulate as the hostile blocks' checks have.
-fn checking(world: &World, strategy: &Strategy) -> u64 {
-    let Some(hostile) = strategy.hostile else { return 0 };
-    let each = 40 + u64::from(hostile.chains.cost_ms) / 20;
-    world.checker().tally().saved * u64::from(strategy.validators) * each
+/// False if this liar may not accuse, or there is nothing to accuse.
+fn accuse(world: &World, liar: ValidatorIndex) -> bool {
+    let Some(handle) = world.handle(liar).filter(|it| it.state().may_accuse(liar)) else {
+        return false;
+    };
+    let state = handle.state();
+    let undisputed = state.pending().filter(|block| block.dispute.is_none());
+    let Some(serial) = undisputed.map(|block| block.serial).min() else { return false };
+    let votes = Votes { validator: liar, verdicts: vec![(serial, Verdict::Invalid)] };
+    let identity = world.machines[usize::from(liar)].keys.seed.identity();
+    handle.consensus().submit(Entry::Votes(Signed::new(world.validator_set(), &identity, votes)));
+    true
 }
 
 /// The longest wait so far, without any time before `from_ms`, and whether every block is final.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Rule {
     pub action: Action,
-    /// Such as `engine.Vote`. `lattice-search kinds` lists them.
+    /// Such as `engine.Vote`, `engine.*` or `*`. `lattice-search kinds` lists them.
     pub kind: String,
     /// Only messages that hold this variant of an inner enum, such as `Finalize`.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -70,7 +70,7 @@ pub enum Peers {
     One,
     AllButOne,
     Half,
-    /// One at a time, for as many turns as there are liars.
+    /// One in each turn. If the liars take turns too, it is the same one until each has had a turn.
     InTurn,
     /// The coming leaders.
     Leaders,
@@ -82,16 +82,28 @@ impl Rule {
         self.every_ms.unwrap_or(1000).max(1)
     }
 
+    pub fn kinds(&self) -> Vec<&'static Kind> {
+        let is_named = |kind: &&Kind| match self.kind.strip_suffix('*') {
+            Some(prefix) => kind.name.starts_with(prefix),
+            None => kind.name == self.kind,
+        };
+        Kind::all().iter().filter(is_named).collect()
+    }
+
     /// A rule that names something which no message has would silently do nothing.
-    pub fn check(&self) -> Result<&'static Kind, String> {
-        let name = &self.kind;
-        let kind = Kind::named(name).ok_or_else(|| format!("no message is of the kind {name}"))?;
-        if let Some(variant) = self.holding.as_deref().filter(|it| !kind.variants.contains(it)) {
+    pub fn check(&self) -> Result<(), String> {
+        let (name, kinds) = (&self.kind, self.kinds());
+        if kinds.is_empty() {
+            return Err(format!("no message is of the kind {name}"));
+        }
+        let holds = |variant| kinds.iter().any(|kind| kind.variants.contains(&variant));
+        if let Some(variant) = self.holding.as_deref().filter(|&variant| !holds(variant)) {
             return Err(format!("{name} never holds {variant}"));
         }
-        match self.set.keys().find(|field| *field != "*" && !kind.fields.contains_key(&***field)) {
+        let has = |field| field == "*" || kinds.iter().any(|kind| kind.fields.contains_key(field));
+        match self.set.keys().find(|field| !has(field.as_str())) {
             Some(field) => Err(format!("{name} has no field {field}")),
-            None => Ok(kind),
+            None => Ok(()),
         }
     }
 }

@@ -9,7 +9,7 @@ const KEPT: f64 = 0.75;
 
 /// The result does not depend on `jobs`.
 pub fn shrink(judge: &Judge, mut strategy: Strategy, jobs: usize) -> (Strategy, Score) {
-    let mut score = judge.score(&strategy);
+    let mut score = judge.score_patiently(&strategy);
     let least = score.ratio() * KEPT;
     // Steps before `from` have failed since the list was last begun, and are tried again at its end.
     let (mut from, mut has_shrunk) = (0, false);
@@ -21,7 +21,8 @@ pub fn shrink(judge: &Judge, mut strategy: Strategy, jobs: usize) -> (Strategy, 
         from = if from >= all.len() { 0 } else { from };
         let batch = &all[from..all.len().min(from + jobs)];
         let scores: Vec<_> = thread::scope(|scope| {
-            let runs: Vec<_> = batch.iter().map(|one| scope.spawn(|| judge.score(one))).collect();
+            let runs: Vec<_> =
+                batch.iter().map(|one| scope.spawn(|| judge.score_patiently(one))).collect();
             runs.into_iter().map(|run| run.join().expect("a run catches its panics")).collect()
         });
         match scores.iter().position(|score| score.ratio() >= least) {
@@ -51,12 +52,14 @@ fn simpler(strategy: &Strategy) -> Vec<Strategy> {
     (0..strategy.rules.len()).for_each(|place| add(&|one| drop(one.rules.remove(place))));
     (0..strategy.behaviours.len()).for_each(|place| add(&|one| _ = one.behaviours.remove(place)));
     add(&|one| one.abstain = false);
-    add(&|one| one.stagger_ms = 0);
+    add(&|one| one.abstain_after_ms = 0);
+    add(&|one| one.accuse_every_ms = None);
     add(&|one| one.period_heights = None);
     add(&|one| one.seats = Default::default());
     add(&|one| one.fault.iter_mut().for_each(|fault| fault.many = false));
     add(&|one| one.hostile.iter_mut().for_each(|hostile| hostile.repeats = 0));
     add(&|one| one.hostile.iter_mut().for_each(|hostile| hostile.first_last = false));
+    add(&|one| one.hostile.iter_mut().for_each(|hostile| hostile.to_liars = false));
     add(&|one| one.hostile.iter_mut().for_each(|hostile| hostile.chains.cost_ms = 1));
     add(&|one| one.hostile.iter_mut().for_each(|hostile| hostile.chains.count = 1));
     for (place, rule) in strategy.rules.iter().enumerate() {

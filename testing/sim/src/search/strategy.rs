@@ -25,12 +25,15 @@ pub struct Strategy {
     /// The liars' validators sign nothing but accusations, so every honest one is needed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub abstain: bool,
+    /// They abstain only once they have followed the rules for this long.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub abstain_after_ms: u64,
     /// Lies about blocks, which no edit of a message can tell.
     #[serde(default, skip_serializing_if = "is_default")]
     pub behaviours: Vec<Behaviour>,
-    /// Each liar takes up the behaviours this long after the one before.
+    /// They take turns, so often, to accuse the oldest block that nobody has accused.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub stagger_ms: u64,
+    pub accuse_every_ms: Option<u64>,
     pub honest: Chains,
     #[serde(default, skip_serializing_if = "is_default")]
     pub hostile: Option<Hostile>,
@@ -72,6 +75,9 @@ pub struct Hostile {
     /// The first of a batch is handed in after all its descendants.
     #[serde(default, skip_serializing_if = "is_default")]
     pub first_last: bool,
+    /// Batches go to lying backers, and not to honest ones, where a group has two of those.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub to_liars: bool,
     /// How often in a second the producers together repeat their newest hand-ins.
     #[serde(default, skip_serializing_if = "is_default")]
     pub repeats: u64,
@@ -125,7 +131,8 @@ impl Strategy {
             seats: Seats::Random,
             abstain: false,
             behaviours: Vec::new(),
-            stagger_ms: 0,
+            accuse_every_ms: None,
+            abstain_after_ms: 0,
             honest,
             hostile: None,
             fault: None,
@@ -135,7 +142,7 @@ impl Strategy {
 
     pub fn parse(text: &str) -> Result<Self, Box<dyn Error>> {
         let strategy: Self = toml::from_str(text)?;
-        strategy.rules.iter().try_for_each(|rule| rule.check().map(drop))?;
+        strategy.rules.iter().try_for_each(Rule::check)?;
         Ok(strategy)
     }
 

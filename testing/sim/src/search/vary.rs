@@ -1,17 +1,15 @@
 //! Random strategies, and random changes to a strategy.
 
-use super::{Action, Bounds, Chains, Fault, Hostile, Peers, Rule, Seats, Strategy, Trouble, Who};
-use crate::Conduct;
-use lattice_adversary::{
-    Behaviour,
-    reflect::{Edge, Kind},
-};
+use super::{Bounds, Chains, Fault, Hostile, Rule, Seats, Strategy, Trouble, vary_rule::afford};
+use crate::{Conduct, Hardware};
+use lattice_adversary::Behaviour;
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 const MOST_RULES: usize = 10;
-/// What one rule's unprompted messages may number in a second, and their repeats likewise.
-const MOST_RATE: u64 = 3000;
+/// Each is shared out among the validators, since every one of them pays for a hostile block.
+const MOST_HAND_INS: u64 = 12_000;
+const MOST_HOSTILE_CHAINS: u32 = 520;
 
 /// Each is well within what the reference hardware can do, so no wait is owed to honest overload.
 const HONEST: [Chains; 4] = [
@@ -40,11 +38,11 @@ pub struct Dice<'a> {
 }
 
 impl Dice<'_> {
-    fn pick<T: Copy>(&mut self, all: &[T]) -> T {
+    pub(super) fn pick<T: Copy>(&mut self, all: &[T]) -> T {
         *all.choose(&mut self.rng).expect("there is a choice")
     }
 
-    fn maybe<T>(&mut self, chance: f64, make: impl FnOnce(&mut Self) -> T) -> Option<T> {
+    pub(super) fn maybe<T>(&mut self, chance: f64, make: impl FnOnce(&mut Self) -> T) -> Option<T> {
         self.rng.random_bool(chance).then(|| make(self))
     }
 
@@ -53,17 +51,18 @@ impl Dice<'_> {
         let Bounds { seed, sizes, duration_s, .. } = self.bounds;
         let plain = Strategy::new(*seed, self.pick(sizes), *duration_s, self.pick(&HONEST));
         let rules = self.rng.random_range(2..=8);
-        Strategy {
+        affordable(Strategy {
             period_heights: self.maybe(0.3, Self::period),
             seats: self.seats(),
             abstain: self.rng.random(),
             behaviours: BEHAVIOURS.into_iter().filter(|_| self.rng.random_bool(0.2)).collect(),
-            stagger_ms: self.maybe(0.3, Self::time_ms).unwrap_or(0),
+            accuse_every_ms: self.maybe(0.15, Self::time_ms),
+            abstain_after_ms: self.maybe(0.5, Self::time_ms).unwrap_or(0),
             hostile: self.maybe(0.3, Self::hostile),
             fault: self.maybe(0.35, Self::fault),
-            rules: (0..rules).map(|_| self.rule(plain.validators)).collect(),
+            rules: (0..rules).map(|_| self.rule()).collect(),
             ..plain
-        }
+        })
     }
 
     /// One to three changes to `parent`, some of which may come from `other`.
@@ -73,21 +72,16 @@ impl Dice<'_> {
         while changes > 0 {
             let before = child.clone();
             if self.rng.random() {
-                self.change_rules(&mut child, other);
+                self.change_rules(&mut child.rules, other);
             } else {
                 self.change_setting(&mut child);
             }
             changes -= usize::from(child != before);
         }
-        child.rules.iter_mut().for_each(|rule| afford(rule, child.validators));
-        child
+        affordable(child)
     }
 
-    fn change_rules(
-        &mut self,
-        Strategy { rules, validators, .. }: &mut Strategy,
-        other: &Strategy,
-    ) {
+    fn change_rules(&mut self, rules: &mut Vec<Rule>, other: &Strategy) {
         let place = self.rng.random_range(0..rules.len().max(1));
         match (self.rng.random_range(0..8), rules.get_mut(place)) {
             (0..3, Some(rule)) => self.change_rule(rule),
@@ -98,7 +92,7 @@ impl Dice<'_> {
             }
             (4, Some(_)) => drop(rules.remove(place)),
             (5, _) => rules.extend(other.rules.choose(&mut self.rng).cloned()),
-            _ => rules.insert(place, self.rule(*validators)),
+            _ => rules.insert(place, self.rule()),
         }
         if rules.len() > MOST_RULES {
             rules.remove(self.rng.random_range(0..rules.len()));
@@ -118,13 +112,14 @@ impl Dice<'_> {
                     strategy.behaviours.push(behaviour);
                 }
             }
-            (7, ..) => strategy.stagger_ms = self.maybe(0.8, Self::time_ms).unwrap_or(0),
+            (7, ..) if self.rng.random() => strategy.abstain_after_ms = self.time_ms(),
+            (7, ..) => strategy.accuse_every_ms = self.maybe(0.8, Self::time_ms),
             (8, hostile, _) => *hostile = self.maybe(0.6, Self::hostile),
             (9, _, fault) => *fault = self.maybe(0.7, Self::fault),
             (10.., Some(hostile), _) if self.rng.random_bool(0.8) => {
                 let new = self.hostile();
                 match self.rng.random_range(0..7) {
-                    0 => hostile.conduct = new.conduct,
+                    0 => (hostile.conduct, hostile.to_liars) = (new.conduct, new.to_liars),
                     1 => (hostile.batch, hostile.first_last) = (new.batch, new.first_last),
                     2 => hostile.gap_ms = new.gap_ms,
                     3 => hostile.repeats = new.repeats,
@@ -148,7 +143,7 @@ impl Dice<'_> {
     }
 
     /// Log-uniform, from 50 ms to 6 s.
-    fn time_ms(&mut self) -> u64 {
+    pub(super) fn time_ms(&mut self) -> u64 {
         50 * 120f64.powf(self.rng.random()) as u64
     }
 
@@ -175,77 +170,24 @@ impl Dice<'_> {
             batch: self.maybe(0.7, |dice| dice.pick(&[2, 6, lattice_protocol::WINDOW])),
             gap_ms: self.time_ms(),
             first_last: self.rng.random(),
-            repeats: self.pick(&[0, 0, 100, 1000]),
+            to_liars: self.rng.random(),
+            repeats: self.pick(&[0, 0, 300, 3000]),
             chains,
-        }
-    }
-
-    fn rule(&mut self, validators: u16) -> Rule {
-        // Each wire type is as likely as the others, however many kinds it has.
-        let family = |kind: &Kind| kind.name.split('.').next().map(String::from);
-        let weight = |kind: &Kind| {
-            1.0 / Kind::all().iter().filter(|other| family(other) == family(kind)).count() as f64
-        };
-        let kind = Kind::all().choose_weighted(&mut self.rng, weight).expect("there are kinds");
-        let mut rule = Rule { kind: kind.name.clone(), ..Rule::default() };
-        (0..6).for_each(|aspect| self.set_aspect(&mut rule, aspect));
-        for _ in 0..self.rng.random_range(0..4) {
-            self.set_aspect(&mut rule, 6);
-        }
-        afford(&mut rule, validators);
-        rule
-    }
-
-    fn change_rule(&mut self, rule: &mut Rule) {
-        let aspect = self.rng.random_range(0..9);
-        self.set_aspect(rule, aspect);
-    }
-
-    fn set_aspect(&mut self, rule: &mut Rule, aspect: usize) {
-        use {Action::*, Peers::*};
-        let kind = Kind::named(&rule.kind).expect("rules are checked when they are read");
-        match aspect {
-            0 => rule.action = self.pick(&[Drop, Drop, Ignore, Change, Change, Send, Send, Send]),
-            1 => {
-                let variant = kind.variants.choose(&mut self.rng).map(|it| it.to_string());
-                rule.holding = variant.filter(|_| self.rng.random());
-            }
-            2 => {
-                let some = self.pick(&[Who::FirstLiar, Who::OtherLiars, Who::InTurn, Who::InTurn]);
-                rule.by = self.pick(&[Who::Liars, some]);
-            }
-            3 => {
-                let all = [All, All, Honest, One, AllButOne, Half, InTurn, Leaders, AllButLeaders];
-                rule.peers = self.pick(&all);
-            }
-            4 => rule.every_ms = Some(self.time_ms().min(self.time_ms())),
-            5 => {
-                rule.delay_ms = self.maybe(0.3, Self::time_ms).unwrap_or(0);
-                rule.repeats = self.pick(&[0, 0, 0, 10, 100, 300]);
-            }
-            8 => rule.set.retain(|_, _| self.rng.random()),
-            _ => {
-                // The outer fields are likelier, since the inner ones are many and mostly signed.
-                let fields: Vec<_> = kind.fields.iter().collect();
-                let field = fields.choose_weighted(&mut self.rng, |it| 0.6f64.powi(*it.1 as i32));
-                if let Ok((name, _)) = field {
-                    rule.set.insert(name.to_string(), self.pick(&Edge::ALL));
-                }
-            }
         }
     }
 }
 
-/// Lessens a flood to what is quick to simulate.
-fn afford(rule: &mut Rule, validators: u16) {
-    let liars = u64::from(validators) / 3;
-    let senders = if matches!(rule.by, Who::FirstLiar | Who::InTurn) { 1 } else { liars };
-    let peers = match rule.peers {
-        Peers::One | Peers::InTurn => 1,
-        Peers::Leaders => 4,
-        _ => 2 * liars + 1,
-    };
-    let gap_ms = if rule.action == Action::Send { rule.turn_ms() } else { 1000 };
-    let most = (MOST_RATE * gap_ms / 1000 / (senders * peers)).saturating_sub(1);
-    rule.repeats = rule.repeats.min(most as u32);
+/// Lessens floods to what is quick to simulate, and to what is more than plain overload.
+fn affordable(mut strategy: Strategy) -> Strategy {
+    let Strategy { validators, honest, .. } = strategy;
+    // Workers are shared by chain. With more chains than this an honest one would need over half of
+    // its share, and its blocks would rightly queue at their producer.
+    let sharing = Hardware::REFERENCE.checkers as u32 * honest.interval_ms / (2 * honest.cost_ms);
+    let most_chains = (MOST_HOSTILE_CHAINS / u32::from(validators)).min(sharing - honest.count);
+    strategy.rules.iter_mut().for_each(|rule| afford(rule, validators));
+    if let Some(Hostile { repeats, chains, .. }) = &mut strategy.hostile {
+        *repeats = (*repeats).min(MOST_HAND_INS / u64::from(validators));
+        chains.count = chains.count.min(most_chains).max(1);
+    }
+    strategy
 }
