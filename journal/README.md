@@ -102,4 +102,5 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [entries](entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |
 | [fetching](fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |
 | [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |
+| [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |
 | [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |

@@ -42,12 +42,12 @@ those who still owe them, and send everybody false pieces that name an honest bl
 [Six variants](../experiments/review-of-53d84b8/README.md) stalled nothing: chunks that are only just in time (6 s), every block of a 1 s chain accused (17 s),
 slow chains together with liars (12 s), chains that are nearly slow (11 s, but 1.5 s before), thousands of blocks without parents (0.7 s), and disputes that never end (1.4 s).
 
-## What still stalls
+## What still stalled
 
 - **Many checks that always fail.** With 96 such blocks of 5 MiB, in place of nine, an honest block waited for over 40 s. They are the oldest, so they
-  come first, and one is always awake. This needs a defect in the executor.
-- **Slow approvals shrink a window that has no queue behind it.** Under liars, with over 128 chains registered, a chain of 3 s blocks got a window of one and fell
-  behind its producer by 52 to 62 s, where 53d84b8 gave 18 s. Its accepted blocks were final in time.
+  came first, and one was always awake. Checks that have failed [now come last](fetching.md), and `many_checks` tests that.
+- **Slow approvals shrank a window that had no queue behind it.** Under liars, with over 128 chains registered, a chain of 3 s blocks got a window of one and fell
+  behind its producer by 52 to 62 s, where 53d84b8 gave 18 s. A backer [now applies the window only under overload](admission-window.md), and `slow_approvals` tests that.
 - **One slow clock at a bare quorum** stalled 53d84b8 for 26 s if it was 3 s behind, and for 273 s if 15 s. Nothing was changed for that, so such a validator counts as faulty.
 
 ## Wrong guesses

@@ -89,6 +89,20 @@ fn only_a_collector_that_was_shown_a_ticket_can_call_it() {
 }
 
 #[test]
+fn the_next_team_is_told_while_the_relay_chain_stands_still_unless_we_are_overloaded() {
+    for (is_overloaded, team) in [(false, sorted(&candidates(1)[..3])), (true, vec![])] {
+        let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+        told(&mut h, &mut assignments);
+        if is_overloaded {
+            let now = h.ctx.now;
+            h.ctx.overload.on_sign(now);
+        }
+        h.pass(2000);
+        assert_eq!(told(&mut h, &mut assignments)[0], team);
+    }
+}
+
+#[test]
 fn the_next_candidate_stands_in_for_a_collector_that_is_cut_off() {
     let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
     told(&mut h, &mut assignments);
