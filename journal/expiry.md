@@ -22,3 +22,9 @@ For the second, each chain's state now keeps its final number at the last two mu
 
 **What is left.** R3's "24 hours past the last ruling" is in relay time. If a ruling is notarized just before an outage of over a day, and
 finalized after it, the bundle can expire at once. The promise itself, 24 hours from saving, holds in that case too.
+
+## Disabled validators count as deniers
+
+The outside check found a repair that never said "done". Two rival blocks had been half distributed and never saved. Each drew ten denials where eleven
+prove that a block is not owed, and the two who kept quiet were liars that had long been disabled. A liar could have sent a denial, so counting a proven
+one as a denier weakens no proof. A liar that is not disabled can still keep such a doubt open until the block expires.
