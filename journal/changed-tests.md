@@ -141,3 +141,4 @@ No second reader has checked these yet.
 | **The tests of fetching** have other times, and those of data chunks first, peer scores, hedging and the old window are replaced. | So are the mechanisms. | The times are exact again. |
 | **`relay/admission`** is rewritten. | The budget is replaced. | It has the same cases of overload and fairness, but for backers that apply the window. The relay chain's own limit is now wider. |
 | **The outside check's wide form** sets `--idle-blocks 0` in place of a small budget, and **`mechanisms.txt`** loses two counters and renames one. | The option and the mechanisms are gone. | Refusals must still be provoked. |
+| **`consensus/catching_up`**: every peer that is asked drips its snapshot, and not validator 3 alone. | It failed when a change moved the random draws, because validator 3 was never among the few who were asked. | The bound is the same, and there are three liars in place of one. |

@@ -134,12 +134,12 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
         net.advance(1, 3000).await;
         net.crash(2);
         work(net, 270).await;
-        // Only the liar is asked, and it answers each request just in time.
+        // Whoever is asked lies, and answers each request just in time.
         let asked = Arc::new(Mutex::new(Vec::new()));
         let heard = asked.clone();
         net.meddle(move |_, to, lane, message| match ConsensusMessage::decode(&message) {
             Some(ConsensusMessage::WantSnapshot { piece, .. }) if lane == Lane::Log => {
-                heard.lock().extend((to == 3).then_some(piece));
+                heard.lock().push((to, piece));
                 None
             }
             Some(ConsensusMessage::WantFinals { .. } | ConsensusMessage::WantBlock { .. })
@@ -153,14 +153,14 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
         let mut furthest = 0;
         for _ in 0..200 {
             net.sleep(300).await;
-            let Some(piece) = asked.lock().drain(..).next_back() else { continue };
+            let Some((liar, piece)) = asked.lock().drain(..).next_back() else { continue };
             if piece == 0 && furthest > 0 {
                 break;
             }
             furthest = piece;
             let bytes = vec![0; 1 << 20].into();
             let drip = ConsensusMessage::Snapshot { height: 9999, piece, pieces: 100, bytes };
-            net.inject(3, 2, Lane::Log, drip.encode());
+            net.inject(liar, 2, Lane::Log, drip.encode());
         }
         assert!((1..40).contains(&furthest), "it took {furthest} pieces");
         net.world().meddler = None;
