@@ -12,4 +12,11 @@ The scheduler now answers all three questions, in 115 fewer lines:
 - One type counts held bundles for backers and checkers. A chain may hold half as much as is still free, where a checker allowed it three blocks.
 - A backer asks the scheduler how long a chain's next hand-in would wait.
 
+`overload.rs` failed on the first form of that estimate. The longest wait from acceptance, 21 to 25 s on four seeds before, had risen to between 27 and 39 s.
+Two guesses at the cause were wrong, and their fixes gave up to 48 and 75 s: that other chains' further blocks should count, and that chains which had used less should. One block's log
+then showed that a chain looked free after its first short slice. So a backer took a block whose five ancestors had no backer yet. Until a
+check of its own has ended, a chain now counts as costing the mean. Eight seeds give 22 to 30 s.
+
+What is left is that a block which one backer has accepted must win a second in the same lottery as new blocks.
+
 It was judged by `costly_rules.rs`, `overload.rs`, the stall tests and `every-owner-attack`, none of which changed.
