@@ -37,5 +37,6 @@ never rested on accusations after approval. They are still taken in the relay bl
 - We first cut every block over 13 KiB into pieces, and pulled after a fixed 200 ms. On a network that was short of CPU, that multiplied the messages that
   starved it. Both now follow the genesis's block time or the view's deadline.
 - We took announcements for harmless once the doubt was gone. A strategy that drops every hint then stopped the relay chain, since every leader was passed over.
-  Liars cannot cause that, but a hint must not be needed. Waiting after seven views without a proposal was tried first, and a liar's proposal would have reset it. A count of the leaders
-  that missed their announcement, less those that made it, is beyond a third's reach. With every hint dropped, the longest wait among 31 validators is now 33 s.
+  Liars cannot cause that, but a hint must not be needed. Waiting after seven views without a proposal was tried first, and a liar's proposal would have reset it. Next came a count of the leaders
+  that missed their announcement, less those that made it. That rose too slowly among 13 validators, and a block waited 60 s. Now one leader that proposes unannounced is evidence enough, which needs no new state.
+  On four seeds each, the longest wait without hints is 17 s among 13 validators, and 28 s among 31.

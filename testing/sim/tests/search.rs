@@ -112,7 +112,7 @@ fn a_search_is_the_same_on_any_number_of_cores() {
 }
 
 /// The kinds that some step's plain way needs. Every other kind is a hint.
-const NEEDED: &str = "Vote Certificate Resolver Ready Hello Shown Entries Piece WantBlock WantFinals \
+const NEEDED: &str = "Vote Certificate Resolver Hello Shown Entries Piece WantBlock WantFinals \
     Finals WantSnapshot Snapshot ChunkDelivery AskAvailabilityVote AvailabilityVote Backing Share \
     Assignments Approvals Calls Want Chunk Lookup Found AskInventory Inventory";
 
