@@ -87,3 +87,17 @@ impl Client {
         }
     }
 }
+
+#[cfg(test)]
+#[test]
+fn a_saved_block_clears_its_backers_and_sets_the_time_that_the_next_may_take() {
+    use lattice_relay::testing::{Net, chain};
+    let net = Net::new(4, 1);
+    let (client, candidate) =
+        (Client::new(net.validator_set.clone()), net.candidate(net.header(&chain(0), 0)));
+    let backer = candidate.backings[0].body.validator;
+    client.0.peers.lock().avoid(backer);
+    client.note_saved(&candidate, Duration::from_millis(3500));
+    assert!(!client.0.peers.lock().is_avoided(backer));
+    assert_eq!(client.saving_time(&candidate.header.body).as_secs(), 3);
+}

@@ -74,4 +74,41 @@ mod tests {
         assert_eq!(bucket.wait(1003, 10, 40), 7);
         assert!(bucket.take(1010, 10, 40));
     }
+
+    #[test]
+    fn a_producer_that_was_caught_leaves_half_of_the_bucket_to_the_others() {
+        use lattice_protocol::Verdict;
+        use lattice_relay::testing::{Net, chain};
+        let mut net = Net::new(10, 1);
+        let serial = net.include(&chain(0));
+        let voters = net.everyone().filter(|&voter| !net.block(serial).has_voted(voter));
+        let votes: Vec<_> = voters.map(|v| net.votes(v, &[(serial, Verdict::Invalid)])).collect();
+        net.step(&votes);
+        let (chain, mut buckets) =
+            (net.state.chain(&chain(0)).unwrap(), super::ChainBuckets::default());
+        let [caught, other] = [net.producer.public(), net.registrar.public()].map(|producer| {
+            let mut taken = 0;
+            while buckets.wait(0, chain, &producer) == 0 {
+                buckets.charge(0, chain);
+                taken += 1;
+            }
+            taken
+        });
+        assert!(caught > 0 && caught == other, "{caught} {other}");
+    }
+
+    #[test]
+    fn holders_take_a_burst_more_than_backers_do() {
+        use lattice_relay::testing::{Net, chain};
+        let net = Net::new(4, 1);
+        let (chain, producer) = (net.state.chain(&chain(0)).unwrap(), net.producer.public());
+        let (mut backer, mut holder) =
+            (super::ChainBuckets::default(), super::ChainBuckets::for_holders());
+        while backer.wait(0, chain, &producer) == 0 {
+            backer.charge(0, chain);
+            holder.charge(0, chain);
+        }
+        (0..chain.burst).for_each(|_| holder.charge(0, chain));
+        assert_eq!(holder.wait(0, chain, &producer), 0);
+    }
 }

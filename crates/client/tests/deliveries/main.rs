@@ -2,5 +2,6 @@
 
 mod expiry;
 mod network;
+mod polls;
 mod refusals;
 mod uploads;

@@ -82,3 +82,25 @@ async fn backers_that_stalled_one_block_are_not_the_first_choice_for_the_next() 
     deliver_for(&client, &draft, 100).await;
     assert_eq!(*pieces.lock(), [(3, 8), (4, 8), (5, 8)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn backers_that_accused_a_valid_block_are_not_the_first_choice_for_the_next() {
+    let network = Network::new(10, "validators");
+    let (client, pieces) = recording(&network, |to| match to {
+        0..3 => Code::WrongBundle.because("a lie").into_response(),
+        _ => heartbeats(to),
+    });
+    let draft = network.draft(network.info.included, 8);
+    deliver_for(&client, &draft, 200).await;
+    pieces.lock().clear();
+    deliver_for(&client, &draft, 10).await;
+    assert_eq!(*pieces.lock(), [(3, 8), (4, 8), (5, 8)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delivery_without_a_fresh_group_fetches_one_at_once() {
+    let network = Network::new(10, "validators");
+    let (client, pieces) = recording(&network, heartbeats);
+    deliver_for(&client, &network.draft(network.info.included, 8), 100).await;
+    assert_eq!(pieces.lock().len(), 3);
+}

@@ -167,3 +167,52 @@ fn a_peer_that_drips_a_snapshot_is_given_up() {
         net.advance(2, 20_000).await;
     });
 }
+
+#[test]
+fn when_no_peer_gives_it_the_old_blocks_it_takes_a_snapshot_instead() {
+    run(4, 28, async |net| {
+        net.advance(1, 3000).await;
+        net.crash(2);
+        work(net, 20).await;
+        let last_lost = net.top();
+        let lost = Vec::from_iter(net.world().finals.values().map(|it| it.0));
+        net.meddle(move |_, _, lane, message| {
+            match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log) {
+                Some(ConsensusMessage::WantFinals { from }) if from <= last_lost => None,
+                Some(ConsensusMessage::WantBlock { block, .. }) if lost.contains(&block) => None,
+                _ => Some(message),
+            }
+        });
+        net.start(2);
+        net.advance(2, 10_000).await;
+        assert_eq!(net.counted("jumps"), 1);
+    });
+}
+
+#[test]
+fn the_first_peer_is_not_believed_that_its_snapshot_is_huge() {
+    run(4, 29, async |net| {
+        net.advance(1, 3000).await;
+        net.crash(2);
+        work(net, 270).await;
+        let (asked, mut has_lied) = (Arc::new(Mutex::new(Vec::new())), false);
+        let heard = asked.clone();
+        net.meddle(move |_, _, lane, message| {
+            match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log) {
+                Some(ConsensusMessage::WantSnapshot { piece, .. }) => heard.lock().push(piece),
+                Some(ConsensusMessage::Snapshot { height, piece, .. }) if !has_lied => {
+                    has_lied = true;
+                    let (pieces, bytes) = (60, vec![0; 1 << 20].into());
+                    return Some(
+                        ConsensusMessage::Snapshot { height, piece, pieces, bytes }.encode(),
+                    );
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+        net.start(2);
+        net.advance(2, 5000).await;
+        assert_eq!(*asked.lock(), [0, 0]);
+    });
+}

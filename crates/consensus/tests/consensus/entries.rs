@@ -57,3 +57,22 @@ fn entries_are_read_only_near_our_turn_and_junk_only_until_its_sender_has_paid()
         net.time_an_entry(far, 2000).await;
     });
 }
+
+#[test]
+fn a_leader_keeps_nothing_of_others_beyond_its_turn() {
+    run(13, 4, async |net| {
+        net.advance(4, 5000).await;
+        let (sender, leader) = (bystander(net, 1), net.consensus(0).leaders(2)[1]);
+        let (nonce, entry) = net.nonce(sender, 0);
+        net.inject(sender, leader, Lane::Log, ConsensusMessage::Entries(vec![entry]).encode());
+        // Its block is lost, and so is its first chance to propose the entry.
+        net.meddle(move |from, _, lane, message| {
+            (from != leader || lane != Lane::Log).then_some(message)
+        });
+        net.advance(4, 10_000).await;
+        net.world().meddler = None;
+        net.advance(14, 20_000).await;
+        assert_eq!(net.counted("unread_entries"), 0);
+        assert_ne!(net.state(0).unwrap().nonce(sender), Some(nonce));
+    });
+}

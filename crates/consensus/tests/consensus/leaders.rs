@@ -162,3 +162,47 @@ fn a_block_is_final_one_deadline_after_a_quorum_is_back() {
         net.until("a block is final", DEADLINE_MS + 200, |net| net.top() > top).await;
     });
 }
+
+/// Has validators 0 and 1 ban validator 3. Validator 2 is left frozen.
+async fn ban_the_fourth(net: &Net) {
+    net.advance(2, 5000).await;
+    net.world().frozen.insert(2);
+    net.meddle(|from, _, lane, message| {
+        Some(if from == 3 { forged(lane, message) } else { message })
+    });
+    net.sleep(2000).await;
+    net.world().meddler = None;
+}
+
+#[test]
+fn a_vote_that_was_set_aside_is_used_without_being_sent_again() {
+    run(4, 33, async |net| {
+        ban_the_fourth(net).await;
+        net.advance(1, 4 * DEADLINE_MS).await;
+        net.meddle(|from, _, lane, message| {
+            let is_first = matches!(
+                EngineMessage::decode(&message),
+                Some(EngineMessage::Vote { again: false, .. } | EngineMessage::Ready { .. })
+            );
+            (from != 3 || lane != Lane::Engine || is_first).then_some(message)
+        });
+        net.time_an_entry(0, 3 * DEADLINE_MS).await;
+        assert!(net.counted("votes_set_aside") > 0);
+    });
+}
+
+#[test]
+fn a_mended_forger_does_not_lose_its_views_while_it_is_banned() {
+    run(4, 33, async |net| {
+        ban_the_fourth(net).await;
+        net.world().frozen.clear();
+        net.advance(2, 4 * DEADLINE_MS).await;
+        let (first, set_aside) = (net.last_signed(0) + 1, net.counted("votes_set_aside"));
+        while net.last_signed(0) < first + 8 {
+            net.time_an_entry(0, 4 * DEADLINE_MS).await;
+        }
+        assert!(net.counted("votes_set_aside") > set_aside);
+        let mut views = (first..first + 8).filter(|&view| net.rotation.leader(view) == 3);
+        assert!(views.all(|view| !net.world().signed.contains_key(&(0, view, Kind::Nullify))));
+    });
+}

@@ -102,3 +102,15 @@ fn memory_and_disk_stay_bounded_however_long_nothing_is_final() {
         net.advance(36, 30_000).await;
     });
 }
+
+/// The engine keeps something of every view until one is final.
+#[test]
+fn views_that_only_repeat_a_block_pass_no_faster_than_idle_ones() {
+    run(4, 45, async |net| {
+        net.advance(1, 3000).await;
+        stop_finality(net, 36).await;
+        let last = net.last_signed(0);
+        net.sleep(3000).await;
+        assert!((3..=7).contains(&(net.last_signed(0) - last)), "{}", net.last_signed(0) - last);
+    });
+}

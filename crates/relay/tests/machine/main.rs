@@ -7,6 +7,7 @@ mod disputes;
 mod hostile;
 mod inclusion;
 mod pool;
+mod pool_order;
 mod tenants;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};

@@ -113,7 +113,9 @@ fn a_suspect_is_served_after_the_other_producers() {
     let mut pool = Pool::new(net.validator_set.clone());
     let other = Net { producer: net.registrar.clone(), ..net.clone() };
     let honest = entry(other.candidate(net.header(&chain(0), 7)));
-    pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(0), 8))));
+    for salt in 8..24 {
+        pool.add(&net.state, 0, entry(net.candidate(net.header(&chain(0), salt))));
+    }
     pool.add(&net.state, 1, honest.clone());
     assert_eq!(lead(&mut net, &mut pool).0, [honest]);
 }

@@ -219,3 +219,118 @@ fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
     net.idle(16_000);
     assert!(find(&net, true, secret).2);
 }
+
+#[test]
+fn a_validator_that_is_behind_shows_no_ticket() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    h.facts().mode = lattice_consensus::Mode::Behind;
+    assert_eq!(told(&mut h, &mut assignments), NOBODY);
+}
+
+#[test]
+fn a_collector_that_may_have_restarted_is_told_again() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    let collector = candidates(0)[..3].iter().copied().find(|&one| one != h.ctx.me).unwrap();
+    told(&mut h, &mut assignments);
+    h.disconnect(collector);
+    told(&mut h, &mut assignments);
+    h.reconnect(collector);
+    assert_eq!(told(&mut h, &mut assignments)[0], [collector]);
+}
+
+#[test]
+fn a_peer_that_keeps_forging_tickets_is_not_heard_for_a_while() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
+    let borrowed = DRAWN.tickets[usize::from(approvers[1])].approval(0);
+    for _ in 0..5 {
+        collecting.on_tickets(
+            &mut h.ctx,
+            approvers[0],
+            [(0, Revealed::Approval(borrowed.clone()))],
+        );
+    }
+    approve(&mut h, &mut collecting, &approvers);
+    assert_eq!(h.submitted(), []);
+    h.pass(1000);
+    approve(&mut h, &mut collecting, &approvers[..1]);
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+}
+
+/// Shows the collector these validators' assignments, and gives those whom it then calls.
+fn called(
+    h: &mut Harness,
+    collecting: &mut Collecting,
+    shown: &[ValidatorIndex],
+) -> Vec<ValidatorIndex> {
+    for approval in DRAWN.approvals(0, shown).approvals {
+        let assignment = Revealed::Assignment(approval.assignment(&DRAWN.validator_set, 0));
+        collecting.on_tickets(&mut h.ctx, approval.validator, [(0, assignment)]);
+    }
+    collecting.act(&mut h.ctx);
+    h.sent().into_iter().flat_map(|(to, _)| to).collect()
+}
+
+#[test]
+fn a_checker_that_has_restarted_and_shows_its_ticket_again_is_called_again() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    // Every fourth is missing, so that those who check at once are too few.
+    called(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone().filter(|one| one % 4 != 0)));
+    h.pass(2000);
+    let first = called(&mut h, &mut collecting, &[]);
+    assert_eq!(called(&mut h, &mut collecting, &first[..1]), first[..1]);
+}
+
+#[test]
+fn a_certificate_whose_signer_is_disabled_is_made_again_without_it() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+
+    let backers = DRAWN.state.backers(&DRAWN.validator_set, &chain(1));
+    let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
+    h.disable(approvers.into_iter().find(|one| !backers.contains(one)).unwrap(), &chain(1));
+    collecting.reconcile(&mut h.ctx, &Beacons::default());
+    collecting.act(&mut h.ctx);
+    assert_eq!(h.submitted(), [h.net.certificate(0)]);
+}
+
+#[test]
+fn a_chains_next_dispute_is_checked_once_we_have_upheld_the_one_before() {
+    let mut net = Net::new(25, 1);
+    let serials = [0; 2].map(|_| net.include(&chain(0)));
+    let mut silent = net.everyone().filter(|&one| !net.block(0).has_voted(one));
+    let [me, first, second] = [0; 3].map(|_| silent.next().unwrap());
+    for (accuser, serial) in [first, second].into_iter().zip(serials) {
+        net.step(&[net.votes(accuser, &[(serial, Verdict::Invalid)])]);
+    }
+    let mut h = Harness::of(net, me);
+    for serial in serials {
+        let owed = priority::owed(&h.ctx, &Assignments::default(), &Voter::default());
+        assert_eq!(Vec::from_iter(owed.iter().map(|owed| owed.pending.serial)), [serial]);
+        h.record(h.net.block(serial).id, Verdict::Valid);
+    }
+}
+
+#[test]
+fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
+    let ctx = checker(0, bounds(0).0).ctx;
+    let mut duties = crate::duties::Duties::new(ctx, crate::recovery::Recovery::new(0));
+    duties.settle();
+    let is_overloaded = [2000, 1].map(|ms| {
+        duties.on_time(ms);
+        duties.on_tick();
+        duties.ctx.is_overloaded()
+    });
+    assert_eq!(is_overloaded, [false, true]);
+}
+
+#[test]
+fn a_later_teams_collector_serves_while_the_relay_chain_stands_still() {
+    let near = [candidates(0), candidates(1)].concat();
+    let (mut h, mut collecting) =
+        collector(*candidates(2).iter().find(|v| !near.contains(v)).unwrap());
+    h.pass(2 * h.ctx.policy.team_ms);
+    approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+}

@@ -1,6 +1,6 @@
 use super::*;
-use lattice_protocol::Header;
-use lattice_relay::testing::{Net, chain};
+use lattice_protocol::{ChainUpdate, Header, Rules};
+use lattice_relay::testing::{Net, chain, rules};
 
 /// How many entries each leader gets, as views go by in which nothing reaches the relay chain.
 fn pushes(net: &Net, outbox: &mut Outbox, views: u64) -> Vec<usize> {
@@ -79,4 +79,43 @@ fn the_chain_that_has_filled_a_queue_loses_its_newest() {
     let honest = candidate(&net, net.header(&chain(1), 0));
     assert_eq!(outbox.add(honest.clone(), Origin::Client, 0), 1);
     assert!(outbox.queues.values().flatten().any(|waiting| waiting.entry == honest));
+}
+
+#[test]
+fn clients_entries_take_nothing_of_the_allowance_for_our_own() {
+    let net = Net::new(4, 1);
+    let [clients, own] = [0, 1].map(|salt| candidate(&net, net.header(&chain(0), salt)));
+    let mut outbox = Outbox::new(Arc::new(Config { entry_push_bytes: 1, ..Config::default() }), 0);
+    outbox.add(clients, Origin::Client, 0);
+    outbox.add(own.clone(), Origin::Own, 0);
+    assert!(outbox.flush(&net.validator_set, &net.state, &[(0, 1)])[0].1.contains(&own));
+}
+
+#[test]
+fn a_clients_entry_that_could_not_be_sent_is_given_up_long_before_one_of_ours() {
+    let net = Net::new(4, 1);
+    let entry = candidate(&net, net.header(&chain(0), 0));
+    let sent = [Origin::Client, Origin::Own].map(|origin| {
+        let mut outbox = outbox_of([entry.clone()], origin);
+        (0..CLIENT_HEIGHTS).for_each(|_| outbox.prune(&net.validator_set, &net.state));
+        pushes(&net, &mut outbox, 1)
+    });
+    assert_eq!(sent, [[0, 0], [1, 1]]);
+}
+
+#[test]
+fn a_small_chain_update_goes_before_an_older_one_with_a_module() {
+    let net = Net::new(4, 2);
+    let rules = Rules { module: lattice_executor::toy::padded(0, 30_000).into(), ..rules(0) };
+    let updates = [
+        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules, from_number: 100 },
+        ChainUpdate::SetProducers {
+            chain: chain(1),
+            sequence: 0,
+            producers: vec![net.registrar.public()],
+        },
+    ];
+    let [large, small] = updates.map(|update| net.chain_update(&net.producer, update));
+    let mut outbox = outbox_of([large.clone(), small.clone()], Origin::Client);
+    assert_eq!(outbox.flush(&net.validator_set, &net.state, &[(0, 1)])[0].1, [small, large]);
 }

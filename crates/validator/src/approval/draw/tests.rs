@@ -114,3 +114,30 @@ fn a_commitment_that_does_not_land_is_sent_again() {
     h.pass(h.ctx.policy.silence_ms);
     assert_eq!(commitments(&mut h), first);
 }
+
+/// Gives the collector the shares of a bare quorum.
+fn collect(h: &mut Harness, draw: &mut Beacons, height: u64) {
+    for from in 0..h.ctx.thresholds().quorum() as ValidatorIndex {
+        let share = share(h, from, height);
+        draw.on_share(&mut h.ctx, from, share);
+    }
+}
+
+#[test]
+fn a_collector_that_lags_its_peers_by_a_height_still_makes_the_beacon() {
+    let (mut h, mut draw, height) = included();
+    collect(&mut h, &mut draw, height + 1);
+    assert!(recover(&mut h, &mut draw));
+}
+
+#[test]
+fn a_known_forgers_share_is_used_only_when_the_beacon_is_overdue() {
+    let (mut h, mut draw, height) = included();
+    draw.reconcile(&mut h.ctx);
+    h.ctx.peers.note_forgers(&[3]);
+    collect(&mut h, &mut draw, height);
+    assert!(h.jobs().is_empty());
+    h.pass(h.ctx.policy.beacon_timeout_ms);
+    draw.reconcile(&mut h.ctx);
+    assert!(matches!(h.jobs()[..], [Job::Recover(..)]));
+}

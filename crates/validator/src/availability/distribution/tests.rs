@@ -141,3 +141,96 @@ fn a_chunk_is_sent_again_after_a_reconnection() {
     assert_eq!(sent_after(&mut h, &mut distribution, 50), [5]);
     assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
 }
+
+/// Plays the worker's part in [`Job::Certify`], and gives the number of signers afterwards.
+fn certify(h: &mut Harness, distribution: &mut Distribution) -> usize {
+    for job in h.jobs() {
+        let Job::Certify(_, votes, earlier) = job else { panic!("another job") };
+        let saved = votes.certify_beyond(&h.ctx.validator_set, earlier.as_ref());
+        distribution.on_certified(&mut h.ctx, saved);
+    }
+    distribution.saved().unwrap().signers.len()
+}
+
+#[test]
+fn later_votes_join_the_certificate_once_they_pause_or_are_complete() {
+    let mut h = Harness::new(66);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    vote(&mut h, &mut distribution, &block, &Vec::from_iter(0..60));
+    assert_eq!(certify(&mut h, &mut distribution), h.ctx.thresholds().two_thirds());
+    (0..2).for_each(|_| drop(sent_after(&mut h, &mut distribution, 50)));
+    assert_eq!(certify(&mut h, &mut distribution), 60);
+    vote(&mut h, &mut distribution, &block, &Vec::from_iter(60..66));
+    assert_eq!(certify(&mut h, &mut distribution), 66);
+}
+
+#[test]
+fn a_known_forgers_vote_is_used_only_when_the_others_have_not_sufficed() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    h.ctx.peers.note_forgers(&[1]);
+    let bare = Vec::from_iter(0..h.ctx.thresholds().two_thirds() as ValidatorIndex);
+    vote(&mut h, &mut distribution, &block, &bare);
+    assert!(h.jobs().is_empty());
+    sent_after(&mut h, &mut distribution, 2000);
+    assert!(matches!(h.jobs()[..], [Job::Certify(..)]));
+}
+
+#[test]
+fn a_holder_that_voted_for_another_period_is_asked_for_ours() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    h.sent();
+    let vote = AvailabilityVote::new(&h.ctx.validator_set, &h.net.keys[7], block.id, 1);
+    distribution.on_availability_vote(&mut h.ctx, 7, &vote);
+    let sent = h.sent();
+    assert!(
+        matches!(&sent[..], [(to, Message::AskAvailabilityVote { period: 0, .. })] if to == &[7])
+    );
+}
+
+#[test]
+fn when_the_relay_chain_is_back_from_an_outage_chunks_are_soon_sent_again() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, _) = start(&mut h, [0, 1, 2]);
+    (0..18).for_each(|_| drop(sent_after(&mut h, &mut distribution, 1000)));
+    assert!(sent_after(&mut h, &mut distribution, 1000).is_empty());
+    h.net.idle(OUTAGE_MS);
+    h.follow();
+    assert!(!sent_after(&mut h, &mut distribution, 0).is_empty());
+}
+
+#[test]
+fn holders_that_other_backers_left_out_get_their_chunks_after_the_block_is_saved() {
+    let mut h = Harness::new(VALIDATORS);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    h.sent();
+    vote(&mut h, &mut distribution, &block, &Vec::from_iter(0..27));
+    certify(&mut h, &mut distribution);
+    assert!(sent_after(&mut h, &mut distribution, 1400).is_empty());
+    assert_eq!(sent_after(&mut h, &mut distribution, 100), [27, 28, 29]);
+}
+
+#[test]
+fn backers_that_joined_late_learn_the_pace_from_a_few_holders_and_cover_in_turn() {
+    let covers_at = [3, 4].map(|place| {
+        let mut deliveries = Deliveries::new(Arc::default(), 30, place, &[false; 5], 0);
+        deliveries.begin(true, |_| true);
+        let sample = deliveries.take_due(|_| true);
+        assert_eq!(sample.len(), 6);
+        sample.into_iter().for_each(|holder| deliveries.on_vote(holder, 100));
+        (100..1000).find(|&now| deliveries.cover(now))
+    });
+    assert_eq!(covers_at, [Some(400), Some(600)]);
+}
+
+#[test]
+fn votes_that_trickle_in_put_a_repeat_off_only_so_far() {
+    let mut deliveries = Deliveries::new(Arc::default(), 30, 0, &[true], 0);
+    deliveries.begin(true, |_| true);
+    let stuck_at = (1..10).find(|&second| {
+        deliveries.on_vote(second as ValidatorIndex, 1000 * second);
+        deliveries.is_stuck(1000 * second)
+    });
+    assert_eq!(stuck_at, Some(6));
+}

@@ -109,3 +109,20 @@ fn a_chain_that_floods_is_cut_off_and_its_neighbour_is_not() {
     assert_eq!(h.ctx.meters.times_dropped("chain_over_rate"), 1);
     assert!(offer(&mut h, 1, 100));
 }
+
+/// How many new votes these peers get, when each asks for a hundred blocks that are held.
+fn signed_again(peers: std::ops::Range<u8>) -> usize {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    for (peer, number) in peers.flat_map(|peer| (0..100).map(move |number| (peer, number))) {
+        let block = BlockId(lattice_protocol::Digest::of("block", &(peer, number)).0);
+        h.hold(block);
+        holder.on_ask(&mut h.ctx, peer.into(), block, 0);
+    }
+    h.jobs().len()
+}
+
+#[test]
+fn asking_for_votes_uses_up_a_peers_budget_and_at_most_a_quarter_of_the_room() {
+    assert_eq!(signed_again(1..2), 73);
+    assert_eq!(signed_again(1..7), MOST_WRITING / 4);
+}

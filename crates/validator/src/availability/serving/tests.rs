@@ -71,3 +71,24 @@ fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
     server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
     assert!(matches!(h.jobs()[..], [Job::ReadRecord(1, ..)]));
 }
+
+#[test]
+fn reads_of_old_chunks_leave_room_for_a_pending_blocks() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let pending = h.block(&chain(0), 1000);
+    h.include(&pending);
+    let old = (0..100).filter(|&number| reads(&mut h, &mut server, 1, BlockId([number; 32])));
+    assert_eq!(old.count(), MOST_READS);
+    assert!(reads(&mut h, &mut server, 1, pending.id));
+}
+
+#[test]
+fn a_peer_has_a_budget_of_inventories() {
+    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let page = Message::Inventory { before: None, blocks: Vec::new(), next: None };
+    for _ in 0..300 {
+        server.on_ask_inventory(&mut h.ctx, 1, None);
+        h.jobs().iter().for_each(|_| server.on_answer(&mut h.ctx, 1, &page));
+    }
+    assert_eq!(h.sent().len(), 200);
+}

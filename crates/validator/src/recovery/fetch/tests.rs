@@ -1,6 +1,11 @@
 use super::*;
-use crate::harness::{Block, Harness};
+use crate::{
+    harness::{Block, Harness},
+    peers::Peers,
+};
+use lattice_protocol::Thresholds;
 use lattice_relay::testing::chain;
+use std::sync::Arc;
 
 /// Of 31 validators, 11 hold data chunks.
 const NEEDED: usize = 11;
@@ -102,4 +107,48 @@ fn a_late_bundle_is_taken_but_only_from_somebody_who_was_asked() {
     assert_eq!(asked_after(&mut h, &mut fetch, 1000).len(), NEEDED);
     assert!(fetch.on_whole(&mut h.ctx, 3, block.bundle.clone()).is_none());
     assert!(fetch.on_whole(&mut h.ctx, 1, block.bundle).is_some());
+}
+
+#[test]
+fn the_order_of_holders_depends_on_a_secret() {
+    let thresholds = Thresholds::new(31);
+    let order = |secret| Peers::new(Arc::default(), thresholds, 0, Box::new(|_| true), secret);
+    assert_ne!(order(1).holders()[..NEEDED], order(2).holders()[..NEEDED]);
+}
+
+#[test]
+fn a_holder_that_dawdles_is_asked_last_unless_it_was_for_a_client() {
+    for (purpose, is_blamed) in [(Purpose::Approval, true), (Purpose::Client(1), false)] {
+        let mut h = Harness::new(31);
+        let block = h.block(&chain(0), 1000);
+        let mut fetch = Fetch::start(&mut h.ctx, block.header.body.clone(), purpose, Vec::new());
+        let slow = asked_after(&mut h, &mut fetch, 0)[0];
+        h.pass(h.ctx.policy.answer_ms + 1);
+        answer(&mut h, &mut fetch, &block, &[slow]);
+        assert_eq!(!asked_for_another(&mut h, 2000).contains(&slow), is_blamed);
+    }
+}
+
+#[test]
+fn a_holder_that_lacks_its_chunk_is_asked_last_only_if_it_signed_for_it() {
+    let (mut h, mut fetch, block) = start(Vec::new());
+    h.include(&block);
+    let signers = h.ctx.state.pending_block(&block.id).unwrap().holders.clone();
+    let asked = asked_after(&mut h, &mut fetch, 0);
+    let lacking = [true, false].map(|signed| {
+        let holder = *asked.iter().find(|&&holder| signers.contains(holder) == signed).unwrap();
+        fetch.on_lack(&mut h.ctx, holder, false);
+        holder
+    });
+    let next = asked_for_another(&mut h, 2000);
+    assert_eq!(lacking.map(|holder| next.contains(&holder)), [false, true]);
+}
+
+#[test]
+fn chunks_that_come_slowly_shrink_the_window() {
+    let (mut h, mut fetch, block) = start(Vec::new());
+    let (asked, before) = (asked_after(&mut h, &mut fetch, 0), h.ctx.window.bytes());
+    h.pass(900);
+    answer(&mut h, &mut fetch, &block, &asked);
+    assert_eq!(h.ctx.window.bytes(), before / 2);
 }

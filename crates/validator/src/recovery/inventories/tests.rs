@@ -101,3 +101,34 @@ fn one_peers_newest_blocks_are_checked_now_and_then() {
     let spot_check_ms = h.ctx.policy.spot_check_ms;
     assert_eq!(tick(&mut h, &mut inventories, spot_check_ms).len(), 1);
 }
+
+/// A validator of 61 that has read its first sample of lists.
+fn sampled() -> (Harness, Inventories) {
+    let (mut h, mut inventories) = synced(61);
+    let sample = tick(&mut h, &mut inventories, 0);
+    last_pages(&mut inventories, &sample);
+    assert!(tick(&mut h, &mut inventories, 0).is_empty());
+    (h, inventories)
+}
+
+#[test]
+fn after_falling_behind_a_few_peers_newest_blocks_are_read() {
+    let (mut h, mut inventories) = sampled();
+    inventories.on_synced(&h.ctx);
+    assert_eq!(tick(&mut h, &mut inventories, 0).len(), h.ctx.policy.few_peers());
+}
+
+#[test]
+fn endless_lists_do_not_keep_the_others_from_being_read() {
+    let (mut h, mut inventories) = sampled();
+    let mut asked = BTreeSet::new();
+    let counts = Vec::from_iter((0..35).map(|_| {
+        inventories.read_more(&h.ctx);
+        for peer in tick(&mut h, &mut inventories, 1000) {
+            inventories.on_page(peer, Some(1), Some(1), false);
+            asked.insert(peer);
+        }
+        asked.len()
+    }));
+    assert!(counts[0] == counts[25] && counts[34] == 2 * counts[0], "{counts:?}");
+}

@@ -137,3 +137,18 @@ fn peers_that_are_down_are_asked_last_and_not_waited_for() {
     let (result, waves) = look_up(&mut h, BlockId::ZERO, |_| Some(found(None)));
     assert_eq!((result.unwrap_err(), waves), (Failure::Silence, vec![3, 0, 1]));
 }
+
+#[test]
+fn only_so_many_lookups_at_once_may_ask_everybody() {
+    let (mut h, mut lookups) = (Harness::new(74), Lookups::default());
+    for nonce in 0..150 {
+        let waiter = Waiter::Client(oneshot::channel().0);
+        lookups.start(&mut h.ctx, nonce, Query::Block(BlockId([1; 32])), None, waiter);
+    }
+    for _ in 0..2 {
+        h.pass(h.ctx.policy.answer_ms);
+        lookups.on_tick(&mut h.ctx);
+    }
+    // Fifty validators are left after the sample, and the burst has 5,000 messages.
+    assert_eq!(lookups.count(), 100);
+}

@@ -82,3 +82,67 @@ fn silence_ends_repairs_rebuild_soon_and_a_clients_later() {
     rebuilds.on_tick(&mut h.ctx);
     assert_eq!(answer.try_recv().unwrap(), Err(Failure::Silence));
 }
+
+#[test]
+fn a_rebuild_takes_only_a_part_of_the_window_while_checks_need_the_links() {
+    let asked = [false, true].map(|checks_need_links| {
+        let (mut h, mut rebuilds) = (Harness::new(31), Rebuilds::default());
+        h.ctx.checks_need_links = checks_need_links;
+        let header = Header { bundle_bytes: MAX_BUNDLE_BYTES, ..h.net.header(&chain(0), 0) };
+        let _answer = ask(&mut h, &mut rebuilds, 1, &header);
+        h.sent().iter().map(|(to, _)| to.len()).sum::<usize>()
+    });
+    assert_eq!(asked, [11, 3]);
+}
+
+#[test]
+fn one_client_cannot_pile_up_requests_for_one_block() {
+    let (mut h, mut rebuilds) = (Harness::new(7), Rebuilds::default());
+    let header = h.net.header(&chain(0), 0);
+    let mut answers = [0; MOST_WAITERS + 1].map(|_| ask(&mut h, &mut rebuilds, 1, &header));
+    assert_eq!(answers[MOST_WAITERS].try_recv().unwrap(), Err(Failure::Busy));
+    assert!(
+        answers[MOST_WAITERS - 1].is_empty() && ask(&mut h, &mut rebuilds, 2, &header).is_empty()
+    );
+}
+
+#[test]
+fn a_rebuild_that_waits_for_room_in_the_window_has_not_met_silence() {
+    use lattice_policy::{Config, window::Window};
+    let (mut h, mut rebuilds) = (Harness::new(31), Rebuilds::default());
+    h.ctx.window = Window::new(&Config { first_window_bytes: 1, ..Config::default() });
+    let headers = [0, 1].map(|salt| h.net.header(&chain(0), salt));
+    for header in &headers {
+        rebuilds.start(&mut h.ctx, NONCE, header.clone(), Waiter::Repair);
+        h.pass(1);
+    }
+    for _ in 0..5 {
+        h.pass(1000);
+        rebuilds.on_tick(&mut h.ctx);
+    }
+    assert_eq!(rebuilds.for_repair, [(headers[0].id(), Err(Failure::Silence))]);
+}
+
+/// Repair need not wait, but a holder's "released" makes a client's answer certain.
+#[test]
+fn a_rebuild_that_too_many_lack_ends_at_once_but_a_clients_waits_a_moment() {
+    let (mut h, mut rebuilds) = (Harness::new(7), Rebuilds::default());
+    let headers = [0, 1].map(|salt| h.net.header(&chain(0), salt));
+    let _answer = ask(&mut h, &mut rebuilds, 1, &headers[0]);
+    rebuilds.start(&mut h.ctx, NONCE, headers[1].clone(), Waiter::Repair);
+    for (holder, header) in h
+        .ctx
+        .peers
+        .holders()
+        .into_iter()
+        .flat_map(|one| headers.iter().map(move |header| (one, header)))
+    {
+        rebuilds.on_lack(&mut h.ctx, holder, header.id(), false);
+    }
+    let open = [100, 200].map(|ms| {
+        h.pass(ms);
+        rebuilds.on_tick(&mut h.ctx);
+        rebuilds.count()
+    });
+    assert_eq!(open, [1, 0]);
+}

@@ -1,0 +1,137 @@
+//! Whom the router, the announcer and the handshake tell, and when.
+
+use super::{
+    announcer::Announcer, record::VoteRecord, restart::Handshake, router::Router, scheme::Voice,
+};
+use crate::{
+    harness::{VIEW, bystander, leader, run},
+    wire::{About, EngineMessage, Kind, Shown},
+};
+use bytes::Bytes;
+use lattice_net::To;
+use lattice_protocol::{Digest, RelayHeader, finalize_as};
+use lattice_relay::testing::Net;
+use rand_chacha::ChaCha8Rng;
+use rand_core::SeedableRng;
+
+/// The router reads neither votes nor certificates.
+const SIGNED: Bytes = Bytes::new();
+/// With this lot a validator of a hundred echoes no notarization, and with 0 it does.
+const NO_ECHO: u64 = 99;
+
+fn about(view: u64, kind: Kind) -> About {
+    About { view, kind, payload: None }
+}
+
+#[test]
+fn a_retry_brings_the_certificate_that_led_to_its_view_and_only_a_nullify_vote_goes_for_ever() {
+    run(bystander, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        router.certificate(&schedule, about(VIEW - 1, Kind::Notarize), SIGNED, NO_ECHO);
+        for kind in [Kind::Notarize, Kind::Nullify] {
+            router.vote(&schedule, about(VIEW, kind), SIGNED, 0);
+        }
+        let tries = [1, 2, 3, 4].map(|minutes| router.retries(&schedule, minutes * 60_000));
+        assert!(matches!(tries[0].1[0].1, EngineMessage::Certificate(_)));
+        assert_eq!(tries.each_ref().map(|(slots, _)| slots.len()), [2, 2, 1, 1]);
+        assert_eq!(tries[3].0, [(VIEW, Kind::Nullify)]);
+    });
+}
+
+#[test]
+fn a_peer_that_repeats_a_vote_is_sent_the_certificate_that_it_lacks() {
+    run(bystander, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        let about = about(VIEW, Kind::Nullify);
+        router.certificate(&schedule, about, SIGNED, NO_ECHO);
+        assert!(router.heard(&schedule, 50, about, false).is_empty());
+        let sends = router.heard(&schedule, 50, about, true);
+        assert!(matches!(sends[..], [(To::One(50), EngineMessage::Certificate(_))]));
+    });
+}
+
+#[test]
+fn while_nothing_is_finalized_a_leader_shows_everybody_the_last_finalization() {
+    run(leader, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        router.certificate(&schedule, about(VIEW - 5, Kind::Finalize), SIGNED, NO_ECHO);
+        let sends = router.vote(&schedule, about(VIEW, Kind::Notarize), SIGNED, 0);
+        assert!(matches!(sends[..], [_, (To::Others, EngineMessage::Certificate(_))]));
+    });
+}
+
+#[test]
+fn of_the_certificates_that_come_very_late_only_a_finalization_is_passed_on() {
+    run(bystander, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        let sends = [Kind::Notarize, Kind::Finalize]
+            .map(|kind| router.certificate(&schedule, about(1, kind), SIGNED, 0).len());
+        assert_eq!(sends, [0, 1]);
+    });
+}
+
+#[test]
+fn whoever_is_sent_more_votes_than_liars_have_tells_everybody_the_certificate() {
+    run(bystander, async |shared, _| {
+        let (schedule, about) = (shared.schedule.lock(), about(VIEW, Kind::Notarize));
+        let tells_everybody = [33, 34].map(|voters| {
+            let mut router = Router::new(shared.clone());
+            (0..voters).for_each(|from| _ = router.heard(&schedule, from, about, false));
+            matches!(router.certificate(&schedule, about, SIGNED, NO_ECHO)[..], [(To::Others, _)])
+        });
+        assert_eq!(tells_everybody, [false, true]);
+    });
+}
+
+#[test]
+fn a_turn_is_announced_again_when_the_view_is_late() {
+    run(leader, async |shared, _| {
+        let (mut announcer, mut schedule) = (Announcer::default(), shared.schedule.lock());
+        schedule.fit_to_lead = true;
+        let late_ms = shared.timing.late_ms();
+        let announces = [0, late_ms - 1, late_ms]
+            .map(|now_ms| announcer.poll(&schedule, shared.timing, now_ms).0.is_some());
+        assert_eq!(announces, [true, false, true]);
+    });
+}
+
+fn handshake() -> (Net, Handshake, ChaCha8Rng) {
+    let net = Net::new(4, 0);
+    let voice = Voice::new(&net.validator_set, 0, &net.keys[0]).unwrap();
+    let handshake = Handshake::new(net.validator_set.thresholds(), 0, voice, VoteRecord::first());
+    (net, handshake, ChaCha8Rng::seed_from_u64(0))
+}
+
+#[test]
+fn a_starting_validator_asks_silent_peers_again_ever_more_seldom() {
+    let (_, mut handshake, _) = handshake();
+    let asked = (0..3000).filter(|&now_ms| !handshake.due(now_ms, |_| true).is_empty());
+    assert_eq!(Vec::from_iter(asked), [0, 266, 798, 1862]);
+}
+
+#[test]
+fn after_a_quorum_has_answered_it_waits_a_little_for_the_rest() {
+    let (_, mut handshake, mut rng) = handshake();
+    (1..3).for_each(|from| _ = handshake.shows_rollback(&mut rng, from, Shown::default()));
+    assert_eq!(
+        [0, 299, 300].map(|now_ms| handshake.is_over(now_ms, |_| true)),
+        [false, false, true]
+    );
+}
+
+#[test]
+fn it_learns_the_newest_genuine_finalization_from_the_answers() {
+    let (net, mut handshake, mut rng) = handshake();
+    let [old, new, mut forged] = [5, 6, 7].map(|view| {
+        let [parent, entries, state, rulings] = [Digest::ZERO; 4];
+        let header = RelayHeader { height: 1, view, parent, time_ms: 0, entries, state, rulings };
+        let finalization = finalize_as(&net.validator_set, &net.keys, &header).unwrap();
+        [&[Kind::Finalize as u8][..], &finalization.0].concat()
+    });
+    forged[10] ^= 1;
+    for (from, newest) in (1..).zip([old, new.clone(), forged]) {
+        let shown = Shown { newest: Some(newest.into()), ..Shown::default() };
+        handshake.shows_rollback(&mut rng, from, shown);
+    }
+    assert_eq!(handshake.newest(&mut rng), Some(new.into()));
+}

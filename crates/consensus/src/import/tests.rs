@@ -1,0 +1,94 @@
+//! The importer's parts, each by itself.
+
+use super::{
+    block::Block,
+    catch_up::{CatchUp, PIECE_BYTES},
+    context::Context,
+    propagation::{Pushes, push},
+    tree::Tree,
+};
+use crate::{
+    handle::Shared,
+    harness::{Peers, VIEW, bystander, leader, run},
+    wire::ConsensusMessage,
+};
+use lattice_net::To;
+use lattice_protocol::ValidatorIndex;
+use rand_chacha::ChaCha8Rng;
+use rand_core::SeedableRng;
+use std::sync::Arc;
+
+#[test]
+fn only_the_leader_of_a_near_view_may_push() {
+    run(bystander, async |shared, _| {
+        let leader = |view| shared.schedule.lock().leader(view);
+        let pushes = [(VIEW, VIEW + 1), (VIEW + 4, VIEW + 4), (VIEW + 3, VIEW + 3)];
+        let heard =
+            pushes.map(|(turn, view)| Pushes::default().is_first(&shared, leader(turn), view));
+        assert_eq!(heard, [false, false, true]);
+    });
+}
+
+#[test]
+fn relayers_that_are_down_are_replaced() {
+    run(leader, async |shared, peers| {
+        let tip = shared.archive.newest_snapshot(&shared.validator_set).await.unwrap();
+        let pool = lattice_relay::Pool::new(shared.validator_set.clone());
+        let (mut block, _) = Block::build(&pool, (tip.digest, &tip.state), VIEW, 0);
+        block.bytes = vec![0; 12 << 10].into();
+        let relayers = || {
+            push(&shared, &tip.state, &block);
+            let Some((To::Some(relayers), _)) = peers.sent.lock().pop() else { panic!("no piece") };
+            relayers
+        };
+        let first = relayers();
+        peers.down.lock().extend(&first);
+        assert!(relayers().iter().all(|relayer| !first.contains(relayer)));
+    });
+}
+
+/// A validator that has nothing on its disk, and knows that the height `known` is final.
+async fn behind(shared: Arc<Shared>, known: u64) -> (Context, Tree, CatchUp) {
+    let tree = Tree::new(shared.archive.newest_snapshot(&shared.validator_set).await.unwrap());
+    let (jobs, rng) = (Default::default(), ChaCha8Rng::seed_from_u64(0));
+    let mut catch_up = CatchUp::default();
+    (catch_up.replayed, catch_up.known) = (true, known);
+    (Context { shared, now_ms: 0, wake_ms: 0, jobs, rng }, tree, catch_up)
+}
+
+fn asked(peers: &Peers) -> Option<(ValidatorIndex, ConsensusMessage)> {
+    let (To::One(peer), request) = peers.sent.lock().pop()? else { panic!("several were asked") };
+    Some((peer, ConsensusMessage::decode(&request)?))
+}
+
+#[test]
+fn after_four_silent_peers_it_waits_twice_as_long_and_also_pulls_by_digest() {
+    run(bystander, async |shared, peers| {
+        let (mut ctx, tree, mut catch_up) = behind(shared, 100).await;
+        let mut requests = Vec::new();
+        while requests.len() < 6 {
+            catch_up.advance(&mut ctx, &tree);
+            requests.extend(asked(peers).map(|_| (ctx.now_ms, catch_up.pulls(50, 0))));
+            ctx.now_ms += 1;
+        }
+        let wait_ms = requests[1].0;
+        assert_eq!(requests[3..], [(3 * wait_ms, false), (4 * wait_ms, true), (6 * wait_ms, true)]);
+    });
+}
+
+/// The link may be too slow for any peer to meet the first deadline.
+#[test]
+fn after_a_snapshot_that_came_too_slowly_the_next_gets_longer() {
+    run(bystander, async |shared, peers| {
+        let (mut ctx, tree, mut catch_up) = behind(shared, 1000).await;
+        let goes_on = [0, 20_000].map(|began_ms| {
+            ctx.now_ms = began_ms;
+            catch_up.advance(&mut ctx, &tree);
+            let (peer, _) = asked(peers).unwrap();
+            ctx.now_ms += 15_000;
+            catch_up.on_piece(&mut ctx, &tree, peer, (1000, 0), 2, &vec![0; PIECE_BYTES]);
+            matches!(asked(peers), Some((_, ConsensusMessage::WantSnapshot { piece: 1, .. })))
+        });
+        assert_eq!(goes_on, [false, true]);
+    });
+}
