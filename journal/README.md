@@ -104,3 +104,4 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |
 | [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |
 | [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |
+| [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |

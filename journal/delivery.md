@@ -37,7 +37,7 @@ slow start, since the first round trip carries only one small window anyway. On 
 trip, and `Config::unasked_bytes` can buy that back.
 
 Uploading in turn wins on warm or thin links, and loses with Linux's defaults on the link that we ask
-for. I removed it, and [kept its code](../experiments/upload-in-turn). Measure again if uploads are ever kept warm.
+for. I removed it, and [kept its code](../experiments/upload-in-turn). It was measured again once [uploads were kept warm](warm-uploads.md).
 
 ## What it costs
 

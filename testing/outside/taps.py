@@ -9,7 +9,7 @@ import threading
 
 REQUEST = re.compile(rb"(?:GET|POST) (/[^ ?]*)\S* HTTP/1\.1\r\n")
 PROBLEM = re.compile(rb'\{"type":"urn:lattice:problem:[^{}]*\}')
-HAND_INS = ("/v1/hand-in", "/v1/admission")
+HAND_INS = ("/v1/hand-in", "/v1/hand-in/ahead", "/v1/admission")
 
 
 def tap(record, validator, address):

@@ -18,8 +18,16 @@ pub struct Config {
     /// A saved block without a proof is handed in again after this long, whatever anybody says.
     pub hand_in_again_ms: u64,
     /// So much of a bundle goes with its header, and the rest once the backer has agreed. That
-    /// costs a large bundle a round trip, and makes a refusal as cheap as the header.
+    /// makes a refusal as cheap as the header. On a warm connection all of it goes at once.
     pub unasked_bytes: usize,
+    /// A warm connection carries a byte this often. Linux halves its window after 200 ms or more.
+    pub warm_gap: Duration,
+    /// Connections are kept warm for this long after a chain's last large block.
+    pub warm_time: Duration,
+    /// How long a connection stays warm when its backer is no longer among the first.
+    pub warm_overlap_time: Duration,
+    /// After a refusal or a failure, a backer is sent nothing unasked for this long.
+    pub warm_rest_time: Duration,
     /// The time limit for an answer that takes the validator no work.
     pub request_time: Duration,
     /// The time limit for handing a bundle in, or fetching one.
@@ -44,6 +52,10 @@ impl Default for Config {
             longest_pause_ms: 4000,
             hand_in_again_ms: 12_000,
             unasked_bytes: 16 << 10,
+            warm_gap: Duration::from_millis(150),
+            warm_time: Duration::from_secs(180),
+            warm_overlap_time: Duration::from_secs(4),
+            warm_rest_time: Duration::from_secs(15),
             request_time: Duration::from_secs(5),
             transfer_time: Duration::from_secs(90),
             poll_time: Duration::from_secs(4),
@@ -63,6 +75,11 @@ impl Config {
     /// The pause after `earlier` others.
     pub(crate) fn pause_ms(&self, earlier: u32) -> u64 {
         self.doubled_ms(self.first_pause_ms, earlier)
+    }
+
+    /// Slow start costs a small bundle few round trips, and a near backer little time.
+    pub fn is_worth_warming(&self, bundle_bytes: usize, round_trip: Duration) -> bool {
+        bundle_bytes > 4 * self.unasked_bytes && round_trip >= Duration::from_millis(20)
     }
 
     /// How long a validator may stay silent before another is asked in its place.

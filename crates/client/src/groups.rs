@@ -1,6 +1,6 @@
 //! Each chain's backing group, and how long its blocks have lately taken to be saved.
 
-use crate::{Client, Error, peers::Recent};
+use crate::{Client, Error, peers::Recent, warm::Warm};
 use futures::future::join_all;
 use lattice_protocol::{Candidate, ChainName, Header, ValidatorIndex};
 use std::{
@@ -19,6 +19,7 @@ pub(crate) struct Group {
     fetched: Option<Instant>,
     /// From a backer's agreement until the certificate, divided by the block's weight.
     saving: Recent,
+    warm: Warm,
 }
 
 pub(crate) type Groups = BTreeMap<ChainName, Group>;
@@ -29,11 +30,13 @@ fn weight(header: &Header) -> f64 {
 
 impl Client {
     /// Finds a chain's backers and connects to them, so that its first block need not wait.
-    pub async fn prepare(&self, chain: &ChainName) -> Result<(), Error> {
+    /// If the `bundle_bytes` that it expects are many, it goes on to warm those connections.
+    pub async fn prepare(&self, chain: &ChainName, bundle_bytes: usize) -> Result<(), Error> {
         self.refresh_group(chain).await?;
         let first = self.group(chain).into_iter().take(self.0.config.backers_at_work);
         let opened = join_all(first.map(|backer| self.open_upload(backer)));
         let _ = tokio::time::timeout(self.silence() * 2, opened).await;
+        self.keep_warm(chain, bundle_bytes);
         Ok(())
     }
 
@@ -41,8 +44,21 @@ impl Client {
         look(self.0.groups.lock().entry(chain.clone()).or_default())
     }
 
-    /// The group and then its spares, as last seen, best records first.
+    pub(crate) fn with_warm<T>(&self, chain: &ChainName, look: impl FnOnce(&mut Warm) -> T) -> T {
+        self.with_group(chain, |group| look(&mut group.warm))
+    }
+
+    /// As [`Self::members`], but those with a good record and a warm connection come first.
     pub(crate) fn group(&self, chain: &ChainName) -> Vec<ValidatorIndex> {
+        let (mut all, peers) = (self.members(chain), &self.0.peers);
+        self.with_warm(chain, |warm| {
+            all.sort_by_cached_key(|&one| !warm.is_ready(one) || peers.lock().is_avoided(one));
+        });
+        all
+    }
+
+    /// The group and then its spares, as last seen, best records first.
+    pub(crate) fn members(&self, chain: &ChainName) -> Vec<ValidatorIndex> {
         let mut lists =
             self.with_group(chain, |group| [group.members.clone(), group.spares.clone()]);
         let peers = self.0.peers.lock();

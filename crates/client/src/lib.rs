@@ -8,11 +8,13 @@ mod config;
 mod deliver;
 mod draft;
 mod groups;
+mod hand_in;
 mod peers;
 mod quorum_query;
 mod reads;
 mod remote;
 mod rules;
+mod warm;
 mod watch;
 
 pub use config::Config;
@@ -49,6 +51,8 @@ struct Shared {
     /// Hand-ins have connections of their own. One that has carried a bundle is several round trips
     /// faster than a new one, so no other request may have borrowed it.
     uploads: Carrier,
+    /// Each hand-in that is under way holds a clone, so that padding can give way to it.
+    hand_ins: Arc<()>,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -74,6 +78,7 @@ impl Client {
             http: http(),
             reads: pool(),
             uploads: pool(),
+            hand_ins: Arc::default(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
             runner: Runner::default(),

@@ -18,6 +18,9 @@ pub const MAX_TEAM: usize = 10;
 /// How often a backer that is at work says so. It is how a producer tells busy from frozen.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
+/// How long a hand-in that was begun ahead of its block may stay open.
+pub const AHEAD_TIME: Duration = Duration::from_secs(300);
+
 /// How far a block has come. The last five are ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]

@@ -5,3 +5,4 @@ mod network;
 mod polls;
 mod refusals;
 mod uploads;
+mod warmth;

@@ -81,7 +81,7 @@ async fn deliveries_among_liars_report_only_the_truth() {
         let clients: Vec<_> =
             (0..16).map(|_| Client::new(validators.validator_set.clone())).collect();
         for client in &clients {
-            client.prepare(&draft.header.body.chain).await.unwrap();
+            client.prepare(&draft.header.body.chain, draft.bundle.len()).await.unwrap();
         }
         *validators.mood.lock() = Mood::Lying(Box::new(rng));
         // With no honest validator a delivery need not end, and a refusal may be false.

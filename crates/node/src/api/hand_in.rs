@@ -1,6 +1,6 @@
 //! What producers and owners send to a validator.
 
-use super::{Api, problems};
+use super::{Api, padded::Padded, problems};
 use axum::{
     Extension,
     body::Body,
@@ -39,7 +39,11 @@ pub struct Team {
 }
 
 fn signed_header(headers: &HeaderMap) -> Result<SignedHeader, Problem> {
-    let bytes = headers.get(SIGNED_HEADER).and_then(|value| hex::decode(value).ok());
+    decode_header(headers.get(SIGNED_HEADER).map_or(&[], |value| value.as_bytes()))
+}
+
+fn decode_header(hex: &[u8]) -> Result<SignedHeader, Problem> {
+    let bytes = hex::decode(hex).ok();
     let malformed = || format!("{SIGNED_HEADER} must hold a signed header, as hex of borsh");
     bytes.and_then(|bytes| decode(&bytes).ok()).ok_or_else(|| Code::BadRequest.because(malformed()))
 }
@@ -68,7 +72,38 @@ pub async fn hand_in(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let (header, backers) = (signed_header(&headers)?, team(&api, &backers)?);
+    let header = signed_header(&headers)?;
+    answer(api, header, &backers, connection, body).await
+}
+
+/// A hand-in that is begun before its block exists, to keep TCP's window open.
+#[utoipa::path(post, path = "/v1/hand-in/ahead",
+    request_body(content = Binary, content_type = "application/octet-stream",
+        description = "A line with the backers, a space and the hex of the signed header, and then \
+            the bundle. Zero bytes before and after those are dropped."),
+    responses((status = 200, description = "As for a hand-in", body = HandInStep,
+        content_type = "application/x-ndjson")))]
+pub async fn ahead(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Connection>,
+    body: Body,
+) -> Result<Response, Problem> {
+    let mut padded = Padded::new(body);
+    let line = padded.line().await?.ok_or_else(|| Code::BadRequest.because("no block came"))?;
+    let (backers, header) = line.split_once(' ').unwrap_or_default();
+    let header = decode_header(header.as_bytes())?;
+    let bundle = padded.bundle(header.body.bundle_bytes as usize);
+    answer(api, header, backers, connection, bundle).await
+}
+
+async fn answer(
+    api: Arc<Api>,
+    header: SignedHeader,
+    backers: &str,
+    connection: Connection,
+    body: Body,
+) -> Result<Response, Problem> {
+    let backers = team(&api, backers)?;
     let (block, chain, number) = (header.body.id(), &header.body.chain, header.body.number);
     tracing::debug!(target: "lattice::block", %block, %chain, number, "handed in");
     let turn = api.header_checks.wait(Caller::current()).await;

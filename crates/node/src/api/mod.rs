@@ -5,6 +5,7 @@
 
 mod explorer;
 mod hand_in;
+mod padded;
 mod places;
 mod problems;
 mod reads;
@@ -46,6 +47,7 @@ struct Api {
     info(title = "Lattice Relay validator", description = "Reads the log, and backs blocks."),
     paths(
         hand_in::hand_in,
+        hand_in::ahead,
         hand_in::admission,
         hand_in::candidate,
         hand_in::order,
@@ -78,6 +80,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
     tokio::spawn(follow_saved(Arc::downgrade(&api), api.heights()));
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
+        .route("/v1/hand-in/ahead", post(hand_in::ahead))
         .route("/v1/admission", get(hand_in::admission))
         .route("/v1/candidates", post(hand_in::candidate))
         .route("/v1/orders", post(hand_in::order))

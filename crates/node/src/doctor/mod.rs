@@ -4,6 +4,7 @@ mod cpu;
 mod disk;
 mod metrics;
 mod peers;
+mod tcp;
 mod votes;
 
 pub use metrics::Metrics;
@@ -63,6 +64,7 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let mut findings = vec![keys(config)];
     findings.extend(runtime.block_on(peers::examine(config, &validator_set, &http)));
     findings.extend(runtime.block_on(votes::examine(&own, &validator_set, &http)));
+    findings.extend(tcp::examine());
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));

@@ -20,7 +20,8 @@ pub async fn run(producer: Producer) {
     let turns: usize = producer.stage.net.plan.chains.iter().map(|chain| chain.turns.len()).sum();
     let mut tip = producer.registration().origin();
     let mut deliveries = JoinSet::new();
-    let _ = timeout_at(clock.instant(0), producer.client.prepare(&chain.name)).await;
+    let largest = chain.kind.bundle_bytes[1] as usize;
+    let _ = timeout_at(clock.instant(0), producer.client.prepare(&chain.name, largest)).await;
     for turn in &chain.turns {
         // A chain makes its block before it is due. Doing so late in the interval keeps that work
         // out of the way of the block before.

@@ -192,16 +192,22 @@ fn pester(
 }
 
 fn request(rng: &mut ChaCha8Rng, stock: &Stock) -> Vec<u8> {
-    let (method, path, body) = match rng.random_range(0..8) {
-        0 => ("POST", "/v1/hand-in?backers=0,1,{}", stock.next.bundle.to_vec()),
-        1 => ("POST", "/v1/candidates", json::mutant(rng, &stock.candidate)),
-        2 => ("POST", "/v1/orders", json::mutant(rng, &stock.chain_update)),
-        _ => ("GET", *READS.choose(rng).expect("routes"), Vec::new()),
-    };
     let mut header = encode(&stock.next.header);
     if rng.random() {
         header = Mutator::scramble(rng, &header, &[]);
     }
+    let (method, path, body) = match rng.random_range(0..9) {
+        0 => ("POST", "/v1/hand-in?backers=0,1,{}", stock.next.bundle.to_vec()),
+        1 => ("POST", "/v1/candidates", json::mutant(rng, &stock.candidate)),
+        2 => ("POST", "/v1/orders", json::mutant(rng, &stock.chain_update)),
+        3 => {
+            let line = format!("\0\0\x000,1,{} {}\n", json::edge(rng), hex::encode(&header));
+            let body = [line.as_bytes(), &stock.next.bundle, &[0; 3]].concat();
+            let body = if rng.random() { Mutator::scramble(rng, &body, &[]) } else { body };
+            ("POST", "/v1/hand-in/ahead", body)
+        }
+        _ => ("GET", *READS.choose(rng).expect("routes"), Vec::new()),
+    };
     let (id, chain) = (stock.block.id().to_string(), stock.block.header.body.chain.as_str());
     let mut head = format!(
         "{method} {path} HTTP/1.1\r\nhost: x\r\nlast-event-id: {{}}\r\nlattice-header: {}\r\n\
