@@ -143,8 +143,11 @@ fn a_hostile_leader_cannot_make_relayers_send_much_more_than_an_honest_one() {
     let (small, large) = (100, 1000);
     // Eight of each group's ten members are candidates, and each passes on one block.
     let bytes = amplified(junk(small));
-    assert!((1_000_000..80 * 9 * 11_200).contains(&bytes), "{bytes}");
+    assert!((1_000_000..80 * 9 * 11_000).contains(&bytes), "{bytes}");
     assert!(amplified(junk(large)) < 10_000);
+    // A relayer cannot tell a piece of junk from a piece of a block, but it is held to the same bound.
+    let cut_short = |net: &Net, view| whole(view, junk_block(net, view, small).slice(..9000), 9000);
+    assert!(amplified(cut_short) < 80 * 9 * 11_000);
     assert!(amplified(|net, view| ConsensusMessage::Block(junk_block(net, view, small))) < 10_000);
     assert!(amplified(|_, view| whole(view, vec![0; 100_000].into(), 10_000)) < 10_000);
 }

@@ -1,5 +1,5 @@
 use super::*;
-use lattice_protocol::{ChainUpdate, Header, Rules};
+use lattice_protocol::{ChainUpdate, Header, PART_BYTES, Part, Rules};
 use lattice_relay::testing::{Net, chain, rules};
 
 /// How many entries each leader gets, as views go by in which nothing reaches the relay chain.
@@ -118,4 +118,57 @@ fn a_small_chain_update_goes_before_an_older_one_with_a_module() {
     let [large, small] = updates.map(|update| net.chain_update(&net.producer, update));
     let mut outbox = outbox_of([large.clone(), small.clone()], Origin::Client);
     assert_eq!(outbox.flush(&net.validator_set, &net.state, &[(0, 1)])[0].1, [small, large]);
+}
+
+#[test]
+fn an_entry_is_sent_no_more_once_the_relay_chain_has_it() {
+    let mut net = Net::new(4, 1);
+    let entry = candidate(&net, net.header(&chain(0), 0));
+    let mut outbox = outbox_of([entry.clone()], Origin::Own);
+    net.step(&[entry]);
+    assert_eq!(pushes(&net, &mut outbox, 2), [0; 3]);
+}
+
+#[test]
+fn parts_of_modules_push_no_other_entry_out_and_few_are_sent() {
+    let net = Net::new(4, 200);
+    let block = candidate(&net, net.header(&chain(0), 0));
+    let rules = Rules { module: vec![0; PART_BYTES].into(), limits: Default::default() };
+    let part = Part::split(&rules).next().unwrap();
+    for origin in [Origin::Own, Origin::Client] {
+        let mut outbox = outbox_of([], origin);
+        for index in 0..600 {
+            let upload =
+                ChainUpdate::Upload { chain: chain(index), sequence: 0, part: part.clone() };
+            outbox.add(net.chain_update(&net.producer, upload), origin, 0);
+            if index == 50 {
+                outbox.add(block.clone(), origin, 0);
+            }
+        }
+        let (_, sent) = outbox.flush(&net.validator_set, &net.state, &[(1, 0)]).remove(0);
+        assert!(sent.contains(&block) && sent.len() == 1 + 2, "{}", sent.len());
+    }
+}
+
+#[test]
+fn endless_variants_of_a_candidate_or_a_chain_update_take_one_place_each() {
+    let net = Net::new(4, 1);
+    let update = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers: Vec::new() };
+    let Entry::ChainUpdate(mut update) = net.chain_update(&net.identity(0), update) else {
+        panic!()
+    };
+    let mut block = Box::new(net.candidate(net.header(&chain(0), 0)));
+    for origin in [Origin::Client, Origin::Own] {
+        let mut outbox = outbox_of([], origin);
+        for variant in 0..10_000_u32 {
+            block.backings[0].body.cost_ms = variant;
+            update.signature.0[..4].copy_from_slice(&variant.to_le_bytes());
+            assert_eq!(outbox.add(Entry::Candidate(block.clone()), origin, 0), 0);
+            assert_eq!(outbox.add(Entry::ChainUpdate(update.clone()), origin, 0), 0);
+        }
+        let waiting: Vec<_> = outbox.queues.values().flatten().map(|one| &one.entry).collect();
+        assert_eq!(waiting.len(), 2);
+        let has_newest = waiting.contains(&&Entry::Candidate(block.clone()));
+        assert_eq!(has_newest, origin == Origin::Own, "a client cannot replace what waits");
+    }
 }
