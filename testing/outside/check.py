@@ -19,13 +19,16 @@ import selftest
 from drive import drive
 from history import History, Verifier
 from judge import CHECKS, figures, judge
+from judge_answers import answer_figures
 from judge_limits import limit_figures
 
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--short", action="store_true", help="a minute, in place of five")
-    parser.add_argument("--wide", action="store_true", help="40 validators, a small budget and a hostile owner")
+    parser.add_argument("--wide", action="store_true", help="40 validators, narrow admission and a hostile owner")
+    parser.add_argument("--answers", action="store_true", help="rival blocks, lost disks, and many questions")
+    parser.add_argument("--all", action="store_true", help="the full form, the wide one and that for answers, in turn")
     parser.add_argument("--bin", type=pathlib.Path, default="target/release", help="holds lattice and lattice-rogue")
     parser.add_argument("--dir", type=pathlib.Path, help="a new folder for the record and the logs, which is kept")
     parser.add_argument("--judge", type=pathlib.Path, metavar="RECORD", help="only judge this record")
@@ -37,7 +40,8 @@ def passes(path, lattice):
     events = record.load(path)
     verify = Verifier(lattice, events[0]["genesis"])
     violations = judge(events, verify)
-    for name, value in {**figures(events), **limit_figures(History(events))}.items():
+    h = History(events)
+    for name, value in {**figures(events), **limit_figures(h), **answer_figures(h)}.items():
         print(f"{name}: {json.dumps(value)}")
     for number, found in violations.items():
         print(f"VIOLATION of promise {number}, {CHECKS[number].__name__}, {len(found)} times:")
@@ -50,27 +54,42 @@ def passes(path, lattice):
     return not violations and not missed
 
 
+def play(plan, options, kept):
+    """Whether it passed. `kept` is a new folder, or None for one that is kept only after a failure."""
+    binaries = options.bin.resolve()
+    folder = (kept or pathlib.Path(tempfile.mkdtemp(prefix="lattice-outside-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=not kept)
+    print(f"the record and the logs are in {folder}", flush=True)
+    signal.alarm(900)
+    drive(binaries, folder, plan)
+    signal.alarm(0)
+    if options.record_only:
+        return True
+    passed = report(passes(folder / "record.jsonl", str(binaries / "lattice")))
+    if passed and not kept:
+        shutil.rmtree(folder)
+    return passed
+
+
+def report(passed):
+    print("passed" if passed else "FAILED", flush=True)
+    return passed
+
+
 def main():
     options = arguments()
-    binaries, path, folder = options.bin.resolve(), options.judge, None
-    if not path:
-        for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGALRM):
-            signal.signal(number, lambda number, _: sys.exit(f"stopped by {signal.Signals(number).name}"))
-        signal.alarm(900)
-        folder = (options.dir or pathlib.Path(tempfile.mkdtemp(prefix="lattice-outside-"))).resolve()
-        folder.mkdir(parents=True, exist_ok=not options.dir)
-        print(f"the record and the logs are in {folder}", flush=True)
-        drive(binaries, folder, plans.SHORT if options.short else plans.WIDE if options.wide else plans.FULL)
-        signal.alarm(0)
-        path = folder / "record.jsonl"
-    if options.record_only:
-        return 0
-    passed = passes(path, str(binaries / "lattice"))
-    if passed and folder and not options.dir:
-        shutil.rmtree(folder)
-    print("passed" if passed else "FAILED")
-    return 0 if passed else 1
+    if options.judge:
+        return report(passes(options.judge, str(options.bin.resolve() / "lattice")))
+    for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGALRM):
+        signal.signal(number, lambda number, _: sys.exit(f"stopped by {signal.Signals(number).name}"))
+    if options.all:
+        forms = dict(full=plans.FULL, wide=plans.WIDE, answers=plans.ANSWERS)
+        results = {name: play(plan, options, options.dir and options.dir / name) for name, plan in forms.items()}
+        print("forms that failed:", ", ".join(name for name in forms if not results[name]) or "none")
+        return all(results.values())
+    forms = [(options.short, plans.SHORT), (options.wide, plans.WIDE), (options.answers, plans.ANSWERS)]
+    return play(next((plan for chosen, plan in forms if chosen), plans.FULL), options, options.dir)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(0 if main() else 1)

@@ -10,6 +10,10 @@ from judge import STALE_S, WINDOW, brief, need, promise
 from owners import FORBIDDEN
 
 LIMITS = ("busy", "too-slow", "timed-out")
+# The library sends 16 KiB of a bundle unasked, after the request's head.
+UNASKED_BYTES = 20 << 10
+# The limits that docs/api.md says are met before the bundle is read.
+EARLY = re.compile(r"newest relay block|not final|earlier one is approved|backing to do|that it is backing")
 # However small the network is, this many are expected to check without a call.
 FIRST_CHECKERS = 12
 
@@ -56,6 +60,12 @@ def a_refusal_names_its_limit(h, verify):
             yield f"no time to retry: {e['at']} at {e['t']} s, {problem}"
         if problem["code"] in LIMITS and not re.search(r"\d", problem["detail"]):
             yield f"no value of the limit: {e['at']} at {e['t']} s, {problem}"
+        if e.get("sent", 0) > UNASKED_BYTES and not e["agreed"]:
+            yield f"refused only after {e['sent']} bytes: {e['at']} at {e['t']} s, {problem}"
+    # A limit can also come to be met while a bundle is on its way, but that is rare.
+    late = [e["agreed"] for e in refusals(h) if "agreed" in e and EARLY.search(e["got"]["detail"])]
+    if sum(late) > 2 + len(late) / 10:
+        yield f"{sum(late)} of {len(late)} refusals came only after the backer had asked for the bundle"
     # "Not taken": these producers never send the same bytes again.
     given = {e["sha256"] for e in h.answers(r"/v1/blocks/\w+/bundle")}
     for e in h.posts:
@@ -100,6 +110,9 @@ def a_suspension_stops_a_chain_and_loses_nothing(h, verify):
     yield from (f"it is suspended: {brief(e)}" for e in tips if surely(e) and not e["got"]["suspended"])
     for _, since, until, _ in spans:
         during = [e["got"] for e in tips if since < e["t0"] and e["t"] < until and e["got"]["suspended"]]
+        # A validator may be 12 s behind, and so still show the suspension before this one.
+        passed = max((e["got"]["final"]["number"] for e in tips if e["t"] < until and not e["got"]["suspended"]), default=0)
+        during = [tip for tip in during if tip["final"]["number"] >= passed]
         if during and max(t["included"]["number"] for t in during) > min(t["final"]["number"] for t in during) + WINDOW:
             yield f"more than {WINDOW} blocks were included in the suspension from {since} s"
     yield from lacks(h, a_post_to_a_suspended_chain=any(surely(e) and e["status"] == 403 for e in posts))

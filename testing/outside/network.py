@@ -15,8 +15,8 @@ from wires import Wires
 
 # Every run has a loopback address of its own, so the ports can be fixed.
 MESH, API, GATEWAYS, LINKS, TAPS = 18000, 18100, 18200, 18300, 17900
-# Less than two blocks from every chain weigh, so chains must take turns.
-SMALL_BUDGET = ("--idle-blocks", 0)
+# An idle network then takes no more blocks at once than a busy one.
+NARROW = ("--idle-blocks", 0)
 # With this, a process dies with the check even if the check is killed.
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 
@@ -27,6 +27,7 @@ class Server:
     def __init__(self, name, address, command, home, record):
         self.name, self.address, self.command, self.home = name, address, command, home
         self.record, self.process = record, None
+        self.disks_lost = 0
 
     def start(self):
         with open(self.home / "log", "a") as log:
@@ -56,6 +57,8 @@ class Network:
         self.validators, self.gateways, self.wires = [], {}, None
         self.honest = []
         self.saved = []  # Every block that a client was told is saved.
+        self.struck = []  # The servers that the present fault has struck.
+        self.repair_has_failed = False
         self.load_over, self.over = threading.Event(), threading.Event()
 
     def must(self, *arguments):
@@ -90,8 +93,8 @@ class Network:
         self.producer = self.must("keygen", "producer.key")
         self.stranger = self.must("keygen", "stranger.key")
         cards = [f"home{i}/card" for i in everyone]
-        budget = SMALL_BUDGET if self.plan.wide else ()
-        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *budget, *cards)
+        admission = NARROW if self.plan.wide else ()
+        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *admission, *cards)
         meeting = ("--folder", "shared", "--plan", plan)
         at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"home{i}/seed.key"), everyone, 64)
         genesis = self.must("ceremony", "verify", *meeting)

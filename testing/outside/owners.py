@@ -1,11 +1,14 @@
-"""The registrar, who suspends one chain again and again, and the hostile owner of another."""
+"""The registrar, who suspends one chain again and again, the hostile owner of another, and a chain of bursts."""
 
 import random
 
 import rules
 from attackers import listed, post, submit
+from network import at_once
 
 SUSPENDED_S = 22
+# Admission lets a chain with this interval have five blocks that await approval.
+BURSTS_INTERVAL_MS = 6000
 QUOTA = 256 * 1024
 FORBIDDEN = {
     "more fuel": ("limits", "hostile", "--fuel", 2 * 10**9),
@@ -83,4 +86,16 @@ def burn_fuel(net):
         post(net, "g-hostile", "hostile", rules.recipe(rng, 3000, rules.SPIN), query, bad="fuel")
 
 
-ALL = (suspend, flood_updates, burn_fuel)
+def burst(net):
+    """More blocks at once than admission takes, though the chain's rate allows them."""
+    rng, gateway = random.Random(net.plan.seed + 9), net.gateways["g-bursts"]
+    while not net.load_over.is_set():
+        posts = at_once(lambda recipe: post(net, "g-bursts", "bursts", recipe), [rules.recipe(rng, 100000) for _ in range(8)], 8)
+        for block in (answer["got"]["id"] for answer in posts if answer["status"] in (200, 202)):
+            while net.record.http(gateway, f"/v1/blocks/{block}/proof?wait_ms=3000")["status"] != 200:
+                if net.over.wait(0.3):
+                    return
+        net.load_over.wait(20)
+
+
+ALL = (suspend, flood_updates, burn_fuel, burst)

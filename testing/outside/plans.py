@@ -1,4 +1,4 @@
-"""The three forms of the check: who lies, what is produced, and what fails when."""
+"""The four forms of the check: who lies, what is produced, and what fails when."""
 
 import dataclasses
 
@@ -30,13 +30,19 @@ class Plan:
     # Whether the machine is taken to be fast enough for "well within 6 s".
     timed: bool
     seed: int = 7
-    # Adds a small budget, the registrar, a hostile owner and questions about readiness.
+    # Adds narrow admission, the registrar, a hostile owner and questions about readiness.
     wide: bool = False
     # The validators whose answers to hand-ins are recorded, by their place among the founders' cards.
     tapped: tuple = ()
+    # Adds the clients of questions.py.
+    answers: bool = False
+    # A validator that has lost its disk comes back cut off, for this long.
+    alone_s: float = 0
 
     def cuttable(self):
-        return {i for action, victims, *_ in self.faults if action == "isolate" for i in victims}
+        actions = ("isolate", "wipe", "rollback") if self.alone_s else ("isolate",)
+        struck = [i for action, victims, *_ in self.faults if action in actions for i in victims]
+        return {i for i in struck if isinstance(i, int)}
 
     def forgers(self):
         return [i for i, (_, behaviours) in self.liars.items() if "back-invalid" in behaviours]
@@ -45,7 +51,8 @@ class Plan:
         return [f"forged{i}" for i in range(10 if self.validators > 10 else 1)]
 
     def chain_names(self):
-        others = ["cheat", "twins", "flood"] + (["paused", "hostile"] if self.wide else [])
+        others = ["cheat", "twins", "flood"] + (["paused", "hostile", "bursts"] if self.wide else [])
+        others += ["rivals"] if self.answers else []
         return [chain.name for chain in self.chains] + others
 
     def orders(self, i, clock):
@@ -152,4 +159,38 @@ WIDE = Plan(
     timed=False,
     wide=True,
     tapped=tuple(range(0, 40, 4)),
+)
+
+# 16 validators. Two lie, so three more may fail. Gateways are paused and lose their disks too.
+ANSWERS = Plan(
+    validators=16,
+    liars={
+        14: (8, FORGER + ["corrupt-chunks", "double-vote"]),
+        15: (8, FORGER + ["withhold-chunks"]),
+    },
+    chains=[
+        Chain("mixed", 2, (1, MAX_BYTES), 1000, SAVED),
+        Chain("quick", 0.6, (1, 20000), 300, SAVED),
+        Chain("upgraded", 1.5, (100, 200000), 1000, upgrade_from=30),
+    ],
+    calm_s=8,
+    forge_at_s=10,
+    faults=[
+        ("rollback", [0, 1, 2], 3, 2),
+        ("rollback", ["g-rivals"], 6, 3),
+        ("wipe", [3, 4, 5], 0, 2),
+        ("pause", ["g-rivals", "g-upgraded", "g-quick", 6, 7, 8], 15, 3),
+        ("rollback", [9, 10, 11, "g-rivals"], 15, 2),
+        ("isolate", [0, 1, 2, 3, 4, 5, 6], 15, 4),
+        ("wipe", ["g-rivals", 12], 1, 3),
+        ("pause", [7, 8, 9, 10, 11, 12], 14, 4),
+        ("blackout", [], 2, 0),
+        ("rollback", [3, 4, 5], 2, 8),
+    ],
+    gone_at_last=[6, 7, 8],
+    read_every_s=1.5,
+    timed=False,
+    tapped=tuple(range(0, 16, 2)),
+    answers=True,
+    alone_s=3,
 )

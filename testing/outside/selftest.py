@@ -4,6 +4,7 @@ import json
 import re
 
 from judge import CHECKS, judge
+from record import SAVED
 
 OTHER = "ab" * 32
 
@@ -107,6 +108,10 @@ def busy(events):
     return next(e["got"] for e in of(events, "refusal") if e["got"]["code"] == "busy" and int(e["at"][1:]) < 30)
 
 
+def all_refusals(**changes):
+    return lambda events: [e.update(changes) for e in of(events, "refusal")]
+
+
 def refused_yet_saved(events):
     post = next(e for e in answers(events, r"/blocks\?", at="g-cheat|g-flood") if not e.get("bad"))
     post.update(status=403, got={"code": "suspended"})
@@ -118,10 +123,45 @@ def taken_while_suspended(events):
             e.update(status=202, got=last(events, r"/blocks\?", at="g-paused")["got"])
 
 
+def included_while_suspended(events):
+    resumed = next(e for e in of(events, "update") if e["action"] == "resume" and not e.get("bad"))
+    tip = [e for e in answers(events, "/chains/paused$", at=r"v\d") if e["t"] < resumed["t0"]][-1]["got"]
+    tip["included"]["number"] = tip["final"]["number"] + 17
+
+
 def always_ready(events):
     for e in of(events, "http"):
         if e["path"] == "/readyz":
             e["status"] = 200
+
+
+def unknown_when_just_saved(events):
+    told = next(e for e in answers(events, r"/blocks\?", at="g-mixed") if e["got"]["stage"] in SAVED)
+    denial = dict(path="/v1/blocks/" + told["got"]["id"], post=False, status=404, got={"code": "unknown-block"})
+    events.append({**events[-1], "kind": "http", "at": "v0", "t0": told["t"] + 0.001, **denial})
+
+
+def ends_as(stage, **changes):
+    return lambda events: last(events, r"/blocks\?parent", at="g-upgraded")["got"].update(stage=stage, **changes)
+
+
+def refused_without_cause(events):
+    status = last(events, r"/blocks\?parent", at="g-upgraded")["got"]
+    status.update(stage="refused", id=OTHER, header={**status["header"], "number": 10**6})
+
+
+def final_block_lost(events):
+    block = answers(events, "/proof")[0]["got"]["ruling"]["block"]
+    err = f"error: block {block} got no proof: refused: it lost to its sibling {block}"
+    events.append({**of(events, "cli")[0], "delivery": True, "code": 1, "err": err})
+
+
+def answers_from_an_old_disk(events):
+    """The tip is only a few seconds old, so any other validator might give it."""
+    fault = next(e for e in of(events, "fault") if e["action"] == "rollback")
+    proof = [e for e in answers(events, "/proof", at="g-.*") if e.get("producer") and e["t"] < fault["t"]][-1]
+    tip = {"name": proof["got"]["header"]["chain"], "final": {"number": proof["got"]["header"]["number"] - 1}}
+    events.append({**proof, "at": fault["victims"][0], "t0": fault["t"] + 0.001, "path": "/v1/chains/x", "got": tip})
 
 
 TAMPERINGS = [
@@ -164,12 +204,21 @@ TAMPERINGS = [
     (43, "suspended by nobody", refused_yet_saved),
     (44, "over the quota", lambda r: last(r, r"/chains/\w+$", at="v0|v1")["got"].update(module_bytes=1 << 30)),
     (45, "not ready at the end", lambda r: last(r, "/readyz").update(status=503)),
+    (50, "unknown just after it was saved", unknown_when_just_saved),
+    (50, "a final block is refused", ends_as("refused")),
+    (50, "a new block has expired", ends_as("expired", id=OTHER)),
+    (50, "refused without a cause", refused_without_cause),
+    (51, "the command says that a final block lost", final_block_lost),
+    (52, "an answer from an old disk", answers_from_an_old_disk),
 ]
 # These need what only the wide form is sure to provoke.
 WIDE_TAMPERINGS = [
     (42, "no time to retry", lambda r: busy(r).pop("retry_after_ms")),
     (42, "a limit without its value", lambda r: busy(r).update(detail="too many")),
+    (42, "refused only after the bundle was sent", all_refusals(sent=1 << 20)),
+    (42, "refused only after the bundle was asked for", all_refusals(agreed=True)),
     (43, "taken while suspended", taken_while_suspended),
+    (43, "17 blocks in a suspension", included_while_suspended),
     (43, "lost in a suspension", lambda r: last(r, r"/blocks\?", at="g-paused")["got"].update(id=OTHER)),
     (44, "an owner raises its limits", lambda r: hostile_chain(r)["limits"].update(fuel=1 << 40)),
     (44, "a forbidden update is taken", lambda r: next(e for e in of(r, "update") if e.get("bad")).update(code=0)),

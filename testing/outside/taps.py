@@ -16,7 +16,7 @@ def tap(record, validator, address):
     """Passes every byte on unchanged. A connection has one request at a time, so an error answers the newest."""
 
     class Handler(socketserver.BaseRequestHandler):
-        path, unread = None, b""
+        path, unread, sent, agreed = None, b"", 0, False
 
         def handle(self):
             with contextlib.suppress(OSError), socket.create_connection(validator.address) as behind:
@@ -27,14 +27,18 @@ def tap(record, validator, address):
 
         def asked(self, data):
             if request := REQUEST.match(data):
-                self.path, self.unread = request[1].decode(), b""
+                self.path, self.unread, self.sent = request[1].decode(), b"", 0
+            self.sent += len(data)
 
         def answered(self, data):
             if self.path in HAND_INS:
                 self.unread += data
+                if data.startswith(b"HTTP/1.1 "):
+                    self.agreed = data.startswith(b"HTTP/1.1 200")
                 if problem := PROBLEM.search(self.unread):
                     self.unread = b""
-                    record.add("refusal", at=validator.name, path=self.path, got=json.loads(problem[0]))
+                    notes = dict(path=self.path, sent=self.sent, agreed=self.agreed)
+                    record.add("refusal", at=validator.name, got=json.loads(problem[0]), **notes)
 
     class Server(socketserver.ThreadingTCPServer):
         daemon_threads, request_queue_size = True, 128
