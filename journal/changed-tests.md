@@ -102,7 +102,7 @@ Since f62fe12, only three older scenario files have changed, and each became tig
 
 ## One state machine for a delivery
 
-No second reader has checked these yet.
+[A second reader](#the-second-reading-of-the-third-round) has checked these.
 
 | change | was it justified? | is the new one as strict? |
 |---|---|---|
@@ -114,7 +114,7 @@ No second reader has checked these yet.
 
 ## The change of engine
 
-No second reader has checked these yet.
+[A second reader](#the-second-reading-of-the-third-round) has checked these.
 
 | the change | why | is it as strict? |
 |---|---|---|
@@ -128,7 +128,7 @@ No second reader has checked these yet.
 
 ## Pushed entries, the secret order of holders, and admission windows
 
-No second reader has checked these yet.
+[A second reader](#the-second-reading-of-the-third-round) has checked these.
 
 | the change | why | is it as strict? |
 |---|---|---|
@@ -142,3 +142,34 @@ No second reader has checked these yet.
 | **`relay/admission`** is rewritten. | The budget is replaced. | It has the same cases of overload and fairness, but for backers that apply the window. The relay chain's own limit is now wider. |
 | **The outside check's wide form** sets `--idle-blocks 0` in place of a small budget, and **`mechanisms.txt`** loses two counters and renames one. | The option and the mechanisms are gone. | Refusals must still be provoked. |
 | **`consensus/catching_up`**: every peer that is asked drips its snapshot, and not validator 3 alone. | It failed when a change moved the random draws, because validator 3 was never among the few who were asked. | The bound is the same, and there are three liars in place of one. |
+
+## The second reading of the third round
+
+A second reader, who wrote none of the system, compared every test, checker and scenario of 53d84b8 with those of 8e4f8ca.
+No scenario's limit was loosened. The rows above stand, but for these.
+
+| test | what the reader found | what was done |
+|---|---|---|
+| **`relay/admission`,** under overload | **Weaker, and its row did not say so.** It had 30 chains, waits under 13 s, and service equal to within one block. It came to have 8 chains, 20 s, and half the mean. | The 13 s are back for 8 chains, both old limits hold for 16, and equal service for 30. **The system does not pass the rest.** With 30 chains a block waits 22.25 s, which is one block of each. With 8, the chains get 32, 26, 24, 8, 8, 8, 8 and 8 blocks. |
+| **A healthy network refuses nothing** (`sim/overload`) | **Weaker, without a row.** It still added up the counter of the budget, which no longer exists, and so missed refusals by admission. | It counts them again, and passes. |
+| **Three tests of the outbox** | **Deleted without a row,** though only the names in them were gone. | They are back: a spent entry is not sent, modules push out no candidate, and variants take one place. All pass. |
+| **What relayers may send** (`consensus/blocks`) | **Weaker without need.** The system keeps to 11,000 bytes. The case of a block that is cut short had gone too. | Both are back. Relayers cannot tell a piece of junk, so that case is now held to the same bound, where it used to be dropped. |
+| **A quick third cannot shorten the time-out** | Given up without a row. The time-out now follows the quickest third, so liars can bring it down to its floor of 400 ms. | Nothing. That only hastens further requests. |
+| **Leaders that freeze together** | Weaker, as its row says. With it the gate's p99 with a quarter down was recorded anew, from 4.3 s to 6.0 s and then 5.2 s. | Nothing, since the mechanism is deleted. |
+| **`sim/unrunnable_rules`** | As strict. The function, seed, liars and times are the review's. A block that ran out of fuel would be invalid and fail the checker, so the recursion really runs. The reader did not repeat the run on 53d84b8. | Nothing. |
+| **Other deletions without a row:** asking a second backer for a whole bundle, the oldest block knocking alone in an outage, hoarded turns, and blocks accepted just before the budget fell | Each tested a deleted mechanism. | Nothing. |
+| **The outside check's wide form** | **Its new genesis provoked no refusal by admission,** so it failed its own demand for one. | See below. |
+| **`consensus/catching_up`** | As strict: the bound is the same, and no draw can now spare the victim. | Nothing. |
+| **A drill that falls short** no longer lists late blocks as broken promises. `overloaded` counts the 60 s from acceptance. | As strict. Such a drill still fails, and no older scenario is `overloaded`. | Nothing. |
+
+Two properties are thus no longer tested because they no longer hold: equal service for few chains, and that no chain can push another's program out of the cache.
+
+## The outside check of the third round
+
+The second reader made these changes, so somebody else has still to check them. [The runs](outside-third-round.md) are listed apart.
+
+| the change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| **Check 43** leaves out a tip whose final number is below one that was given before the suspension. | Yes. A validator woke from a pause of 10 s and showed the previous suspension, as it may. The judge took that tip for the start of the present one. | Yes. Only tips that are provably older are left out, and check 52 bounds their age. A new tampering, of 17 blocks in a suspension, is caught. |
+| **The wide form has one more chain,** which sends eight blocks at once. | Yes. Its chains' rates put admission's limit above the 16 unfinished blocks, so only a backer that happened to be overloaded refused. | Stricter. The rest of the plan and all limits are the same. |
+| **The driver carries on** when a repair is left with only doubts after 90 s. | No. | Yes. Check 18 still fails the run, and the other checks are now made too. |

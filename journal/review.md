@@ -70,14 +70,11 @@ These are resources that [the table](../docs/resources.md) does not yet share fa
 
 - Arriving bundles share 256 MiB at a backer. Over 50 hostile chains at one backer that renew their uploads every
   10 s can [keep out bundles that are larger than an equal share](tenants.md#arriving-bundles). This is a calculation.
-- The compiler's working memory has no limit of its own. Only admission's estimate of its work holds it down, to
-  [221 MiB for the shapes that we tried](tenants.md#compiling).
 - Chains that each need all the memory that a chain may have take turns at backing, and evict each other's approvals.
   Quick chains are spared, but a slow and honest chain waits up to 12 s of work for each slow and hostile one.
-- Each chain that looked quick until now can take 500 ms of one worker before an honest check, and 2 s of the compiler.
+- Each chain that looked quick until now can take 500 ms of one worker before an honest check.
 - With two lying backers, an owner can hide what its checks cost, and two such chains on an idle network can still
-  make validators unready. One lying backer can keep a chain's wait out of that figure.
-- A member can make another sign handshakes as fast as it can call.
+  raise `waiting_s`. One lying backer can keep a chain's wait out of that figure.
 - Someone who replays a chain's headers from the producer's own address, as behind one proxy, competes with the
   producer for that chain's 32 places.
 
