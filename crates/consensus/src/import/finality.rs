@@ -37,8 +37,15 @@ impl<E: Runtime> Importer<E> {
             self.catch_up.known = self.catch_up.known.max(height.unwrap_or(0));
             view > applied_view && height.is_none()
         });
-        if let Some((_, &(block, _))) = self.finalizations.last_key_value() {
-            self.pulls.want(block, Need::Notarized);
+        // Only a block shows how far behind we are, and on a quick network the newest changes before
+        // its pull has begun. So one more is wanted until it has come.
+        if let Some((&newest, _)) = self.finalizations.last_key_value() {
+            if !self.finalizations.contains_key(&self.pulled_view) {
+                self.pulled_view = newest;
+            }
+            for view in [self.pulled_view, newest] {
+                self.pulls.want(self.finalizations[&view].0, Need::Notarized);
+            }
         }
         while self.deliveries.len() < MAX_DELIVERIES
             && let Some((finalized, block)) = self.tree.finalize_next()

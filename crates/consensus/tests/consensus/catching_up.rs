@@ -1,8 +1,10 @@
 //! Coming back from behind.
 
-use crate::net::{Net, run};
+use crate::net::{Net, run, run_as};
 use lattice_consensus::{Mode, wire::ConsensusMessage};
 use lattice_net::Lane;
+use lattice_policy::Config as Policy;
+use lattice_protocol::Params;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -214,5 +216,24 @@ fn the_first_peer_is_not_believed_that_its_snapshot_is_huge() {
         net.start(2);
         net.advance(2, 5000).await;
         assert_eq!(*asked.lock(), [0, 0]);
+    });
+}
+
+/// A validator that does not know the order of leaders takes no block that is pushed to it.
+#[test]
+fn it_catches_up_although_blocks_become_final_faster_than_a_pull_begins() {
+    let params = Params { leader_timeout_ms: 3000, ..Params::with_block_time(20) };
+    run_as(params, Policy::default(), 7, 28, async |net| {
+        net.advance(1, 5000).await;
+        net.crash(2);
+        work(net, 20).await;
+        net.meddle(|_, to, lane, message| match ConsensusMessage::decode(&message) {
+            Some(ConsensusMessage::Block(_)) if to == 2 && lane == Lane::Log => None,
+            _ => Some(message),
+        });
+        net.start(2);
+        let missed = net.top();
+        work(net, 60).await;
+        assert!(net.height(2) >= missed, "it is at {} of {}", net.height(2), net.top());
     });
 }
