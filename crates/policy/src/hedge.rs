@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 /// The requests of one task, which needs a number of answers from any peers.
 #[derive(Clone, Debug)]
 pub struct Hedge {
+    needed: usize,
     missing: usize,
     /// When each peer that is still counted on was asked.
     awaited: BTreeMap<ValidatorIndex, u64>,
@@ -15,7 +16,7 @@ pub struct Hedge {
 
 impl Hedge {
     pub fn new(needed: usize) -> Self {
-        Self { missing: needed, awaited: BTreeMap::new(), failures: 0 }
+        Self { needed, missing: needed, awaited: BTreeMap::new(), failures: 0 }
     }
 
     /// How many requests are counted on.
@@ -23,9 +24,12 @@ impl Hedge {
         self.awaited.len()
     }
 
-    /// How many more peers to ask. Once some have failed, some of their replacements will too.
+    /// How many more peers to ask. Without a few spares the slowest of hundreds would set the time.
+    /// Once some have failed, some of their replacements will too.
     pub fn wanted(&self, config: &Config) -> usize {
-        let spare = (self.failures * config.spare_percent).div_ceil(100).min(self.missing);
+        let first = self.needed * config.first_spare_percent / 100;
+        let spare =
+            (self.failures * config.spare_percent).div_ceil(100).max(first).min(self.missing);
         (self.missing + spare).saturating_sub(self.awaited.len())
     }
 
@@ -57,8 +61,9 @@ impl Hedge {
 #[test]
 fn silent_peers_are_replaced_with_some_to_spare() {
     let (config, mut hedge) = (Config::default(), Hedge::new(100));
-    (0..100).for_each(|peer| hedge.on_asked(peer, 0));
+    assert_eq!(hedge.wanted(&config), 105);
+    (0..105).for_each(|peer| hedge.on_asked(peer, 0));
     (0..90).for_each(|peer| hedge.on_answer(peer));
     assert_eq!((hedge.expire(400, 300).len(), hedge.wanted(&config)), (0, 0));
-    assert_eq!((hedge.expire(400, 400).len(), hedge.wanted(&config)), (10, 15));
+    assert_eq!((hedge.expire(400, 400).len(), hedge.wanted(&config)), (15, 18));
 }

@@ -152,3 +152,30 @@ fn chunks_that_come_slowly_shrink_the_window() {
     answer(&mut h, &mut fetch, &block, &asked);
     assert_eq!(h.ctx.window.bytes(), before / 2);
 }
+
+#[test]
+fn disabled_and_repeated_suspects_stay_last_while_others_come_and_go() {
+    let (mut h, ..) = start(Vec::new());
+    let others: Vec<_> = h.net.everyone().filter(|&one| one != h.ctx.me).collect();
+    let (disabled, repeated, rest) = (others[0], others[1], &others[2..]);
+    let (before, after) = rest.split_at(h.ctx.thresholds().faulty());
+    h.ctx.peers.note_disabled(disabled);
+    h.ctx.peers.suspect(repeated);
+    before.iter().for_each(|&one| h.ctx.peers.suspect(one));
+    assert!(!h.ctx.peers.score(repeated).0);
+    h.ctx.peers.suspect(repeated);
+    after.iter().for_each(|&one| h.ctx.peers.suspect(one));
+    assert!(h.ctx.peers.score(repeated).0);
+    rest.repeat(3).into_iter().for_each(|one| h.ctx.peers.suspect(one));
+    assert!(h.ctx.peers.score(disabled).0);
+}
+
+#[test]
+fn repair_does_not_wait_for_the_same_silent_holders_at_every_block() {
+    let (mut h, _, block) = start(Vec::new());
+    let mut fetch = Fetch::start(&mut h.ctx, block.header.body, Purpose::Repair(1), Vec::new());
+    let mut silent = asked_after(&mut h, &mut fetch, 0);
+    silent.retain(|&holder| holder != h.ctx.me);
+    asked_after(&mut h, &mut fetch, 1000);
+    assert!(asked_for_another(&mut h, 2000).iter().all(|holder| !silent.contains(holder)));
+}
