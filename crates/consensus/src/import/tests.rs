@@ -4,16 +4,19 @@ use super::{
     block::Block,
     catch_up::{CatchUp, PIECE_BYTES},
     context::Context,
-    propagation::{Pushes, push},
+    propagation::{Pushes, push, relay},
+    route::{Route, Shape},
     tree::Tree,
 };
 use crate::{
     handle::Shared,
     harness::{Peers, VIEW, bystander, leader, run},
+    rotation::Rotation,
     wire::ConsensusMessage,
 };
 use lattice_net::To;
-use lattice_protocol::ValidatorIndex;
+use lattice_protocol::{Thresholds, ValidatorIndex};
+use lattice_relay::{Pool, State};
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
 use std::sync::Arc;
@@ -29,15 +32,48 @@ fn only_the_leader_of_a_near_view_may_push() {
     });
 }
 
+fn empty_block(shared: &Shared) -> (State, Block) {
+    let set = &shared.validator_set;
+    let (state, pool) = (State::genesis(set).unwrap(), Pool::new(set.clone()));
+    let (block, _) = Block::build(&pool, (set.hash(), &state), VIEW, 0);
+    (state, block)
+}
+
+#[test]
+fn a_small_block_goes_straight_to_everybody() {
+    run(leader, async |shared, peers| {
+        let (state, block) = empty_block(&shared);
+        push(&shared, &state, &block);
+        assert!(matches!(peers.sent.lock()[..], [(To::Others, _)]));
+    });
+}
+
+#[test]
+fn two_relayers_of_one_group_begin_with_different_members() {
+    fn relayer<const PLACE: usize>(_: &Rotation) -> ValidatorIndex {
+        Route::new(Thresholds::new(100), VIEW).members(SHAPE, 0).nth(PLACE).unwrap()
+    }
+    const SHAPE: Shape = Shape { groups: 1, relayers: 3, needed: 1 };
+    let mut firsts = Vec::new();
+    for me in [relayer::<5>, relayer::<6>] {
+        run(me, async |shared, peers| {
+            let piece = empty_block(&shared).1.piece(&shared.validator_set, 0);
+            let leader = shared.schedule.lock().leader(VIEW);
+            relay(&shared, leader, SHAPE, &piece);
+            let [(To::Some(members), _)] = &peers.sent.lock()[..] else { panic!("no piece") };
+            firsts.push(members[0]);
+        });
+    }
+    assert_ne!(firsts[0], firsts[1]);
+}
+
 #[test]
 fn relayers_that_are_down_are_replaced() {
     run(leader, async |shared, peers| {
-        let tip = shared.archive.newest_snapshot(&shared.validator_set).await.unwrap();
-        let pool = lattice_relay::Pool::new(shared.validator_set.clone());
-        let (mut block, _) = Block::build(&pool, (tip.digest, &tip.state), VIEW, 0);
+        let (state, mut block) = empty_block(&shared);
         block.bytes = vec![0; 12 << 10].into();
         let relayers = || {
-            push(&shared, &tip.state, &block);
+            push(&shared, &state, &block);
             let Some((To::Some(relayers), _)) = peers.sent.lock().pop() else { panic!("no piece") };
             relayers
         };

@@ -76,3 +76,22 @@ fn a_leader_keeps_nothing_of_others_beyond_its_turn() {
         assert_ne!(net.state(0).unwrap().nonce(sender), Some(nonce));
     });
 }
+
+/// With the second, it is in time for the next block when it just misses this one.
+#[test]
+fn an_entry_goes_to_the_next_two_leaders_at_once() {
+    run(13, 5, async |net| {
+        net.advance(4, 5000).await;
+        let (sender, leaders) = (bystander(net, 1), net.consensus(0).leaders(2));
+        let told = Arc::new(Mutex::new(Vec::new()));
+        let seen = told.clone();
+        net.meddle(move |_, to, lane, message| {
+            let is_entries = lane == Lane::Log && ConsensusMessage::is_for_leaders(&message);
+            seen.lock().extend(is_entries.then_some(to));
+            Some(message)
+        });
+        net.consensus(sender).submit(net.nonce(sender, 0).1);
+        net.sleep(5).await;
+        assert_eq!(*told.lock(), leaders);
+    });
+}

@@ -1,12 +1,13 @@
 //! The relay chain moves on, whoever is dead, frozen or hostile.
 
 use crate::net::{Net, run, run_with};
+use commonware_runtime::{Clock, Supervisor};
 use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
 use lattice_policy::Config;
 use lattice_protocol::{Entry, RelayBlock, decode, encode};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The deadline of a view in these networks.
 const LEADER_MS: u64 = 1200;
@@ -245,5 +246,20 @@ fn junk_from_a_peer_stops_nothing() {
             }
             net.time_an_entry(0, 3 * LEADER_MS).await;
         }
+    });
+}
+
+/// A view has three syncs in a row: the leader's vote, the others', and their votes to finalize.
+#[test]
+fn a_block_is_synced_while_its_votes_travel() {
+    const SYNC_MS: u64 = 40;
+    run(4, 46, async |net| {
+        net.advance(1, 3000).await;
+        for disk in &net.disks {
+            let clock = net.context.child("slow");
+            disk.set_sync_latency(move || clock.sleep(Duration::from_millis(SYNC_MS)));
+        }
+        net.time_an_entry(0, 3000).await;
+        assert!(net.time_an_entry(0, 3000).await < 4 * SYNC_MS);
     });
 }

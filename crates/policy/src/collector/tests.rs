@@ -238,3 +238,44 @@ fn on_a_slow_network_they_put_it_off_only_to_twice_the_time_of_the_first_half() 
     let (calls, reason) = collector.poll(&config, &needs, 4000 + 2 * 4000);
     assert!(!calls.is_empty() && reason == Reason::NoShows);
 }
+
+#[test]
+fn once_the_last_assignments_have_come_the_collector_waits_no_longer_for_them() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
+    let [half, all] = [0, 1].map(|parity| {
+        (parity..132).step_by(2).for_each(|v| collector.on_assignment(v, even_tranche(v)));
+        collector.poll(&config, &needs, 0);
+        collector.due_ms()
+    });
+    assert!(half > 4 * all && all == config.gather_least_ms, "{half} {all}");
+}
+
+#[test]
+fn with_a_margin_fewer_blocks_need_a_further_round_of_replacements() {
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let [with, without] = [Config::default().answer_margin, 0.0].map(|answer_margin| {
+        let network = Network {
+            config: Config { answer_margin, ..Config::default() },
+            ..Network::with_no_shows()
+        };
+        (0..50).map(|block| network.play_block(&needs, block).0).sum::<u64>()
+    });
+    assert!(with < without * 95 / 100, "{with} {without}");
+}
+
+#[test]
+fn when_all_who_are_known_cannot_suffice_a_new_assignment_is_called_at_once() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let mut collector =
+        Collector::new(thresholds, Levels::new(&config, thresholds, &needs, 600), 600, 0);
+    (0..132).step_by(2).for_each(|v| collector.on_assignment(v, even_tranche(v)));
+    collector.poll(&config, &needs, 0);
+    let now_ms = collector.due_ms();
+    assert!(!collector.poll(&config, &needs, now_ms).0.is_empty());
+    collector.on_assignment(131, even_tranche(131));
+    assert_eq!(collector.poll(&config, &needs, now_ms).0, [131]);
+}

@@ -1,14 +1,16 @@
-//! Whose entries a leader prefers, when padding or strays compete with them.
+//! Whose entries a leader prefers when padding or strays compete with them, and what they cost it.
 
 use crate::{entry, pool::lead, rejection};
 use lattice_protocol::{
-    Digest, Entry, Nonce, Signed,
+    Digest, Entry, Nonce, Signed, ValidatorSet,
     Verdict::{Invalid, Valid},
+    probe::{self, Probe, Work},
 };
 use lattice_relay::{
     Pool, Rejection,
     testing::{Net, chain},
 };
+use std::{any::Any, cell::RefCell, rc::Rc};
 
 #[test]
 fn votes_that_are_padded_with_useless_verdicts_go_last() {
@@ -81,4 +83,48 @@ fn after_one_forgery_nothing_else_of_its_sender_is_checked_for_that_block() {
     pool.add(&net.state, 1, forged);
     pool.add(&net.state, 1, genuine.clone());
     assert_eq!([0; 2].map(|_| lead(&mut net, &mut pool).0), [vec![], vec![genuine]]);
+}
+
+#[derive(Default)]
+struct Spent(RefCell<Vec<Work>>);
+
+impl Probe for Spent {
+    fn spend(&self, work: Work) {
+        self.0.borrow_mut().push(work);
+    }
+
+    fn recall(&self, _: &Digest) -> Option<Rc<dyn Any>> {
+        None
+    }
+
+    fn keep(&self, _: Digest, _: Rc<dyn Any>) {}
+}
+
+/// The signature work of a leader that is sent these entries, and takes them all.
+fn work_to_build(net: &Net, entries: Vec<Entry>) -> Vec<Work> {
+    // A validator set remembers the signatures that were made or checked with it.
+    let fresh = ValidatorSet::new(net.validator_set.genesis().clone()).unwrap();
+    let (mut pool, spent) = (Pool::new(fresh), Rc::<Spent>::default());
+    (0..).zip(&entries).for_each(|(from, one)| pool.add(&net.state, from, one.clone()));
+    probe::install(Some(spent.clone()));
+    assert_eq!(pool.build(&net.state, 0).0.len(), entries.len());
+    probe::install(None);
+    spent.0.take()
+}
+
+#[test]
+fn saved_certificates_with_the_same_signers_cost_a_leader_one_pairing() {
+    let net = Net::new(10, 8);
+    let candidates = (0..8).map(|index| entry(net.candidate(net.header(&chain(index), 0))));
+    let work = work_to_build(&net, candidates.collect());
+    assert_eq!(work.iter().filter(|work| matches!(work, Work::BlsVerify { .. })).count(), 1);
+}
+
+#[test]
+fn a_leader_checks_the_signatures_of_votes_as_one_batch() {
+    let mut net = Net::new(25, 1);
+    let serial = net.include(&chain(0));
+    let voters = net.everyone().filter(|&v| !net.block(serial).has_voted(v)).take(8);
+    let work = work_to_build(&net, voters.map(|v| net.votes(v, &[(serial, Invalid)])).collect());
+    assert!(matches!(work[..], [Work::Ed25519Verify { signatures: 8 }]), "{work:?}");
 }

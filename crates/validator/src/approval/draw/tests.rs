@@ -141,3 +141,13 @@ fn a_known_forgers_share_is_used_only_when_the_beacon_is_overdue() {
     draw.reconcile(&mut h.ctx);
     assert!(matches!(h.jobs()[..], [Job::Recover(..)]));
 }
+
+#[test]
+fn a_beacon_that_has_been_heard_draws_its_blocks_before_it_is_on_the_relay_chain() {
+    let (mut h, mut draw, height) = included();
+    draw.reconcile(&mut h.ctx);
+    let (block, beacon) = (h.net.block(0), h.net.beacon(height));
+    assert!(draw.draw(&block).is_none());
+    draw.on_beacon(&mut h.ctx, 1, beacon);
+    assert!(draw.draw(&block).is_some());
+}

@@ -1,0 +1,82 @@
+//! A validator that finds itself, or the relay chain, behind its clock.
+
+use futures::FutureExt;
+use lattice_protocol::decode;
+use lattice_sim::{Fate, Setup, World, simulate};
+use lattice_validator::{Declined, HandIn, Limit, wire::Message};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
+
+async fn pause(world: &mut World, ms: u64) {
+    world.machine(0).pause();
+    world.run_for(ms).await;
+    world.machine(0).resume();
+    world.run_for(500).await;
+}
+
+#[test]
+fn no_block_is_taken_while_the_relay_chain_stands_still() {
+    simulate(&Setup::new(1, 4), async |world| {
+        world.run_heights(1).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        (2..4).for_each(|validator| world.machine(validator).crash());
+        world.run_for(world.validator_set().params().stall_ms() + 1000).await;
+        let answer = world.handle(0).unwrap().may_hand_in(&truth.header);
+        assert!(matches!(answer, Err(Declined::Limit(Limit::Stalled { .. }))), "{answer:?}");
+    })
+    .unwrap();
+}
+
+/// The block's day would be counted from a time long before it was saved.
+#[test]
+fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
+    simulate(&Setup::new(2, 4), async |world| {
+        world.run_heights(1).await;
+        world.machine(3).set_skew_ms(2 * 3_600_000);
+        let signers = Arc::new(Mutex::new(BTreeSet::new()));
+        let seen = signers.clone();
+        world.net().surrender(move |packet| {
+            let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
+            seen.lock().extend(is_vote.then_some(packet.from));
+            Fate::Deliver
+        });
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        world.producers[0].hand_in_to(&truth, vec![0, 1]);
+        world.run_for(3000).await;
+        assert!(world.holds(3, &truth));
+        assert_eq!(*signers.lock(), [0, 1, 2].into());
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_backer_that_keeps_waking_late_holds_a_chain_to_its_window() {
+    simulate(&Setup::new(3, 4), async |world| {
+        world.run_heights(1).await;
+        let producer = world.producers[0].clone();
+        let second = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+        for is_taken in [true, false] {
+            pause(world, 300).await;
+            assert_eq!(world.handle(0).unwrap().may_hand_in(&second.header).is_ok(), is_taken);
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn the_time_that_a_backer_was_paused_does_not_count_against_its_blocks() {
+    simulate(&Setup::new(4, 4), async |world| {
+        world.run_heights(1).await;
+        let (truth, backer) =
+            (world.producers[0].make(world.producers[0].tip(), None), world.handle(0).unwrap());
+        let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+        // It has no second backer, so it waits until it is given up.
+        let mut answer = pin!(backer.hand_in(HandIn { header, backers: vec![0], bundle }));
+        assert!((&mut answer).now_or_never().is_none());
+        world.run_for(1000).await;
+        pause(world, 40_000).await;
+        assert!((&mut answer).now_or_never().is_none());
+        assert!(matches!(answer.await, Err(Declined::Limit(Limit::Life { .. }))));
+    })
+    .unwrap();
+}
