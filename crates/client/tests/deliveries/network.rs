@@ -83,12 +83,21 @@ impl Network {
         answer: impl Fn(Request) -> F + Send + Sync + 'static,
     ) -> Client {
         let info = self.info.clone();
+        self.client_told(move || info.clone(), answer)
+    }
+
+    /// The same, for a chain that changes.
+    pub fn client_told<F: Future<Output = Response> + Send + 'static>(
+        &self,
+        info: impl Fn() -> ChainInfo + Send + Sync + 'static,
+        answer: impl Fn(Request) -> F + Send + Sync + 'static,
+    ) -> Client {
         let carrier: Carrier = Arc::new(move |mut sent| {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
             let request = Request::new(sent.url().path(), body);
             let response: BoxFuture<Response> = match request.path()[..] {
                 ["chains", _] => {
-                    let answer = Json(&info).into_response();
+                    let answer = Json(info()).into_response();
                     sleep(ROUND_TRIP).map(|()| answer).boxed()
                 }
                 _ => answer(request).boxed(),

@@ -205,3 +205,50 @@ async fn a_block_whose_open_request_breaks_goes_the_usual_way_at_once() {
     assert!(hand_in(&network, &client, 0).await);
     assert!(!backers.seen()[3].is_ahead);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_group_takes_a_block_while_the_next_is_being_padded() {
+    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let (shared, info) = (backers.clone(), Arc::new(Mutex::new(network.info.clone())));
+    let (told, pause) = (info.clone(), Duration::from_millis(20));
+    let client = network.client_told(
+        move || told.lock().clone(),
+        move |request| shared.clone().answer(request, pause, false),
+    );
+    client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
+    until(|| backers.seen().iter().filter(|seen| seen.padding > BUNDLE_BYTES).count() == 3).await;
+    info.lock().backers = (5..10).collect();
+    info.lock().spare_backers = (0..5).collect();
+    client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
+    until(|| backers.seen().iter().any(|seen| seen.to == 5)).await;
+
+    let draft = network.draft(network.info.included, 8);
+    assert!(timeout(Duration::from_millis(200), client.deliver(&draft, |_| ())).await.is_err());
+    let handed = backers.seen().into_iter().filter(|seen| seen.rest > 0);
+    assert_eq!(Vec::from_iter(handed.map(|seen| seen.to)), [0, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backer_that_refuses_padding_is_left_alone_for_a_while() {
+    let (network, requests) = (Network::new(10, "validators"), Arc::new(Mutex::new(0)));
+    let counted = requests.clone();
+    let client = network.client(move |request: Request| {
+        *counted.lock() += usize::from(request.path() == ["hand-in", "ahead"]);
+        async { Code::Busy.because("full").into_response() }
+    });
+    client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
+    sleep(Config::default().warm_rest_time).await;
+    assert_eq!(*requests.lock(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_chains_group_is_fetched_without_a_delivery() {
+    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let shared = backers.clone();
+    let client =
+        network.client(move |request| shared.clone().answer(request, Duration::ZERO, false));
+    // It is dropped before it has learnt the group.
+    let draft = network.draft(network.info.included, BUNDLE_BYTES);
+    assert!(timeout(ROUND_TRIP / 2, client.deliver(&draft, |_| ())).await.is_err());
+    until(|| backers.seen().iter().any(|seen| seen.is_ahead)).await;
+}
