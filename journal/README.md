@@ -106,3 +106,4 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |
 | [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |
 | [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery, of which two are open. |
+| [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |
