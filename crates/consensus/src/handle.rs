@@ -138,12 +138,6 @@ impl Consensus {
         self.command(Command::Submit(entry, Origin::Own));
     }
 
-    /// Like [`Self::submit`], for a certificate of which another collector should be sending its own
-    /// copy. Only some leaders get it.
-    pub fn submit_spare(&self, entry: Entry) {
-        self.command(Command::Submit(entry, Origin::Spare));
-    }
-
     /// Sends a client's entry to the next leaders, once. The client must repeat it.
     pub fn forward(&self, entry: Entry) {
         self.command(Command::Submit(entry, Origin::Client));

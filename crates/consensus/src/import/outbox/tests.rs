@@ -60,10 +60,8 @@ fn collectors_take_turns_to_repeat_a_certificate() {
     let mut net = Net::new(4, 1);
     let serial = net.include(&chain(0));
     net.draw(serial);
-    let [first, spare] = [Origin::Own, Origin::Spare]
-        .map(|origin| pushes(&net, &mut outbox_of([net.certificate(serial)], origin), 89));
-    assert!(first[..2] == [1, 1] && first[2..] == spare[2..] && spare[..2] != [1, 1]);
-    assert!((20..40).contains(&spare.iter().sum::<usize>()), "{spare:?}");
+    let sent = pushes(&net, &mut outbox_of([net.certificate(serial)], Origin::Own), 89);
+    assert!(sent[..2] == [1, 1] && (20..40).contains(&sent.iter().sum::<usize>()), "{sent:?}");
 }
 
 #[test]
