@@ -1,7 +1,7 @@
 //! How entries reach leaders, and what junk costs them.
 
 use crate::net::{Net, run};
-use lattice_consensus::wire::ConsensusMessage;
+use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
 use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
@@ -93,5 +93,29 @@ fn an_entry_goes_to_the_next_two_leaders_at_once() {
         net.consensus(sender).submit(net.nonce(sender, 0).1);
         net.sleep(5).await;
         assert_eq!(*told.lock(), leaders);
+    });
+}
+
+/// The first two leaders both propose it, so it looks spent until their views are nullified.
+#[test]
+fn an_entry_whose_block_is_nullified_goes_to_the_next_leader_before_its_turn() {
+    run(13, 6, async |net| {
+        net.advance(4, 5000).await;
+        net.sleep(100).await;
+        let (sender, third) = (bystander(net, 1), net.consensus(0).leaders(3)[2]);
+        let (told, rotation) = (Arc::new(Mutex::new(Vec::new())), net.rotation.clone());
+        let seen = told.clone();
+        net.meddle(move |from, to, lane, message| {
+            let is_entries = lane == Lane::Log && ConsensusMessage::is_for_leaders(&message);
+            seen.lock().extend(is_entries.then_some(to));
+            let about = match EngineMessage::decode(&message).filter(|_| lane == Lane::Engine) {
+                Some(EngineMessage::Vote { vote, .. }) => About::read(&vote),
+                _ => None,
+            };
+            let is_lost = |it: About| it.kind == Kind::Notarize && rotation.leader(it.view) != from;
+            (!about.is_some_and(is_lost)).then_some(message)
+        });
+        net.consensus(sender).submit(net.nonce(sender, 0).1);
+        net.until("the third leader is sent it", 5000, |_| told.lock().contains(&third)).await;
     });
 }

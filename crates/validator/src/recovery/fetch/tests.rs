@@ -179,3 +179,15 @@ fn repair_does_not_wait_for_the_same_silent_holders_at_every_block() {
     asked_after(&mut h, &mut fetch, 1000);
     assert!(asked_for_another(&mut h, 2000).iter().all(|holder| !silent.contains(holder)));
 }
+
+#[test]
+fn a_validator_that_the_relay_chain_has_disabled_becomes_a_suspect() {
+    let mut h = Harness::new(31);
+    let liar = (1..31)
+        .find(|one| !h.net.state.backers(&h.net.validator_set, &chain(0)).contains(one))
+        .unwrap();
+    h.disable(liar, &chain(0));
+    let mut duties = crate::duties::Duties::new(h.ctx, crate::recovery::Recovery::new(0));
+    duties.on_consensus(Arc::new(h.net.state), lattice_consensus::Mode::Voting);
+    assert!(duties.ctx.peers.score(liar).0);
+}
