@@ -54,6 +54,9 @@ impl fmt::Display for Score {
     }
 }
 
+/// A block that has waited this many times as long as any in the control may be in a stall.
+const STALL_RATIO: u64 = 2;
+
 /// A control's longest wait, once some thread has played it.
 type Control = Arc<OnceLock<Result<Wait, Failure>>>;
 
@@ -66,7 +69,10 @@ pub struct Judge {
 impl Judge {
     /// A run ends early once a block has waited `wait_ms`, or it has taken so many steps to simulate.
     pub fn new(wait_ms: u64, steps: u64) -> Self {
-        Self { patience: Patience { wait_ms, steps }, controls: Mutex::default() }
+        Self {
+            patience: Patience { wait_ms, steps, stall_ms: u64::MAX },
+            controls: Mutex::default(),
+        }
     }
 
     pub fn score(&self, strategy: &Strategy) -> Score {
@@ -83,7 +89,10 @@ impl Judge {
         let control = strategy.control();
         let slot = self.controls.lock().entry(control.to_string()).or_default().clone();
         match slot.get_or_init(|| longest_wait(&control, self.patience)).clone() {
-            Ok(control) => Score { wait: longest_wait(strategy, patience), control_ms: control.ms },
+            Ok(Wait { ms: control_ms, .. }) => {
+                let patience = Patience { stall_ms: STALL_RATIO * control_ms, ..patience };
+                Score { wait: longest_wait(strategy, patience), control_ms }
+            }
             failure => Score { wait: failure, control_ms: 0 },
         }
     }

@@ -25,7 +25,12 @@ pub struct Patience {
     pub wait_ms: u64,
     /// What the run may cost to simulate: packets, and polls of validators' tasks.
     pub steps: u64,
+    /// While a block that has waited this long is still not final, the run may cost more.
+    pub stall_ms: u64,
 }
+
+/// How many times its steps a run may then take. Floods use them up before their stall shows.
+const STALL_FACTOR: u64 = 12;
 
 /// What stands between the validators and their links.
 struct Meddler {
@@ -109,10 +114,12 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
             world.producers[..strategy.honest.count as usize].iter().for_each(|one| one.retire());
         }
         if tick % 10 == 0 {
-            let (longest_ms, all_final) = waits(world, mended_ms);
-            if (all_final && now_ms >= retire_ms)
+            let (longest_ms, open_ms) = waits(world, mended_ms);
+            let factor = if open_ms >= Some(patience.stall_ms) { STALL_FACTOR } else { 1 };
+            if (open_ms.is_none() && now_ms >= retire_ms)
                 || longest_ms >= patience.wait_ms
-                || meddler.lock().packets + process::steps() - first_step >= patience.steps
+                || (meddler.lock().packets + process::steps() - first_step) / factor
+                    >= patience.steps
                 || !world.checker().is_content()
             {
                 break;
@@ -121,8 +128,8 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
         world.run_for(TICK_MS).await;
     }
     tracing::debug!(steps = process::steps() - first_step, packets = meddler.lock().packets, counts = ?world.counts(), "SIM end");
-    let (ms, all_final) = waits(world, mended_ms);
-    Wait { ms, is_cut_short: !all_final || world.now_ms() < retire_ms }
+    let (ms, open_ms) = waits(world, mended_ms);
+    Wait { ms, is_cut_short: open_ms.is_some() || world.now_ms() < retire_ms }
 }
 
 /// Gives the victims.
@@ -160,9 +167,10 @@ fn accuse(world: &World, liar: ValidatorIndex) -> bool {
     true
 }
 
-/// The longest wait so far, without any time before `from_ms`, and whether every block is final.
-fn waits(world: &World, from_ms: u64) -> (u64, bool) {
+/// The longest wait so far, and the longest that has not ended, without any time before `from_ms`.
+fn waits(world: &World, from_ms: u64) -> (u64, Option<u64>) {
     let journeys = world.checker().journeys();
-    let waits = journeys.iter().map(|one| one.wait_ms(from_ms, world.now_ms()));
-    (waits.max().unwrap_or(0), journeys.iter().all(|one| one.final_ms.is_some()))
+    let waits = journeys.iter().map(|one| (one.wait_ms(from_ms, world.now_ms()), one.final_ms));
+    let open = waits.clone().filter(|(_, final_ms)| final_ms.is_none());
+    (waits.map(|(ms, _)| ms).max().unwrap_or(0), open.map(|(ms, _)| ms).max())
 }
