@@ -54,7 +54,8 @@ impl Dice<'_> {
         affordable(Strategy {
             period_heights: self.maybe(0.3, Self::period),
             seats: self.seats(),
-            abstain: self.rng.random(),
+            // Most stalls are worst when every honest validator is needed.
+            abstain: self.rng.random_bool(0.7),
             behaviours: BEHAVIOURS.into_iter().filter(|_| self.rng.random_bool(0.2)).collect(),
             accuse_every_ms: self.maybe(0.15, Self::time_ms),
             abstain_after_ms: self.maybe(0.5, Self::time_ms).unwrap_or(0),
@@ -171,7 +172,7 @@ impl Dice<'_> {
             gap_ms: self.time_ms(),
             first_last: self.rng.random(),
             to_liars: self.rng.random(),
-            repeats: self.pick(&[0, 0, 300, 3000]),
+            repeats: self.pick(&[0, 3000]),
             chains,
         }
     }
