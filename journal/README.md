@@ -105,7 +105,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |
 | [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |
 | [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |
-| [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery, of which two are open. |
+| [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |
 | [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |
 | [mechanisms](mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |
 | [search](search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |

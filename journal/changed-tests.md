@@ -166,10 +166,29 @@ Two properties are thus no longer tested because they no longer hold: equal serv
 
 ## The outside check of the third round
 
-The second reader made these changes, so somebody else has still to check them. [The runs](outside-third-round.md) are listed apart.
+The second reader made these changes, and [another reader](#the-last-outside-check-of-the-third-round) has checked them. [The runs](outside-third-round.md) are listed apart.
 
 | the change | was the old test wrong? | is the new one as strict? |
 |---|---|---|
 | **Check 43** leaves out a tip whose final number is below one that was given before the suspension. | Yes. A validator woke from a pause of 10 s and showed the previous suspension, as it may. The judge took that tip for the start of the present one. | Yes. Only tips that are provably older are left out, and check 52 bounds their age. A new tampering, of 17 blocks in a suspension, is caught. |
 | **The wide form has one more chain,** which sends eight blocks at once. | Yes. Its chains' rates put admission's limit above the 16 unfinished blocks, so only a backer that happened to be overloaded refused. | Stricter. The rest of the plan and all limits are the same. |
 | **The driver carries on** when a repair is left with only doubts after 90 s. | No. | Yes. Check 18 still fails the run, and the other checks are now made too. |
+
+## The last outside check of the third round
+
+A reader who wrote none of these changes, and none of the system, compared each with its old form on ea42361.
+
+| the change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| **Check 43** leaves out older tips (b6b3ad6). | Yes. In the record of the failed run, the rule drops one of 228 tips. Its validator gave it 0.1 s after waking from a pause of 10 s. | Yes. Final numbers only rise, so a tip from the present suspension is never left out. |
+| **The wide form's chain of bursts** (b6b3ad6). | Yes. It demanded a refusal that its load did not provoke. | Stricter. The demand is the same, and it was met 28 times. The new chain's blocks must become final, but their waits are not held to the 60 s. |
+| **The driver carries on** after a repair is late (b6b3ad6). | No. | Yes. It records the failure first, and check 18 reports it. It does so for any repair that ends in a second 90 s, and not only for doubts. Later waits excuse doubts, but only in a run that has already failed. |
+| **`consensus/catching_up`,** the dripped snapshot (c0a2276). | Yes. It failed because its one liar was never asked, so the attack had not happened. | Yes. The seed, the pace and the bound are the same. With the snapshot's deadline switched off it takes 99 pieces and fails. |
+| **`policy/hedge`** expects 105 requests, and then 15 late ones and 18 more (278bfa7). | Outdated: a fetch now asks five in a hundred more from the start. | Yes. The figures are exact, and follow from the rule. It fails without either kind of spare. |
+| **Collectors take turns to repeat a certificate** (c535e7c) loses its case of a spare. | Outdated, with the mechanism. | Yes, for what remains. The range of 20 to 39 now includes the two certain sendings, so it has moved by up to two. It fails if collectors take no turns, and if the first two leaders are not sent it at once. |
+
+That reader made one change, before the run. **Nobody else has checked it.**
+
+| the change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| **Check 42** no longer limits the bytes that come before a refusal on `/v1/hand-in/ahead`. | Outdated: padding and bundle now go there unasked, by design. The old rule would have failed the wide form on two refusals, and the form for answers on four. | On the other routes, yes. **On that route nothing replaces the limit,** so a refusal may cost 5 MiB. Only `client/deliveries` tests that later tries cost no more. |

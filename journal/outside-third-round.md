@@ -19,6 +19,7 @@ All ran on six cores of a machine that other work shared.
 | wide, by mistake without its repairs | 53458ec | failed check 42 again: it provoked no refusal by admission |
 | wide | 53458ec | failed check 18, because our new client crashed on a missing import |
 | wide, repaired | 53458ec | passed |
+| full, wide and answers, once each | ea42361 | passed, after the other two fixes below; the slowest recoveries took 27, 10 and 16 s |
 
 ## What it found
 
@@ -26,12 +27,18 @@ All ran on six cores of a machine that other work shared.
 liars. That is too few to rebuild it, and it left one denial too few to prove that it was never saved. Both liars were disabled, and
 such validators now count as denying (0547385). Liars who are not disabled can still do this, as the protocol says.
 
-**On a busy and quick network a wiped validator may not begin to catch up. This is open.** Three runs had one at height 0 for 40 to 54 s. It does not know the order of leaders, so it must pull
+**On a busy and quick network a wiped validator may not begin to catch up. This is fixed.** Three runs had one at height 0 for 40 to 54 s. It does not know the order of leaders, so it must pull
 a block to learn how far behind it is. It wants only the newest final block, and a pull first waits 189 ms. While relay blocks come more often than that,
 each pull is dropped before it is sent. With ten honest validators under a steady load, the counter of pulls stayed at zero for the 20 s that this lasted.
+One finalized block is now wanted until it has come (5606e9c). On ea42361, each of 23 validators that had lost a disk was synced within about 5 s.
 
-**A repair can be four times slower than usual. This is open.** One validator restored a steady 14 blocks a second, where others did about 55. Six rebuilds at once, each waiting
+**A repair can be four times slower than usual. The likely cause is removed.** One validator restored a steady 14 blocks a second, where others did about 55. Six rebuilds at once, each waiting
 out the least time-out of 400 ms, would give that rate. So we suspect a liar who stays at the front of the secret order of holders, but we have not shown it.
+Only checks used to send a late holder to the back. Now repairs do too, and disabled validators stay there (278bfa7). On ea42361 the same validator, after the same fault, restored 45 blocks a second.
+The slow repair came in only one of three earlier runs of that form, so one pass is weak evidence. The fix has a unit test of its own.
+
+**A warm connection may be used again sooner than was documented.** The API's page said that a backer gets nothing unasked for 15 s after a refusal. By the code that rest ends as soon as
+the backer saves a block of that chain. In the wide form one backer refused two warm hand-ins 1.2 s apart, with 5 MiB sent for each, though the record does not say of which chains. We corrected the page.
 
 ## Wrong guesses
 

@@ -8,6 +8,7 @@ import re
 import rules
 from judge import STALE_S, WINDOW, brief, need, promise
 from owners import FORBIDDEN
+from taps import AHEAD
 
 LIMITS = ("busy", "too-slow", "timed-out")
 # The library sends 16 KiB of a bundle unasked, after the request's head.
@@ -60,7 +61,8 @@ def a_refusal_names_its_limit(h, verify):
             yield f"no time to retry: {e['at']} at {e['t']} s, {problem}"
         if problem["code"] in LIMITS and not re.search(r"\d", problem["detail"]):
             yield f"no value of the limit: {e['at']} at {e['t']} s, {problem}"
-        if e.get("sent", 0) > UNASKED_BYTES and not e["agreed"]:
+        # On a warm connection, padding and then the whole bundle come unasked.
+        if e.get("sent", 0) > UNASKED_BYTES and not e["agreed"] and e["path"] != AHEAD:
             yield f"refused only after {e['sent']} bytes: {e['at']} at {e['t']} s, {problem}"
     # A limit can also come to be met while a bundle is on its way, but that is rare.
     late = [e["agreed"] for e in refusals(h) if "agreed" in e and EARLY.search(e["got"]["detail"])]
@@ -161,6 +163,7 @@ def limit_figures(h):
     return {
         "certificates, those above the first level": [len(levels), sum(l > first for l in levels.values())],
         "refusals": count(re.sub(r"\d+", "N", e["got"]["detail"]) for e in refusals(h)),
+        "warm hand-ins, taken and refused": [len(h.of["warm"]), sum(e["path"] == AHEAD for e in refusals(h) if "path" in e)],
         "suspensions, posts refused in them": [len(suspensions(h)), sum(e["status"] == 403 for e in h.posts)],
         "the hostile owner's updates": count(
             f"{'forbidden' if e.get('bad') else 'allowed'}, {'taken' if e['code'] == 0 else 'refused'}"

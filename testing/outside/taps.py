@@ -9,7 +9,8 @@ import threading
 
 REQUEST = re.compile(rb"(?:GET|POST) (/[^ ?]*)\S* HTTP/1\.1\r\n")
 PROBLEM = re.compile(rb'\{"type":"urn:lattice:problem:[^{}]*\}')
-HAND_INS = ("/v1/hand-in", "/v1/hand-in/ahead", "/v1/admission")
+AHEAD = "/v1/hand-in/ahead"
+HAND_INS = ("/v1/hand-in", AHEAD, "/v1/admission")
 
 
 def tap(record, validator, address):
@@ -35,6 +36,8 @@ def tap(record, validator, address):
                 self.unread += data
                 if data.startswith(b"HTTP/1.1 "):
                     self.agreed = data.startswith(b"HTTP/1.1 200")
+                    if self.agreed and self.path == AHEAD:
+                        record.add("warm", at=validator.name)
                 if problem := PROBLEM.search(self.unread):
                     self.unread = b""
                     notes = dict(path=self.path, sent=self.sent, agreed=self.agreed)
