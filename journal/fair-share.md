@@ -17,6 +17,11 @@ Two guesses at the cause were wrong, and their fixes gave up to 48 and 75 s: tha
 then showed that a chain looked free after its first short slice. So a backer took a block whose five ancestors had no backer yet. Until a
 check of its own has ended, a chain now counts as costing the mean. Eight seeds give 22 to 30 s.
 
+That fix had a flaw, which the old estimate shared, and the search found it. A chain that counts as costing the mean is refused while hostile chains keep the
+queue full, so it is never measured. An honest block of 1 ms waited 26 to 57 s among seven validators, and once over 60 s. Taking every unmeasured chain to be cheap gave
+19 to 22 s, but let forty in at once after a cold start, and `overload.rs` got 33 s. So a backer takes one unmeasured chain at a time: 19 to 32 s, and 21 to 27 s.
+`testing/sim/strategies/unmeasured-chain.toml` tests it.
+
 What is left is that a block which one backer has accepted must win a second in the same lottery as new blocks.
 
 It was judged by `costly_rules.rs`, `overload.rs`, the stall tests and `every-owner-attack`, none of which changed.

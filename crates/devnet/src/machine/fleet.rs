@@ -118,6 +118,8 @@ impl Fleet {
         }
         let describe = |(validator, status)| {
             let log = fs::read_to_string(&self.launches[&validator].log).unwrap_or_default();
+            // An error's backtrace comes after its message, and would hide it.
+            let log = log.rsplit_once("Stack backtrace:").map_or(&*log, |(before, _)| before);
             let lines: Vec<_> = log.lines().map(str::trim).filter(|l| !l.is_empty()).collect();
             let last = lines[lines.len().saturating_sub(3)..].join(" | ");
             (validator, format!("validator {validator} ended ({status}): {last:.600}"))
