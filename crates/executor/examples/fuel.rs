@@ -1,7 +1,7 @@
 //! How well fuel tracks time, for ordinary loops and for the slowest that we could write:
 //! `cargo run --release -p lattice-executor --example fuel [MIB_OF_MEMORY]`.
 
-use lattice_executor::{Invalid, Limits, Outcome, Program, thread_cpu_time};
+use lattice_executor::{Invalid, Limits, Outcome, Program, toy::thread_cpu_time};
 
 const FUEL: u64 = 100_000_000;
 /// Locals: `$p` is a place in memory, and `$x` and `$one` are a subnormal number and 1.

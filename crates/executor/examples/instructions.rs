@@ -1,7 +1,7 @@
 //! How well fuel tracks time in a loop of each numeric instruction, with the slowest first:
 //! `cargo run --release -p lattice-executor --example instructions`.
 
-use lattice_executor::{Invalid, Limits, Outcome, Program, thread_cpu_time};
+use lattice_executor::{Invalid, Limits, Outcome, Program, toy::thread_cpu_time};
 
 /// Every instruction, by the name that the parser gives it.
 macro_rules! names {

@@ -46,7 +46,7 @@ pub use admit::{Refused, admit, fits, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use outcome::{Fault, Invalid, Outcome};
 pub use program::Program;
-pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL, thread_cpu_time};
+pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -219,9 +219,3 @@ async fn end_slice() {
     };
     poll_fn(poll).await;
 }
-
-/// How long the calling thread has run. No verdict depends on it (R1).
-pub fn thread_cpu_time() -> std::time::Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    std::time::Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}

@@ -4,6 +4,8 @@
 //! how many rounds of further mixing the block costs, so **call [`set_cost`] on every bundle**:
 //! random bytes there ask for up to four billion rounds. The mixing is not cryptographic.
 
+use std::time::Duration;
+
 use crate::{Limits, Program};
 
 const SOURCE: &str = include_str!("../../../chains/toy/toy.wat");
@@ -69,12 +71,18 @@ pub fn rounds_per_ms() -> u32 {
     let limits = Limits { fuel: fuel_for(ROUNDS, 4), memory_bytes: 1 << 20 };
     let program = Program::prepare(&module(0), limits).expect("the toy is admitted");
     let mut times = [(); 5].map(|()| {
-        let before = crate::thread_cpu_time();
+        let before = thread_cpu_time();
         program.run([0; 32], ROUNDS.to_le_bytes().to_vec().into()).expect("the toy runs");
-        crate::thread_cpu_time() - before
+        thread_cpu_time() - before
     });
     times.sort();
     (u128::from(ROUNDS) * 1_000 / times[2].as_micros().max(1)).max(1) as u32
+}
+
+/// How long the calling thread has run.
+pub fn thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// The same rules as [`module`] gives, with a custom section that brings them to `bytes` or more.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arbitrary::Unstructured;
-use lattice_executor::{Invalid, Limits, Outcome, Program, Refused, thread_cpu_time};
+use lattice_executor::{Invalid, Limits, Outcome, Program, Refused, toy::thread_cpu_time};
 
 const LIMITS: Limits = Limits { fuel: 100_000, memory_bytes: 1 << 18 };
 const THREADS: u64 = 4;

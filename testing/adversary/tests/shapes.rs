@@ -5,7 +5,7 @@
 
 use lattice_adversary::shapes::{PRELUDE, SHAPES, Shape};
 use lattice_executor::{
-    Limits, MAX_CODE_BYTES, Program, RUN_OVERHEAD_BYTES, Refused, thread_cpu_time,
+    Limits, MAX_CODE_BYTES, Program, RUN_OVERHEAD_BYTES, Refused, toy::thread_cpu_time,
 };
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -2,7 +2,7 @@
 
 use super::Schedule;
 use crate::scenario::Action;
-use lattice_executor::thread_cpu_time;
+use lattice_executor::toy::thread_cpu_time;
 use lattice_validator::{Case, Check, CheckStep, Validation};
 use std::{
     sync::Arc,
@@ -38,10 +38,5 @@ impl Check for Slow<Box<dyn Check>> {
             std::thread::sleep(left.min(NAP));
         }
         step
-    }
-
-    /// A slowed check is charged for the time that it holds its worker.
-    fn cpu_time(&self) -> Option<Duration> {
-        self.inner.cpu_time().filter(|_| self.schedule.in_force(Action::Slow).next().is_none())
     }
 }
