@@ -26,7 +26,7 @@ pub struct Config {
     pub warm_time: Duration,
     /// How long a connection stays warm when its backer is no longer among the first.
     pub warm_overlap_time: Duration,
-    /// After a refusal or a failure, a backer is sent nothing unasked for this long.
+    /// After a refusal or a failure, a backer is not warmed for this long, or until it saves a block.
     pub warm_rest_time: Duration,
     /// The time limit for an answer that takes the validator no work.
     pub request_time: Duration,
