@@ -105,6 +105,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |
 | [early-beacon](early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |
 | [full-load-third-round](full-load-third-round.md) | Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles. |
+| [earlier-figures](earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |
 | [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |
 | [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |
 | [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |

@@ -33,5 +33,7 @@ With costly checks (`slow-checks.toml`), the budget gave 12, 30 and 36 s. The se
   catches up. An older test caught that. It now takes two within a span.
 - We thought that a gentler opening would cure that. It only made it less bad.
 
-**What is left.** Lying backers ignore the window, so their chains can bring up to the relay chain's wider limit. The window counts blocks and not bytes, so a network that cannot check one
+On real processes, `six-hundred-overloaded` on 12 cores gave 37.3 s from acceptance, where 53d84b8 gave 41 and the aim is 30. The drill ran out of open files for its waiting producers, so it counts as not played.
+
+**What is left.** Windows keep their proportions, so service is less even than under the budget: eight overloaded chains got 32, 26, 24 and five times 8 blocks. Lying backers ignore the window, so their chains can bring up to the relay chain's wider limit. The window counts blocks and not bytes, so a network that cannot check one
 block of each chain in 60 s misses the promise.

@@ -4,7 +4,7 @@
 60 chains that all hand in 5 MiB at the same instant. The machines' traffic passes through tunnels
 that use their own cores, about 250 to 330 MB/s a machine. Each line below is **one** shortened run
 (48 s, or 60 s with attackers), so small differences mean little. The full-length runs are in
-[performance.md](../docs/performance.md).
+[earlier-figures.md](earlier-figures.md).
 
 ## Healthy: from 6.4 s to 4.8 s
 

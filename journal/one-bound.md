@@ -33,8 +33,9 @@ The next gain would be fewer entries in a dispute, or a shorter deadline.
 
 | attack | longest wait |
 |---|---|
-| [the review's attacks](review-of-53d84b8.md), without disputes | 22 s |
-| the same, with disputes | 25 s |
+| [the review's attacks](review-of-53d84b8.md), without disputes | 27 s |
+| the same, with disputes | 21 s |
 | `hostile-leaders` | 15 s |
+| [the search](search.md), with hostile chains that overload a small network | 38 s |
 
-The model lets a block without a dispute exceed 30 s one time in three, so it is on the safe side of all these.
+The model lets a block without a dispute exceed 30 s one time in three, and 40 s one time in 46, so it is on the safe side of all these.

@@ -33,6 +33,16 @@ variants are from just before the simulator ran the real client's logic.
 | repeated hand-ins | `repeated_hand` | 4 | 13 s | 0.8 s | |
 | checks that fail every time | `::checks_that_fail` | 10 | over 40 s | 0.8 s | 1.9 s at 600 |
 
+## At full size, on ea42361
+
+Each is one simulated run with 60 or 70 s of load, and the longest wait.
+
+| validators | attacks |
+|---|---|
+| 600 | `forged_certificates_do` 8 s; `missed_33` and `new_order` 1.8 s; `leaders_keeps_no` 21 s; `junk_and_censors` 19 s; `junk_and_disputes` 21 s; `::disputes_one` 19 s; `entries_that_fill` 21 s; `slow_approvals` 27 s; `next_period` 1.3 s; `repeated_hand` 1.4 s; `::checks_that_fail` and `checks_that_never` 1.9 s |
+| 301, since 600 needs over 15 GB | `no_commitment` 9 s; `ever_later` 6 s; `false_pieces` 10 s in the first of its two runs |
+| no figure | `fewest_tickets` needs over 15 GB at 301 too, and gives 14 s at 100. `slow_chains_leave` did not end in 13 minutes at 600, and gives 10 s at 13. |
+
 ## What the attacks became
 
 Names of entries and `Coming` no longer exist. In their place, liars send each coming leader votes and commitments in the names of

@@ -71,7 +71,11 @@ among 22 validators, which became 20.7 s among 151. Two runs in five were cut sh
 
 With the new scheduler, run 52 among 4 validators kept a cheap honest block waiting 25 s, or 11 times its control. Forty chains hand in
 batches of valid 400 ms blocks, and no rule over messages is needed. The wait is the same after 20 s and after 80 s of load. A variation among 7 gave 41.1 s,
-and **over 60 s with another seed or a longer load, which breaks the promise.** The cause had not been examined when this was written. Such winners also draw the search away from the fifth planted bug.
+and **over 60 s with another seed or a longer load, which breaks the promise.** [The cause](fair-share.md) was a backer that refused every chain whose cost it had not measured, and it is removed. Such winners also draw the search away from the fifth planted bug.
+
+A search of 20 core-hours on 730715e made 7,960 runs among 4 to 64 validators, with the dice as they were before the changes above. No run broke a promise, and the longest wait was 37.7 s.
+Its best are forty hostile chains in a network of four or seven, each of which may use a worker for 500 ms before it counts as slow. We replayed the 21 best at 151 validators. The longest wait
+was 20.8 s, but the one with the best ratio did not end within 330 s of real time, and has no figure. That search missed the stall above, so it should be repeated.
 
 With every hint dropped and the liars' falsified, the longest wait among 31 validators is 27.6 s. Announcements were at first no hint:
 without them every leader was passed over, and the relay chain stopped. Leaders are now waited for once one has proposed unannounced.
