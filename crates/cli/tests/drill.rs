@@ -3,7 +3,6 @@
 use serde_json::Value;
 use std::{
     fs,
-    net::TcpListener,
     path::Path,
     process::{Command, Output, Stdio},
 };
@@ -180,9 +179,9 @@ fn two_hosts_play_one_drill() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
     fs::write(dir.join("s.toml"), NETWORK).unwrap();
-    let is_free = |port| TcpListener::bind(("0.0.0.0", port)).is_ok();
-    let mut firsts = (10_000 + std::process::id() as u16 % 300 * 16..).step_by(16);
-    let first = firsts.find(|&first| (first..first + 16).all(is_free)).unwrap();
+    // They are reserved, or the drills of other tests could be given the same ones.
+    let ports = lattice_devnet::machine::Ports::reserve(16).unwrap();
+    let first = ports.numbers[0];
     let hosts = [0, 1].map(|place| {
         let shared = format!("--hosts 127.0.0.1,127.0.0.1 --start-at 1 --first-port {first}");
         let args = format!("drill s.toml {shared} --place {place} --record {place}.json");
