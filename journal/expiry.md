@@ -23,6 +23,9 @@ For the second, each chain's state now keeps its final number at the last two mu
 **What is left.** R3's "24 hours past the last ruling" is in relay time. If a ruling is notarized just before an outage of over a day, and
 finalized after it, the bundle can expire at once. The promise itself, 24 hours from saving, holds in that case too.
 
+Both tests of `sim/early_expiry` were seen to fail on 53d84b8, with one pattern adapted to its messages: a validator called a saved block expired, and another a proof.
+The first no longer reaches the holders' refusal to sign, which `sim/lag` tests by itself.
+
 ## Disabled validators count as deniers
 
 The outside check found a repair that never said "done". Two rival blocks had been half distributed and never saved. Each drew ten denials where eleven

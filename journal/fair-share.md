@@ -24,4 +24,4 @@ queue full, so it is never measured. An honest block of 1 ms waited 26 to 57 s a
 
 What is left is that a block which one backer has accepted must win a second in the same lottery as new blocks.
 
-It was judged by `costly_rules.rs`, `overload.rs`, the stall tests and `every-owner-attack`, none of which changed.
+It was judged by `costly_rules.rs`, `overload.rs`, the stall tests and `every-owner-attack`, none of which changed. `hostile-owners` [fails](full-load-third-round.md#what-failed), and this may be why.

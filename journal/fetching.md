@@ -27,3 +27,10 @@ The rows include [the admission window](admission-window.md).
 
 **A check that faults or is evicted** used to keep its room while it paused, so nine such blocks stopped every other check for good. It now gives the room up. That was not enough:
 with 96 such blocks one was always awake, and they were the oldest. Checks that have failed before now come last.
+
+## Slow start looks like a queue
+
+Timed alternately with 456e4e1, `wide-area` with slow start has a better median and [a worse p99](../docs/performance.md#on-one-machine): approval's rose from 1.7 to 3.7 s.
+The simulator does not show it, and gives 1.0 s. At 150 validators a chunk has 100 kB, so on an idle connection it needs three or four round trips. The likely cause is that the window takes that for
+a queue, and the time-out of 400 ms for a failure. In single short runs on a busy machine approval's p99 was 3.9 s as it is, 2.2 s with `queue_ms` at 500, and 2.3 s with time-outs of at least 1.5 s.
+The first of those [harms thin links](full-load-third-round.md), and the second slows the replacement of silent holders, so neither is taken yet. A delay that allows for each chunk's round trips may cure both.

@@ -40,8 +40,11 @@ It costs 2 to 5% more bytes. **None of this has been measured on many machines y
 ## What failed
 
 A tenth of the large checks at 1,000 validators were evicted as slow, because a chain is charged the time that passes, and the machines were crowded. Commit fd7a9fb charged CPU time instead.
-`hostile-owners` then failed twice on machines that were short of cores: once an honest block waited 13.9 s where 10 are allowed, and once hostile chains' blocks never ended. We did not prove that
-this was the cause, but a starved backer that goes by CPU time recognises a slow chain later and takes more than can be checked. We took it back.
+`hostile-owners` then failed twice on machines that were short of cores: once an honest block waited 13.9 s where 10 are allowed, and once hostile chains' blocks never ended.
+We guessed that a starved backer which goes by CPU time recognises a slow chain later and takes more than can be checked, and took the change back.
+
+**That guess was at least half wrong.** Without it, again on a busy machine, honest blocks waited 1.6 s at most, but 23 of the hostile chains' own included blocks had still not ended when the drill did.
+Lying backers include them without running them. Whether the cause is the busy machine, the interpreter or [the new scheduler](fair-share.md) is not known.
 
 ## `thin-links` still breaks the 60 s on real processes
 

@@ -40,7 +40,8 @@ the language: it gained late abstention, accusations in turn, and hand-ins at an
 
 The causes were then put back into the present code, mostly in blunter forms that need fewer exact moves. A bug counts as found if
 a block waits 40 s, that is three times the control's wait, and the same strategy causes less than 20 s without the patch.
-**The search finds four of five.** `experiments/planted-bugs/run` repeats those four.
+**The search found four of five, and on 8fc7408 it finds three,** which `experiments/planted-bugs/run` repeats. There its first wait of 40 s with the late chain's patch
+is also 20 s or more without it, so it does not count. We changed neither the seed nor the limit, and moved the patch to `missed/`. The runner should go on past such a winner.
 
 | planted cause | from | runs | ratio at 40 s | without the patch |
 |---|---|---|---|---|
