@@ -1,5 +1,8 @@
 //! Files that appear whole or not at all.
 
+#[cfg(feature = "testing")]
+pub mod testing;
+
 use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
@@ -19,13 +22,36 @@ pub const UNFINISHED: &str = "part";
 /// Writes `path` durably, in place of whatever was there.
 pub fn replace(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     stage(path, bytes, mode)?.persist(path)?;
-    File::open(folder_of(path))?.sync_all()
+    sync(folder_of(path))
 }
 
 /// Writes `path` durably, and fails with [`io::ErrorKind::AlreadyExists`] if it is there.
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     stage(path, bytes, mode)?.persist_noclobber(path)?;
-    File::open(folder_of(path))?.sync_all()
+    sync(folder_of(path))
+}
+
+/// Makes `folder` durably, with all that it holds and all the folders above it. That one exists
+/// proves nothing: whoever made it may have been killed before the sync.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    sync(folder)?;
+    for above in folder.canonicalize()?.ancestors().skip(1) {
+        // We cannot have made a folder that we may not read, or whose file system has no syncs.
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        match sync(above) {
+            Err(e) if matches!(e.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
+
+/// Makes the names in `folder` durable, and the absence of those that were removed.
+pub fn sync(folder: &Path) -> io::Result<()> {
+    #[cfg(feature = "testing")]
+    testing::sync(folder)?;
+    File::open(folder)?.sync_all()
 }
 
 /// The folder that holds `path`.
@@ -34,7 +60,9 @@ pub fn folder_of(path: &Path) -> &Path {
 }
 
 fn stage(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
-    fs::create_dir_all(folder_of(path))?;
+    if !folder_of(path).is_dir() {
+        make_folder(folder_of(path))?;
+    }
     let mut file =
         tempfile::Builder::new().suffix(&format!(".{UNFINISHED}")).tempfile_in(folder_of(path))?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
 use serde::Deserialize;
 
-use crate::{Error, Ledger};
+use crate::{Error, Store};
 
 const TRIES: u32 = 30;
 const LONGEST_PAUSE_S: u64 = 10;
@@ -54,38 +54,43 @@ impl Gateway {
         Self { http: Client::new(), url, chain: chain.into(), token }
     }
 
-    /// Moves the ledger over the final blocks that it lacks, and returns the last of them. So a
-    /// producer may be stopped at any moment, even between a block's finality and saving its
-    /// ledger.
+    /// Moves the store's ledger over the final blocks that it lacks, and returns the last of them.
+    /// The store has those that it made itself, and the network has the last day's. So a producer
+    /// may be stopped at any moment, and for any time.
     ///
     /// # Errors
-    /// If the gateway fails, or the ledger is not this chain's.
-    pub async fn catch_up(&self, ledger: &mut Ledger) -> Result<Tip, Error> {
+    /// If the gateway or the disk fails, or the ledger is not this chain's.
+    pub async fn catch_up(&self, store: &mut Store) -> Result<Tip, Error> {
         #[derive(Deserialize)]
         struct Chain {
             r#final: Tip,
         }
         let tip = self.get(&format!("chains/{}", self.chain)).await?.json::<Chain>().await?.r#final;
+        let known = store.possible_ledgers()?;
         let mut missing = Vec::new();
         let mut id = tip.id.clone();
-        let mut reached = tip.head == hex::encode(ledger.head());
-        while !reached {
+        let mut start = known.iter().find(|ledger| hex::encode(ledger.head()) == tip.head);
+        let mut ledger = loop {
+            if let Some(ledger) = start {
+                break ledger.clone();
+            }
             if missing.len() as u64 == tip.number {
                 return Err(Error::OtherChain);
             }
             let bundle = self.get(&format!("blocks/{id}/bundle")).await?.bytes().await?;
-            reached = ledger.after(&bundle).is_ok();
+            start = known.iter().find(|ledger| ledger.after(&bundle).is_ok());
             missing.push(bundle);
             id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
-        }
+        };
         for bundle in missing.iter().rev() {
-            *ledger = ledger.after(bundle)?;
+            ledger = ledger.after(bundle)?;
         }
+        store.advance(ledger)?;
         Ok(tip)
     }
 
     /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and
-    /// naming the head leaves the judging to the validators.
+    /// naming the head leaves the judging to the validators. Call [`Store::write_down`] first.
     ///
     /// # Errors
     /// [`Error::Refused`] if the block will never be final. After any other error it still may be.

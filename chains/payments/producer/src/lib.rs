@@ -2,18 +2,20 @@
 //!
 //! It is what a chain's team writes for itself, so it uses nothing of Lattice Relay but a
 //! gateway's HTTP. It keeps the whole state in a [`Ledger`], makes bundles from it, and moves it
-//! forward only over blocks that are final.
+//! forward only over blocks that are final. A [`Store`] writes each block down before it is handed in.
 
 #![warn(missing_docs)]
 
 mod files;
 mod gateway;
 mod ledger;
+mod store;
 pub mod wallet;
 
 pub use gateway::{Gateway, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
+pub use store::Store;
 
 /// The built rules.
 pub const MODULE: &[u8] = include_bytes!("../../payments.wasm");

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use clap::{Args, Parser, Subcommand};
 use hex::FromHex;
 use lattice_payments::rules::{Address, Transfer};
-use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, wallet};
+use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, Store, wallet};
 use serde_json::json;
 
 /// The payments chain's wallet and producer. An ACCOUNT is an address, or the file of its key.
@@ -132,10 +132,9 @@ async fn run(path: &Path, command: Command) -> Result<Report> {
             produce(path, destination, again).await
         }
         Command::Sync(connection) => {
-            let mut ledger = Ledger::load(path)?;
-            connection.open()?.catch_up(&mut ledger).await?;
-            ledger.save(path)?;
-            Ok(value("head", ledger.head()))
+            let mut store = Store::open(path)?;
+            connection.open()?.catch_up(&mut store).await?;
+            Ok(value("head", store.ledger().head()))
         }
     }
 }
@@ -145,22 +144,25 @@ async fn produce(
     destination: Destination,
     transfer: impl Fn(&Ledger) -> Result<Transfer>,
 ) -> Result<Report> {
-    let mut ledger = Ledger::load(path)?;
+    let mut store = Store::open(path)?;
+    let make_block = |store: &Store| -> Result<_> {
+        let bundle = store.ledger().bundle(vec![transfer(store.ledger())?]);
+        Ok((store.write_down(&bundle)?, bundle))
+    };
     if let Some(file) = destination.out {
-        write(&file, &ledger.bundle(vec![transfer(&ledger)?]))?;
-        let parent_head = hex::encode(ledger.head());
+        write(&file, &make_block(&store)?.1)?;
+        let parent_head = hex::encode(store.ledger().head());
         let text = format!("wrote {}, for parent head {parent_head}", file.display());
         return Ok((text, json!({ "file": file, "parent_head": parent_head })));
     }
     let gateway = destination.connection.open()?;
-    let parent = gateway.catch_up(&mut ledger).await?;
-    ledger.save(path)?;
-    let bundle = ledger.bundle(vec![transfer(&ledger)?]);
+    let parent = gateway.catch_up(&mut store).await?;
+    let (next, bundle) = make_block(&store)?;
     // A double spend leads to no ledger. It is handed in all the same, to be refused.
-    let next = ledger.after(&bundle).unwrap_or(ledger);
+    let next = next.unwrap_or_else(|| store.ledger().clone());
     eprintln!("waiting for block {} to become final", parent.number + 1);
     let block = gateway.finalize(&parent, next.head(), bundle).await?;
-    next.save(path)?;
+    store.advance(next)?;
     let text = format!("block {} is final: {}", block.number, block.id);
     Ok((text, json!({ "id": block.id, "number": block.number, "head": block.head })))
 }

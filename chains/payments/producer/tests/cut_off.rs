@@ -1,0 +1,98 @@
+//! A producer that is cut off must reach the chain's head again, although the bundles have expired.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use lattice_files::testing::{Fault, cut_power, follow, set_fault};
+use lattice_payments::{Ledger, Store, wallet};
+use serde_json::json;
+
+/// A gateway that makes each posted block final, never says so, and has no bundles. Gives its URL,
+/// and the head of each post.
+fn forgetful_gateway(mut head: String) -> (String, mpsc::Receiver<(String, TcpStream)>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, (posted, posts)) =
+        (format!("http://{}", listener.local_addr().unwrap()), mpsc::channel());
+    let mut number = 0;
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let mut lines = BufReader::new(Read::by_ref(&mut stream)).lines().map(Result::unwrap);
+            let request = lines.next().unwrap();
+            lines.find(String::is_empty);
+            if let Some((_, rest)) = request.split_once("&head=") {
+                (head, number) = (rest[..64].into(), number + 1);
+                posted.send((head.clone(), stream)).unwrap();
+                continue;
+            }
+            let (status, body) = match request.contains("/chains/") {
+                true => (200, json!({"final": {"number": number, "id": head, "head": head}})),
+                false => (410, json!({"detail": "the block is older than the network keeps"})),
+            };
+            write!(stream, "HTTP/1.1 {status} So\r\nconnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    (url, posts)
+}
+
+#[test]
+fn a_producer_that_is_killed_while_it_waits_finds_the_head_a_day_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let command = |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice-payments"));
+        command.args(line.split(' ')).current_dir(&folder).env("NO_PROXY", "127.0.0.1");
+        command
+    };
+    let run = |line: &str| {
+        let output = command(line).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    run("keygen alice.key");
+    run("keygen bob.key");
+    let (url, posts) = forgetful_gateway(run("init --fund alice.key=100"));
+    let pay = format!("transfer --from alice.key --to bob.key --amount 30 --gateway {url}");
+    let heads = [(); 2].map(|()| {
+        let mut producer = command(&pay).spawn().unwrap();
+        let post = posts.recv_timeout(Duration::from_secs(60));
+        producer.kill().unwrap();
+        producer.wait().unwrap();
+        post.expect("it hands a block in").0
+    });
+    assert_eq!(run(&format!("sync --gateway {url}")), heads[1]);
+    assert_eq!(run("balance bob.key"), "60");
+}
+
+/// Each round stands for one command. It learns that the last block is final, and hands in another.
+#[test]
+fn kills_and_power_cuts_in_any_order_leave_the_final_head_in_reach() {
+    for plan in 0..36 {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, key) = (folder.path(), wallet::SigningKey::from_bytes(&[1; 32]));
+        let path = folder.join("ledger");
+        let first = Ledger::found([0; 32], &[(wallet::address(&key), 100)]).unwrap();
+        first.create(&path).unwrap();
+        follow(folder);
+        let mut final_head = first.head();
+        for trouble in [plan % 6, plan / 6, 3, 0] {
+            let mut store = Store::open(&path).unwrap();
+            let known = store.possible_ledgers().unwrap();
+            let newest = known.into_iter().find(|ledger| ledger.head() == final_head);
+            let newest = newest.unwrap_or_else(|| panic!("plan {plan} loses the state"));
+            let kill_at = |step| set_fault(folder, (trouble % 3 == step).then_some(Fault::Kill));
+            let _ = catch_unwind(AssertUnwindSafe(|| {
+                kill_at(1);
+                store.advance(newest.clone()).unwrap();
+                kill_at(2);
+                let bundle = newest.bundle(vec![newest.sign(&key, [2; 32], 1)]);
+                final_head = store.write_down(&bundle).unwrap().unwrap().head();
+            }));
+            if trouble >= 3 {
+                cut_power(folder);
+            }
+        }
+    }
+}
