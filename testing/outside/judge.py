@@ -184,7 +184,7 @@ def only_liars_are_punished(h, verify):
         if guilty - disabled or disabled != next(iter(last.values())):
             yield f"{name} has {disabled} disabled, of the guilty {guilty}; all say {last}"
     for e in h.answers("/v1/offences"):
-        if len(e["got"]) != len(last.get(e["at"], ())) or (e["got"] and verify(e["got"]) is None):
+        if len(e["got"]) != len(last.get(e["at"], ())) or (e["got"] and verify(e["got"], "--offences") is None):
             yield f"the evidence does not hold: {brief(e)}"
 
 

@@ -1,12 +1,15 @@
+//! Whoever hands over the file may be the forger. So the caller says what it must prove, and the
+//! file never does.
+
 use crate::{
     network::{self, Network},
     output::Output,
 };
 use anyhow::{Context, ensure};
 use lattice_client::wire::BlockStatus;
-use lattice_protocol::{Proof, ValidatorSet, format};
+use lattice_protocol::{BlockId, Proof, ValidatorSet, format};
 use lattice_relay::Offence;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::path::PathBuf;
 
@@ -15,11 +18,17 @@ use std::path::PathBuf;
 pub struct Args {
     #[command(flatten)]
     network: Network,
-    /// From /v1/blocks/ID/proof or /v1/offences. `-` is standard input
+    /// From /v1/blocks/ID/proof. `-` is standard input
     proof: PathBuf,
+    /// Pass only the proof of this block. By default, that of any final block passes
+    #[arg(long, value_name = "ID")]
+    block: Option<BlockId>,
+    /// The file is from /v1/offences. Without this, only a finality proof passes
+    #[arg(long, conflicts_with = "block")]
+    offences: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Evidence {
     offence: Offence,
     proof: Proof,
@@ -28,30 +37,46 @@ struct Evidence {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (validator_set, output) = (args.network.validator_set()?, args.network.output());
     let bytes = network::read(&args.proof)?;
-    match serde_json::from_slice(&bytes).context("this is not a proof, as it is not JSON")? {
-        Value::Array(all) => {
-            ensure!(!all.is_empty(), "the list of offences is empty");
-            all.into_iter().try_for_each(|one| offence(&validator_set, one, output))
-        }
-        one if one.get("offence").is_some() => offence(&validator_set, one, output),
-        // Parsed from the bytes, so that a repeated member is an error.
-        _ => {
-            format::PROOF.check_json(&bytes)?;
-            let proof: Proof = serde_json::from_slice(&bytes).context("this is not a proof")?;
-            let id = proof.verify(&validator_set)?;
-            output.print(&BlockStatus::ruled(&proof), id)
-        }
+    if args.offences {
+        return offences(&validator_set, &bytes, output);
     }
+    format::PROOF.check_json(&bytes)?;
+    let proof: Proof =
+        exactly(&bytes).context("this is not a proof (evidence of offences needs --offences)")?;
+    let id = proof.verify(&validator_set)?;
+    ensure!(args.block.is_none_or(|asked| asked == id), "the proof is of another block");
+    output.print(&BlockStatus::ruled(&proof), id)
 }
 
-fn offence(validator_set: &ValidatorSet, json: Value, output: Output) -> anyhow::Result<()> {
-    let Evidence { offence, proof } =
-        serde_json::from_value(json).context("this is not an offence with its proof")?;
-    let Offence { validator, block, .. } = offence;
-    let failed = || format!("the evidence against validator {validator} does not hold");
-    offence.verify(validator_set, &proof).with_context(failed)?;
-    output.print(
-        &json!({"validator": validator, "block": block}),
-        format_args!("validator {validator} signed on the losing side of the dispute on {block}"),
-    )
+/// Parses JSON that holds a `T` and nothing else. Other programs read the file too, and would take
+/// an added or repeated member, at any depth, for one that was verified.
+fn exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    // From the bytes, since a `Value` keeps only the last of a repeated member.
+    let parsed: T = serde_json::from_slice(bytes)?;
+    let is_all = serde_json::to_value(&parsed)? == serde_json::from_slice::<Value>(bytes)?;
+    ensure!(is_all, "it has a member that does not belong, or one in another form");
+    Ok(parsed)
+}
+
+/// Prints nothing unless all of the evidence holds.
+fn offences(validator_set: &ValidatorSet, bytes: &[u8], output: Output) -> anyhow::Result<()> {
+    let all: anyhow::Result<Vec<Evidence>> = match bytes.trim_ascii_start().first() {
+        Some(b'[') => exactly(bytes),
+        _ => exactly(bytes).map(|one| vec![one]),
+    };
+    let all = all.context("these are not offences with their proofs")?;
+    ensure!(!all.is_empty(), "the list of offences is empty");
+    for Evidence { offence, proof } in &all {
+        let failed =
+            || format!("the evidence against validator {} does not hold", offence.validator);
+        offence.verify(validator_set, proof).with_context(failed)?;
+    }
+    all.iter().try_for_each(|Evidence { offence: Offence { validator, block, .. }, .. }| {
+        output.print(
+            &json!({"validator": validator, "block": block}),
+            format_args!(
+                "validator {validator} signed on the losing side of the dispute on {block}"
+            ),
+        )
+    })
 }

@@ -36,7 +36,7 @@ fn an_invalid_block_leaves_evidence_and_no_finality_proof() {
         Some(get(server, "/v1/offences").json()).filter(|all| all[1]["proof"].is_object())
     });
     let file = |value: &Value| net.file("evidence", value.to_string().as_bytes());
-    assert_eq!(net.prints(&["verify", &file(&offences)]).lines().count(), 2);
+    assert_eq!(net.prints(&["verify", "--offences", &file(&offences)]).lines().count(), 2);
     let disabled = get(server, "/v1/status").json()["disabled"].as_array().unwrap().clone();
     assert!(disabled.len() == 2 && disabled.contains(&offences[0]["offence"]["validator"]));
 
@@ -53,5 +53,5 @@ fn an_invalid_block_leaves_evidence_and_no_finality_proof() {
 
     let innocent = (0..7).find(|index| !disabled.contains(&Value::from(*index))).unwrap();
     offences[0]["offence"]["validator"] = innocent.into();
-    net.refuses(&["verify", &file(&offences[0])], "does not hold");
+    net.refuses(&["verify", "--offences", &file(&offences[0])], "does not hold");
 }

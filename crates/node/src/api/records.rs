@@ -120,7 +120,7 @@ pub async fn disputes(State(api): State<Arc<Api>>) -> Result<Json<Vec<DisputeInf
     Ok(Json(ended.chain(open).collect()))
 }
 
-/// Why a validator is disabled (R9). `lattice verify` checks it.
+/// Why a validator is disabled (R9). `lattice verify --offences` checks it.
 #[derive(Serialize, ToSchema)]
 pub struct ProvenOffence {
     #[schema(value_type = Object)]
