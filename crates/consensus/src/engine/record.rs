@@ -81,14 +81,18 @@ impl VoteRecord {
 
     /// Keeps the record short while views are notarized and not finalized. The relay chain goes on
     /// from the newest notarized view, so it is enough never to sign in the forgotten ones again.
-    /// Returns how many they are.
-    pub fn forget_old_views(&mut self) -> usize {
+    /// Returns the view before which it has forgotten everything.
+    pub fn forget_old_views(&mut self) -> u64 {
         let mut notarized = self.views.iter().rev().filter(|(_, view)| view.certified);
         let Some((&oldest, _)) = notarized.nth(NOTARIZED_VIEWS - 1) else { return 0 };
-        let before = self.views.len();
         self.views = self.views.split_off(&oldest);
         self.signs_from = self.signs_from.map(|first| first.max(oldest));
-        before - self.views.len()
+        oldest
+    }
+
+    /// Whether it holds this notarization or nullification.
+    pub fn has_certificate(&self, about: About) -> bool {
+        self.views.get(&about.view).is_some_and(|view| view.certificates.contains_key(&about.kind))
     }
 
     pub fn certificates(&self) -> Vec<Bytes> {
@@ -185,5 +189,6 @@ fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
     }
     record.fence();
     record.add_certified(101);
-    assert_eq!((record.forget_old_views(), record.signs_from), (1, None));
+    assert_eq!((record.forget_old_views(), record.signs_from), (86, None));
+    assert_eq!(record.views.len(), NOTARIZED_VIEWS);
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use std::{any::Any, cell::Cell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 #[derive(Default)]
-struct Pairings(Cell<usize>);
+pub struct Pairings(pub Cell<usize>);
 
 impl Probe for Pairings {
     fn spend(&self, work: Work) {

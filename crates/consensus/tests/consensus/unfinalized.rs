@@ -1,12 +1,17 @@
 //! Views that are notarized and never finalized.
 
-use crate::net::{Net, run};
+use crate::{
+    certificates::Pairings,
+    net::{Net, run},
+};
 use lattice_consensus::{
     Mode,
     wire::{About, EngineMessage, Kind},
 };
 use lattice_net::Lane;
-use std::collections::BTreeSet;
+use lattice_protocol::probe;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 /// Validator 2 is cut off, so a quorum needs validator 3, which takes no part in finalizing.
 async fn stop_finality(net: &Net, views: u64) {
@@ -112,5 +117,46 @@ fn views_that_only_repeat_a_block_pass_no_faster_than_idle_ones() {
         let last = net.last_signed(0);
         net.sleep(3000).await;
         assert!((3..=7).contains(&(net.last_signed(0) - last)), "{}", net.last_signed(0) - last);
+    });
+}
+
+/// How often validators' engines have been started, by the numbers in their metrics.
+fn engine_starts(net: &Net) -> u64 {
+    let metrics = commonware_runtime::Metrics::encode(&net.context);
+    let numbers = metrics.split("instance=\"").skip(1).map(|rest| rest.split('"').next().unwrap());
+    numbers.map(|number| number.parse().unwrap()).max().unwrap()
+}
+
+/// They are genuine, so no ban applies. Each start of the engine drops the votes that it has
+/// collected, and begins the view's deadline again.
+#[test]
+fn replayed_notarizations_cost_no_check_and_no_restart_of_the_engine() {
+    run(4, 105, async |net| {
+        net.advance(3, 5000).await;
+        stop_finality(net, 2).await;
+        let stock = Arc::new(Mutex::new(BTreeSet::new()));
+        let (kept, mut withhold) = (stock.clone(), net.world().meddler.take().unwrap());
+        net.meddle(move |from, to, lane, message| {
+            if let Some(EngineMessage::Certificate(certificate)) = EngineMessage::decode(&message)
+                && About::read(&certificate).is_some_and(|about| about.kind == Kind::Notarize)
+            {
+                kept.lock().insert(message.clone());
+            }
+            withhold(from, to, lane, message)
+        });
+        net.until("the engine is renewed", 600_000, |net| engine_starts(net) > 1).await;
+        net.sleep(2000).await;
+        net.world().frozen.extend(1..4);
+        net.sleep(3000).await;
+
+        let (starts, pairings) = (engine_starts(net), Rc::new(Pairings::default()));
+        probe::install(Some(pairings.clone()));
+        let stock = stock.lock().clone();
+        for old in stock.iter().cycle().take(1000) {
+            net.inject(3, 0, Lane::Engine, old.clone());
+            net.sleep(1).await;
+        }
+        probe::install(None);
+        assert_eq!((engine_starts(net) - starts, pairings.0.get()), (0, 0));
     });
 }
