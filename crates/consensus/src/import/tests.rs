@@ -15,7 +15,7 @@ use crate::{
     wire::ConsensusMessage,
 };
 use lattice_net::To;
-use lattice_protocol::{Thresholds, ValidatorIndex};
+use lattice_protocol::{FinalityCertificate, Finalization, Thresholds, ValidatorIndex};
 use lattice_relay::{Pool, State};
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
@@ -127,4 +127,49 @@ fn after_a_snapshot_that_came_too_slowly_the_next_gets_longer() {
         });
         assert_eq!(goes_on, [false, true]);
     });
+}
+
+/// On a thin link blocks come in time, but no faster than the relay chain grows.
+#[test]
+fn blocks_that_come_in_time_do_not_shorten_the_wait_for_a_snapshot() {
+    run(bystander, async |shared, peers| {
+        let (mut ctx, mut tree, mut catch_up) = behind(shared, 1000).await;
+        let mut waits = Vec::new();
+        while waits.len() < 12 {
+            ctx.wake_ms = u64::MAX;
+            catch_up.advance(&mut ctx, &tree);
+            if let (_, ConsensusMessage::WantSnapshot { .. }) = asked(peers).unwrap() {
+                waits.push(ctx.wake_ms - ctx.now_ms);
+                ctx.now_ms = ctx.wake_ms;
+            } else {
+                let run = first_block(&ctx.shared);
+                catch_up.on_run(&mut ctx, &mut tree, run);
+            }
+        }
+        assert_eq!([waits[4], waits[8]], [2 * waits[0], 4 * waits[0]]);
+    });
+}
+
+#[test]
+fn after_blocks_that_came_slowly_the_next_get_longer() {
+    run(bystander, async |shared, peers| {
+        let (mut ctx, mut tree, mut catch_up) = behind(shared, 100).await;
+        let waits = [500, 1, 1].map(|takes_ms| {
+            ctx.wake_ms = u64::MAX;
+            catch_up.advance(&mut ctx, &tree);
+            assert!(matches!(asked(peers), Some((_, ConsensusMessage::WantFinals { .. }))));
+            let (wait_ms, run) = (ctx.wake_ms - ctx.now_ms, first_block(&ctx.shared));
+            ctx.now_ms += takes_ms;
+            catch_up.on_run(&mut ctx, &mut tree, run);
+            wait_ms
+        });
+        assert_eq!(waits[1..], [1000, waits[0]]);
+    });
+}
+
+/// A run that counts as checked.
+fn first_block(shared: &Shared) -> Vec<(Block, FinalityCertificate)> {
+    let block = empty_block(shared).1;
+    let (headers, finalization) = (vec![block.header.clone()], Finalization(Default::default()));
+    vec![(block, FinalityCertificate { headers, finalization })]
 }
