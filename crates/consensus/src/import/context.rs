@@ -1,6 +1,9 @@
 //! What the importer's parts have to hand, and the work that they can start.
 
-use super::block::{Block, Outcome};
+use super::{
+    block::{Block, Outcome},
+    pieces::UnderWay,
+};
 use crate::{Error, archive::Tip, handle::Shared, wire::ConsensusMessage};
 use bytes::Bytes;
 use commonware_utils::channel::oneshot;
@@ -15,7 +18,7 @@ use std::sync::Arc;
 pub enum Done {
     Built(Box<(Block, Outcome)>, oneshot::Sender<EngineDigest>),
     Applied(Digest, Option<Outcome>),
-    Rebuilt(Option<Box<Block>>),
+    Rebuilt(Option<Box<Block>>, UnderWay),
     Stored(Digest),
     Read(Option<Bytes>),
     Run(Vec<(Block, FinalityCertificate)>),

@@ -2,6 +2,7 @@
 //!
 //! Nothing shows that a piece is of the block that it names until enough of them are rebuilt. So
 //! pieces are kept apart by the code that they belong to, and each sender has room of its own.
+//! A sender also takes part in one rebuild at a time, so that liars cannot pile up work.
 
 use super::{
     block::{Block, MAX_ENCODED_BYTES},
@@ -10,7 +11,10 @@ use super::{
 use crate::wire::Piece;
 use lattice_erasure::ProvenChunk;
 use lattice_protocol::{Digest, ValidatorIndex, ValidatorSet};
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Weak},
+};
 
 /// A third of the validators hold any block that is needed, and two pieces from each make it up.
 /// The rest is for other blocks at the same time.
@@ -31,7 +35,12 @@ pub struct Pieces {
     sets: BTreeMap<Claim, Set>,
     /// Each sender's, oldest first.
     senders: BTreeMap<ValidatorIndex, VecDeque<(Claim, u16)>>,
+    /// Each sender's last rebuild.
+    rebuilds: BTreeMap<ValidatorIndex, Weak<()>>,
 }
+
+/// The senders of a rebuild's pieces take part in no other until this is dropped.
+pub type UnderWay = Arc<()>;
 
 /// The piece's chunk and its code's shape, if it belongs to its root.
 pub fn prove(validator_set: &ValidatorSet, piece: &Piece) -> Option<(Shape, ProvenChunk)> {
@@ -41,9 +50,16 @@ pub fn prove(validator_set: &ValidatorSet, piece: &Piece) -> Option<(Shape, Prov
 }
 
 impl Set {
-    fn distinct(&self) -> impl Iterator<Item = &ProvenChunk> {
+    /// As many different pieces as are needed, if there are, each with a sender that is free.
+    fn enough(
+        &self,
+        is_free: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<Vec<(u16, ValidatorIndex)>> {
         let mut last = None;
-        self.chunks.values().filter(move |chunk| last.replace(chunk.index) != Some(chunk.index))
+        let free = self.chunks.keys().copied().filter(|&(_, from)| is_free(from));
+        let distinct = free.filter(|&(index, _)| last.replace(index) != Some(index));
+        let chosen: Vec<_> = distinct.take(self.shape.needed).collect();
+        (chosen.len() == self.shape.needed).then_some(chosen)
     }
 }
 
@@ -73,14 +89,22 @@ impl Pieces {
     }
 
     /// Takes out enough pieces of one code, if there are, and gives the work of rebuilding them.
-    pub fn rebuild(&mut self, block: Digest) -> Option<impl FnOnce() -> Option<Block> + use<>> {
+    pub fn rebuild(
+        &mut self,
+        block: Digest,
+    ) -> Option<impl FnOnce() -> (Option<Block>, UnderWay) + use<>> {
         let claims = (block, [0; 32], 0)..=(block, [u8::MAX; 32], u32::MAX);
-        let is_enough = |_: &Claim, set: &mut Set| set.distinct().count() >= set.shape.needed;
-        let ((_, root, bytes), set) = self.sets.extract_if(claims, is_enough).next()?;
+        let is_free = |from| self.rebuilds.get(&from).is_none_or(|last| last.strong_count() == 0);
+        let (claim @ (_, root, bytes), chosen) = self
+            .sets
+            .range(claims)
+            .find_map(|(claim, set)| Some((*claim, set.enough(is_free)?)))?;
+        let (set, under_way) = (self.sets.remove(&claim)?, UnderWay::default());
+        self.rebuilds.extend(chosen.iter().map(|&(_, from)| (from, Arc::downgrade(&under_way))));
         Some(move || {
-            let chunks: Vec<_> = set.distinct().take(set.shape.needed).cloned().collect();
-            let bytes = set.shape.code().rebuild(&root, bytes as usize, &chunks).ok()?;
-            Block::read(bytes).filter(|rebuilt| rebuilt.digest == block)
+            let chunks: Vec<_> = chosen.iter().map(|key| set.chunks[key].clone()).collect();
+            let bytes = set.shape.code().rebuild(&root, bytes as usize, &chunks).ok();
+            (bytes.and_then(Block::read).filter(|rebuilt| rebuilt.digest == block), under_way)
         })
     }
 

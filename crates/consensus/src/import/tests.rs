@@ -3,8 +3,10 @@
 use super::{
     block::Block,
     catch_up::{CatchUp, PIECE_BYTES},
-    context::Context,
+    context::{Context, Done},
+    pieces::prove,
     propagation::{Pushes, push, relay},
+    pull::{Need, Pulls},
     route::{Route, Shape},
     tree::Tree,
 };
@@ -12,8 +14,9 @@ use crate::{
     handle::Shared,
     harness::{Peers, VIEW, bystander, leader, run},
     rotation::Rotation,
-    wire::ConsensusMessage,
+    wire::{ConsensusMessage, Piece},
 };
+use futures::StreamExt;
 use lattice_net::To;
 use lattice_protocol::{FinalityCertificate, Finalization, Thresholds, ValidatorIndex};
 use lattice_relay::{Pool, State};
@@ -172,4 +175,30 @@ fn first_block(shared: &Shared) -> Vec<(Block, FinalityCertificate)> {
     let block = empty_block(shared).1;
     let (headers, finalization) = (vec![block.header.clone()], Finalization(Default::default()));
     vec![(block, FinalityCertificate { headers, finalization })]
+}
+
+#[test]
+fn a_liar_has_one_rebuild_under_way_and_puts_off_nobody_elses() {
+    run(bystander, async |shared, _| {
+        let (mut ctx, ..) = behind(shared.clone(), 0).await;
+        let (set, block, mut pulls) =
+            (&shared.validator_set, empty_block(&shared).1, Pulls::default());
+        let mut send = |ctx: &mut Context, from, piece: Piece| {
+            pulls.pieces.add(from, &piece, prove(set, &piece).unwrap(), 0);
+            pulls.want(block.digest, Need::Proposed);
+            pulls.advance(ctx);
+        };
+        for junk in 0..100 {
+            let encoding = Shape::of(set, 1).code().encode(&[junk]);
+            let (root, chunk) = (encoding.root(), encoding.chunk(0));
+            send(
+                &mut ctx,
+                9,
+                Piece { view: VIEW, block: block.digest, root, block_bytes: 1, chunk },
+            );
+        }
+        send(&mut ctx, 1, block.piece(set, 0));
+        let is_whole = |done| matches!(done, Done::Rebuilt(Some(_), ..));
+        assert_eq!(ctx.jobs.map(is_whole).collect::<Vec<_>>().await, [false, true]);
+    });
 }
