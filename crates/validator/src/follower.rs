@@ -12,7 +12,7 @@ const SYNC_HEIGHTS: u64 = 16;
 /// An availability vote may be for the next period, and its certificate is good for one more. So a
 /// chunk may be needed until this many periods after it was signed for, however long the relay
 /// chain stalls.
-const CERTIFICATE_PERIODS: u64 = 3;
+pub const CERTIFICATE_PERIODS: u64 = 3;
 
 /// The newest final state, and whether the validator may act on it.
 #[derive(Clone)]

@@ -215,7 +215,7 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
                 Forgery::Swap(Message::Lack { block, whole: false })
             }
             (LIAR, VICTIM, Message::Found(found)) => {
-                Forgery::Swap(Message::Found(Found { record: None, ..found }))
+                Forgery::Swap(Message::Found(Found { record: None, released: true, ..found }))
             }
             (0 | 1, VICTIM, answer) if slow(&answer) && !*is_over.lock() => Forgery::Loss,
             // As on a busy day, the block is not on the first page, where spot checks look.
@@ -326,7 +326,7 @@ fn outlasts_an_endless_inventory(invented: usize) {
                         kept_until_ms: None,
                     })
                 });
-                Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
+                Forgery::Reply(Message::Found(Found { nonce, released: record.is_none(), record }))
             }
             _ => Forgery::None,
         });

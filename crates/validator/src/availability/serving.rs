@@ -105,7 +105,11 @@ impl PeerServer {
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
             && (!ctx.chunks.contains(&block) || ctx.chunks.has_lapsed(&block, &ctx.state))
         {
-            ctx.send(To::One(from), &Message::Released { block, rebuild });
+            let answer = match Self::may_deny(ctx) {
+                true => Message::Released { block, rebuild },
+                false => Message::Lost { block, rebuild },
+            };
+            ctx.send(To::One(from), &answer);
         }
         let data_chunks = ctx.thresholds().data_chunks();
         let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
@@ -132,6 +136,12 @@ impl PeerServer {
             };
             self.reading.entry(block).or_insert_with(read).1.insert(from);
         }
+    }
+
+    /// Until a loss of data is made good, "I lack it" does not mean "I never signed for it". A
+    /// validator that is starting cannot tell yet whether its disk is an old one.
+    fn may_deny(ctx: &Context) -> bool {
+        ctx.may_sign() && (ctx.is_disk_intact)()
     }
 
     /// The relay chain's state says what is urgent, since a peer can name any purpose.
@@ -169,7 +179,9 @@ impl PeerServer {
             return;
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);
-        self.read(ctx, from, is_paid, Job::ReadRecord(from, nonce, query));
+        let may_deny = Self::may_deny(ctx)
+            && !matches!(&query, Query::Block(block) if ctx.chunks.contains(block));
+        self.read(ctx, from, is_paid, Job::ReadRecord { from, nonce, query, may_deny });
     }
 
     pub fn on_ask_inventory(

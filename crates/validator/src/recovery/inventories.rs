@@ -12,7 +12,7 @@
 mod tests;
 
 use crate::{
-    absence::{includes_a_holder, with_the_disabled},
+    absence::includes_a_holder,
     chunks::{life_ms, slack_ms},
     context::Context,
     driver::TICK_MS,
@@ -113,8 +113,7 @@ impl Inventories {
     /// How many more must be settled to prove that no saved block is missing. This validator counts
     /// as one, since it is no holder of a block that it lacks.
     pub fn unsettled(&self, ctx: &Context) -> usize {
-        let is_settled = |one| one == ctx.me || self.settled.contains(&one);
-        let settled = with_the_disabled(ctx.thresholds(), &ctx.state, is_settled);
+        let settled = self.settled.len() + 1;
         let suffices = |more: &usize| includes_a_holder(ctx.thresholds(), settled + more);
         (0..).find(suffices).unwrap_or_default()
     }
@@ -129,7 +128,6 @@ impl Inventories {
         let others = ctx.thresholds().indices().cycle().skip(usize::from(ctx.me) + 1);
         let is_fresh = |peer: &ValidatorIndex| {
             !self.settled.contains(peer)
-                && !ctx.state.is_disabled(*peer)
                 && !self.sweeps.contains_key(peer)
                 && !self.planned.contains_key(&(*peer, Depth::Again))
         };

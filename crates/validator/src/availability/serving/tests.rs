@@ -44,7 +44,7 @@ fn a_peer_that_spends_one_budget_keeps_the_others() {
     assert!((0..10_000).any(|_| !is_answered(&mut h, Purpose::Client(0))));
     assert!(is_answered(&mut h, Purpose::Approval));
     server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
-    assert!(matches!(h.jobs()[..], [Job::ReadRecord(..)]));
+    assert!(matches!(h.jobs()[..], [Job::ReadRecord { .. }]));
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
     assert!(h.ctx.effects.is_empty());
     h.follow();
     server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
-    assert!(matches!(h.jobs()[..], [Job::ReadRecord(1, ..)]));
+    assert!(matches!(h.jobs()[..], [Job::ReadRecord { from: 1, .. }]));
 }
 
 #[test]
@@ -91,4 +91,17 @@ fn a_peer_has_a_budget_of_inventories() {
         h.jobs().iter().for_each(|_| server.on_answer(&mut h.ctx, 1, &page));
     }
     assert_eq!(h.sent().len(), 200);
+}
+
+#[test]
+fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
+    use lattice_consensus::Mode;
+    for (mode, is_intact) in [(Mode::Voting, false), (Mode::Starting, true), (Mode::Fenced, true)] {
+        let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+        (h.facts().mode, h.facts().is_disk_intact) = (mode, Box::new(move || is_intact));
+        server.on_want(&mut h.ctx, 1, BlockId::ZERO, Purpose::Repair(9), false);
+        assert!(matches!(h.sent()[..], [(_, Message::Lost { .. }), (_, Message::Lack { .. })]));
+        server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
+        assert!(matches!(h.jobs()[..], [Job::ReadRecord { may_deny: false, .. }]));
+    }
 }

@@ -36,7 +36,7 @@ fn look_up(
 }
 
 fn found(record: Option<BlockRecord>) -> Found {
-    Found { nonce: NONCE, record: record.map(Box::new), released: false }
+    Found { nonce: NONCE, released: record.is_none(), record: record.map(Box::new) }
 }
 
 /// The record of a block that was found invalid.
@@ -151,4 +151,28 @@ fn only_so_many_lookups_at_once_may_ask_everybody() {
     }
     // Fifty validators are left after the sample, and the burst has 5,000 messages.
     assert_eq!(lookups.count(), 100);
+}
+
+#[test]
+fn a_disabled_validator_counts_as_a_denial_only_if_it_sent_one() {
+    let mut h = Harness::new(10);
+    h.disable(0, &chain(0));
+    let mut denied_by = |deniers: std::ops::Range<ValidatorIndex>| {
+        look_up(&mut h, BlockId::ZERO, |v| deniers.contains(&v).then(|| found(None))).0.unwrap_err()
+    };
+    assert_eq!([0..6, 1..7].map(&mut denied_by), [Failure::Silence; 2]);
+    assert_eq!([0..7, 1..8].map(&mut denied_by), [Failure::NotOwed; 2]);
+}
+
+/// Otherwise repairs would wait for each other, over a block that nobody can rebuild.
+#[test]
+fn the_word_of_those_who_are_not_whole_ends_a_repair_and_proves_nothing_to_a_client() {
+    let (mut h, mut lookups) = (Harness::new(4), Lookups::default());
+    let (block, lost) = (BlockId::ZERO, Found { released: false, ..found(None) });
+    assert_eq!(look_up(&mut h, block, |_| Some(lost.clone())).0.unwrap_err(), Failure::Scarce);
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Repair(block));
+    for from in [1, 2, 3, 0] {
+        lookups.on_found(&mut h.ctx, from, lost.clone());
+    }
+    assert!(matches!(lookups.for_repair[..], [(_, Err(Failure::NotOwed))]));
 }
