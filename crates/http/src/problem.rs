@@ -42,6 +42,9 @@ pub enum Code {
     NotBacker,
     /// It is older than the network's retention.
     Expired,
+    /// Nobody has a record of the block: it was never saved, or is older than the network keeps. It
+    /// claims nothing more, and the block may have been final.
+    NoRecord,
     TooLarge,
     InvalidBlock,
     /// Its rules ran for far longer than their fuel suggests.
@@ -69,7 +72,7 @@ impl Code {
             WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             SlowRequest => StatusCode::REQUEST_TIMEOUT,
             WrongParent | WrongRules | Stale | AlreadyIncluded | NotBacker => StatusCode::CONFLICT,
-            Expired => StatusCode::GONE,
+            Expired | NoRecord => StatusCode::GONE,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InvalidBlock | TooSlow | BlockFailed | OrderRejected => {
                 StatusCode::UNPROCESSABLE_ENTITY
