@@ -105,6 +105,7 @@ impl Chain {
             burst: self.burst,
             module_quota: self.module_quota,
         } = new;
+        self.largest_bundle_bytes = self.largest_bundle_bytes.max(self.limits.bundle_bytes);
         if self.vet_quota(self.module_bytes()).is_err() {
             self.upload = None;
         }

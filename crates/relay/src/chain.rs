@@ -6,7 +6,9 @@ use crate::{
     shared::{Commit, Shared, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, ChainName, Limits, Params, PublicKey, Registration, Serial, Tip};
+use lattice_protocol::{
+    BlockId, ChainName, Limits, MAX_PRODUCERS, Params, PublicKey, Registration, Serial, Tip,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -17,12 +19,20 @@ use std::{
 const REFILL_SPEED: u32 = 2;
 /// Proofs are kept for two retention times, so the numbers must reach back further than that.
 const FINAL_NUMBERS_KEPT: usize = 4;
+/// An owner who retires more keys than this in a day can harm only its own chain, and only those of
+/// its saved blocks that were never included.
+const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     pub name: ChainName,
     pub owner: PublicKey,
     pub producers: Vec<PublicKey>,
+    /// The keys that were retired last, oldest first. A saved block outlives the terms that admitted
+    /// it, and repair must still tell it from one that liars made up.
+    former_producers: Vec<PublicKey>,
+    /// For the same reason, the largest bundle that its allowance has ever allowed.
+    pub largest_bundle_bytes: u32,
     pub interval_ms: u32,
     pub burst: u32,
     /// What the owner's next chain update must carry.
@@ -63,6 +73,8 @@ impl Chain {
             name: registration.name.clone(),
             owner: registration.owner,
             producers: registration.producers.clone(),
+            former_producers: Vec::new(),
+            largest_bundle_bytes: registration.rules.limits.bundle_bytes,
             interval_ms: registration.interval_ms,
             burst: registration.burst,
             sequence: 0,
@@ -100,6 +112,19 @@ impl Chain {
     /// A chain whose first module is still being uploaded has none.
     pub fn has_rules(&self) -> bool {
         !self.rules.rules.module.is_empty()
+    }
+
+    pub fn was_producer(&self, key: &PublicKey) -> bool {
+        self.former_producers.contains(key)
+    }
+
+    pub(crate) fn set_producers(&mut self, producers: &[PublicKey]) {
+        let former = &mut self.former_producers;
+        former.append(&mut self.producers);
+        former.retain(|key| !producers.contains(key));
+        former.drain(..former.len().saturating_sub(FORMER_PRODUCERS_KEPT));
+        self.producers = producers.to_vec();
+        self.suspects.retain(|suspect| producers.contains(suspect));
     }
 
     /// Whether this producer was caught with an invalid block.
@@ -155,6 +180,8 @@ impl Commit for Chain {
             name,
             owner,
             producers,
+            former_producers,
+            largest_bundle_bytes,
             interval_ms,
             burst,
             sequence,
@@ -178,7 +205,7 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, window, invalid, suspects));
-        write(out, final_at);
+        write(out, &(final_at, former_producers, largest_bundle_bytes));
         write(
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),

@@ -166,9 +166,7 @@ impl State {
                 Event::Registered { chain: name }
             }
             ChainUpdate::SetProducers { producers, .. } => {
-                let chain = self.edit_chain(&name);
-                chain.producers.clone_from(producers);
-                chain.suspects.retain(|suspect| producers.contains(suspect));
+                self.edit_chain(&name).set_producers(producers);
                 Event::ProducersChanged { chain: name }
             }
             ChainUpdate::Upload { part, .. } => {

@@ -8,16 +8,18 @@ pub mod inventories;
 pub mod lookups;
 pub mod rebuilds;
 pub mod repair;
+pub mod unruled;
 pub mod whole;
 
 use crate::{
-    BlockRecord, Known,
+    BlockRecord, Known, Stage,
     absence::{Failure, Nonce, Retention},
     context::{Context, Job},
     recovery::{
         lookups::Lookups,
         rebuilds::Rebuilds,
         repair::{Outcome, Repair},
+        unruled::Allowances,
     },
     wire::Query,
 };
@@ -31,6 +33,7 @@ pub struct Recovery {
     pub repair: Repair,
     /// The blocks that are being rebuilt for repair.
     rebuilding: BTreeMap<BlockId, Known>,
+    allowances: Allowances,
     nonce: Nonce,
 }
 
@@ -46,6 +49,7 @@ impl Recovery {
             rebuilds: Rebuilds::default(),
             repair: Repair::default(),
             rebuilding: BTreeMap::new(),
+            allowances: Allowances::default(),
             nonce,
         }
     }
@@ -109,9 +113,19 @@ impl Recovery {
         }
     }
 
+    /// Whether only peers' lists say that the block was saved.
+    fn is_hearsay(&self, block: &BlockId, known: &Known) -> bool {
+        known.stage < Stage::Included && !self.repair.is_own(block)
+    }
+
     fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
         if !retention(ctx, &known).is_worth_restoring() {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
+        }
+        if self.is_hearsay(&block, &known) && !self.allowances.has_room(ctx, &known.header) {
+            // It may have been saved all the same, so it stays in doubt.
+            ctx.meters.dropped("repair_over_rate");
+            return self.repair.on_outcome(ctx, block, Outcome::Failed(Failure::Scarce));
         }
         let nonce = self.next_nonce();
         self.rebuilds.start(ctx, nonce, known.header.body.clone(), rebuilds::Waiter::Repair);
@@ -121,7 +135,12 @@ impl Recovery {
     fn on_rebuilt(&mut self, ctx: &mut Context, block: BlockId, result: Result<Bytes, Failure>) {
         let Some(known) = self.rebuilding.remove(&block) else { return };
         let failure = match result {
-            Ok(bundle) => return ctx.job(Job::Restore(Box::new(known), bundle)),
+            Ok(bundle) => {
+                if self.is_hearsay(&block, &known) {
+                    self.allowances.charge(ctx, &known.header);
+                }
+                return ctx.job(Job::Restore(Box::new(known), bundle));
+            }
             Err(Failure::NotOwed | Failure::Scarce)
                 if retention(ctx, &known).is_certainly_owed() =>
             {

@@ -1,6 +1,6 @@
 use super::*;
 use crate::harness::Harness;
-use lattice_protocol::{KeySigned, SignedHeader};
+use lattice_protocol::{ChainUpdate, Header, KeySigned, SignedHeader};
 use lattice_relay::testing::chain;
 
 const NONCE: Nonce = 5;
@@ -175,4 +175,33 @@ fn the_word_of_those_who_are_not_whole_ends_a_repair_and_proves_nothing_to_a_cli
         lookups.on_found(&mut h.ctx, from, lost.clone());
     }
     assert!(matches!(lookups.for_repair[..], [(_, Err(Failure::NotOwed))]));
+}
+
+/// Whether a lookup believes `header`, if the first so many validators give it and the rest deny it.
+fn is_believed(h: &mut Harness, header: &SignedHeader, witnesses: usize) -> bool {
+    let peer = |v| Some(found((usize::from(v) < witnesses).then(|| unruled(header.clone()))));
+    look_up(h, header.body.id(), peer).0.is_ok()
+}
+
+/// Here the honest holders of a saved block may be no more than the liars.
+#[test]
+fn at_six_hundred_a_retired_key_is_believed_and_what_a_third_invent_is_not() {
+    let mut h = Harness::new(600);
+    let (faulty, header) = (h.ctx.thresholds().faulty(), h.net.header(&chain(0), 0));
+    assert_eq!(faulty, h.ctx.thresholds().data_chunks());
+    let foreign = KeySigned::new(&h.net.validator_set, &h.net.registrar, header.clone());
+    assert!(!is_believed(&mut h, &foreign, faulty) && is_believed(&mut h, &foreign, faulty + 1));
+
+    let allowed = h.ctx.state.chain(&chain(0)).unwrap().limits.bundle_bytes;
+    let cap = h.ctx.validator_set.params().caps.bundle_bytes;
+    for (bundle_bytes, witnesses) in [(allowed + 1, faulty), (cap + 1, 600), (0, 600)] {
+        let invented = h.net.sign(Header { bundle_bytes, ..header.clone() });
+        assert!(!is_believed(&mut h, &invented, witnesses), "{bundle_bytes} bytes");
+    }
+
+    let (saved, producers) = (h.net.sign(header), vec![h.net.identity(0).public()]);
+    let retire = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers };
+    h.net.step(&[h.net.chain_update(&h.net.producer, retire)]);
+    h.follow();
+    assert!(is_believed(&mut h, &saved, faulty));
 }

@@ -1,0 +1,47 @@
+use crate::{
+    Known, Stage,
+    chunks::{life_ms, slack_ms},
+    context::Job,
+    harness::Harness,
+    recovery::Recovery,
+};
+use bytes::Bytes;
+use lattice_protocol::{KeySigned, SignedHeader};
+use lattice_relay::testing::chain;
+
+/// Offers repair a block that rebuilds at once. Whether it is stored.
+fn is_stored(h: &mut Harness, recovery: &mut Recovery, header: SignedHeader) -> bool {
+    let block = header.body.id();
+    recovery.on_known(&mut h.ctx, block, Known::unruled(header, Stage::Received));
+    recovery.rebuilds.finish(&block, Ok(Bytes::new()));
+    recovery.advance(&mut h.ctx);
+    h.sent();
+    h.jobs().iter().any(|job| matches!(job, Job::Restore(..)))
+}
+
+#[test]
+fn a_chain_gets_no_more_room_through_repair_than_holders_would_give_it() {
+    for is_intact in [true, false] {
+        let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
+        h.facts().is_disk_intact = Box::new(move || is_intact);
+        let (params, state) = (h.ctx.validator_set.params(), h.ctx.state.clone());
+        let (terms, signed) = (state.chain(&chain(0)).unwrap(), h.block(&chain(0), 100).header);
+        let advance_ms = if is_intact { slack_ms(params) } else { life_ms(params) };
+        let (rate, burst) = (advance_ms * 2 / u64::from(terms.interval_ms), u64::from(terms.burst));
+        // Repair has checked the signature by now.
+        let stored = (0..2 * rate).take_while(|&number| {
+            let mut header = signed.clone();
+            header.body.number = number;
+            is_stored(&mut h, &mut recovery, header)
+        });
+        let stored = stored.count() as u64;
+        assert!((rate..=rate + 3 * (burst + 2)).contains(&stored), "{stored} blocks of {rate}");
+
+        let other = h.block(&chain(1), 100).header;
+        assert!(is_stored(&mut h, &mut recovery, other), "another chain has its own room");
+        let retired = KeySigned::new(&h.net.validator_set, &h.net.registrar, signed.body.clone());
+        assert!(is_stored(&mut h, &mut recovery, retired), "so have keys that were retired");
+        h.pass(terms.interval_ms.into());
+        assert!(is_stored(&mut h, &mut recovery, signed));
+    }
+}
