@@ -1,6 +1,9 @@
 //! Taking a bundle: choosing its parent, signing it, and writing it down before the answer.
 
-use super::{Gateway, ledger::QUEUE};
+use super::{
+    Gateway,
+    ledger::{QUEUE, disk_fails},
+};
 use bytes::Bytes;
 use lattice_client::{Draft, RunError, blocking, describes};
 use lattice_http::{
@@ -24,7 +27,12 @@ impl Gateway {
     pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
         let terms = self.ledger.borrow().terms.clone()?;
         self.until(DOUBT_TIME, |ledger| ledger.newest(&terms).is_some()).await;
-        let _writing = self.writing.lock().await;
+        let _writing = tokio::select! {
+            biased;
+            writing = self.writing.lock() => writing,
+            // A burial keeps the lock until it is on disk.
+            _ = self.until(Duration::MAX, |ledger| ledger.disk_faults > 0) => return Err(disk_fails()),
+        };
         let parent = self.parent(&terms, post.parent).await?;
         if let Some(child) = self.child_of(parent).await? {
             return self.again(child, parent, post).await;
@@ -38,7 +46,7 @@ impl Gateway {
         let written = draft.clone();
         self.on_disk(move |disk| disk.accept(&written)).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
-            Code::Unavailable.because("the gateway cannot write to its disk")
+            disk_fails()
         })?;
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");

@@ -108,14 +108,32 @@ impl Gateway {
         argument: A,
         work: fn(&super::Disk, &A) -> Result<T, DiskError>,
     ) -> T {
+        let mut fault = None;
         loop {
             let argument = argument.clone();
             match self.on_disk(move |disk| work(disk, &argument)).await {
                 Ok(value) => return value,
                 Err(error) => tracing::error!(%error, "the gateway's disk fails"),
             }
+            fault.get_or_insert_with(|| DiskFault::new(self));
             tokio::time::sleep(RETRY).await;
         }
+    }
+}
+
+/// While there is one, posts get 503.
+struct DiskFault<'a>(&'a Gateway);
+
+impl<'a> DiskFault<'a> {
+    fn new(gateway: &'a Gateway) -> Self {
+        gateway.change(|ledger| ledger.disk_faults += 1);
+        Self(gateway)
+    }
+}
+
+impl Drop for DiskFault<'_> {
+    fn drop(&mut self) {
+        self.0.change(|ledger| ledger.disk_faults -= 1);
     }
 }
 

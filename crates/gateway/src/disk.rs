@@ -52,6 +52,8 @@ pub(super) struct Disk {
     validator_set: Arc<ValidatorSet>,
     /// The number in `final`.
     final_number: Mutex<u64>,
+    /// A block that was answered with an error, and may be on disk all the same.
+    unwanted: Mutex<Option<PathBuf>>,
     _lock: File,
 }
 
@@ -61,13 +63,15 @@ impl Disk {
         validator_set: Arc<ValidatorSet>,
         chain: &ChainName,
     ) -> Result<(Self, Found), DiskError> {
-        for folder in ["queue", "dead"] {
-            fs::create_dir_all(root.join(folder)).map_err(at(root))?;
-        }
+        fs::create_dir_all(root).map_err(at(root))?;
         let _lock =
             claim(root, &format!("{} {} {chain}\n", GATEWAY_DISK.version, validator_set.hash()))?;
-        let disk =
-            Self { root: root.to_owned(), validator_set, final_number: Mutex::new(0), _lock };
+        // The last run may have been killed before a sync, and this one answers from what it finds.
+        for folder in ["queue", "dead"] {
+            lattice_files::make_folder(&root.join(folder)).map_err(at(root))?;
+        }
+        let (final_number, unwanted) = Default::default();
+        let disk = Self { root: root.to_owned(), validator_set, final_number, unwanted, _lock };
         let mut found = Found::default();
         // Losing either of these costs only an answer that the network can give again.
         for path in disk.list("dead")? {
@@ -89,11 +93,27 @@ impl Disk {
 
     pub fn accept(&self, draft: &Draft) -> Result<(), DiskError> {
         let header = &draft.header.body;
+        self.remove_unwanted()?;
+        // An old death would remove the block at the next start. Its file may be gone unsynced.
         self.forget(header)?;
-        write(
-            &self.path("queue", header),
-            &encode(&(&draft.header, &draft.bundle, draft.chain_updates)),
-        )
+        sync(&self.root.join("dead"))?;
+        let path = self.path("queue", header);
+        let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
+        write(&path, &bytes).inspect_err(|_| {
+            *self.unwanted.lock() = Some(path);
+            let _ = self.remove_unwanted();
+        })
+    }
+
+    /// No block is taken until this works, or a restart could find two with one number.
+    fn remove_unwanted(&self) -> Result<(), DiskError> {
+        let mut unwanted = self.unwanted.lock();
+        if let Some(path) = &*unwanted {
+            remove(path)?;
+            sync(&self.root.join("queue"))?;
+        }
+        *unwanted = None;
+        Ok(())
     }
 
     pub fn load(&self, header: &Header) -> Result<Draft, DiskError> {
@@ -120,12 +140,7 @@ impl Disk {
 
     /// Removes the record of a death.
     pub fn forget(&self, header: &Header) -> Result<(), DiskError> {
-        let path = self.path("dead", header);
-        if path.exists() {
-            remove(&path)?;
-            sync(&self.root.join("dead"))?;
-        }
-        Ok(())
+        remove(&self.path("dead", header))
     }
 
     fn path(&self, folder: &str, header: &Header) -> PathBuf {
@@ -179,21 +194,15 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     }
     let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
     file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
-    sync(root)?;
-    sync(&root.join(".."))?;
     Ok(file)
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    lattice_files::replace(path, bytes, lattice_files::PRIVATE).map_err(|error| {
-        // What was answered with an error must not come back after a restart.
-        let _ = fs::remove_file(path);
-        at(path)(error)
-    })
+    lattice_files::replace(path, bytes, lattice_files::PRIVATE).map_err(at(path))
 }
 
 fn sync(folder: &Path) -> Result<(), DiskError> {
-    File::open(folder).and_then(|folder| folder.sync_all()).map_err(at(folder))
+    lattice_files::sync(folder).map_err(at(folder))
 }
 
 fn remove(path: &Path) -> Result<(), DiskError> {
@@ -212,14 +221,4 @@ fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_directory_of_another_version_is_refused_as_such() {
-        let root = tempfile::tempdir().unwrap();
-        fs::write(root.path().join("owner"), "200 genesis chain\n").unwrap();
-        let error = claim(root.path(), "1 genesis chain\n").unwrap_err();
-        assert!(error.to_string().contains("format version 200"), "{error}");
-    }
-}
+mod tests;

@@ -19,6 +19,10 @@ const REMEMBERED: usize = 512;
 /// The network counts as unable to finalize when its log is not seen to move for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 
+pub(super) fn disk_fails() -> Problem {
+    Code::Unavailable.because("the gateway cannot use its disk, which may be full")
+}
+
 pub(super) struct Alive {
     pub header: Header,
     pub id: BlockId,
@@ -51,6 +55,8 @@ pub(super) struct Ledger {
     pub network: (NodeStatus, Instant),
     /// Blocks up to this number may have come further in an earlier run than their stage says.
     pub resumed: u64,
+    /// Pieces of disk work that have failed, and are being tried again.
+    pub disk_faults: usize,
     pub counts: Counts,
 }
 
@@ -66,6 +72,7 @@ impl Ledger {
             heard: None,
             network: (NodeStatus::default(), Instant::now()),
             resumed: found.queue.last().map_or(0, |header| header.number),
+            disk_faults: 0,
             counts: Counts::default(),
         };
         found.queue.into_iter().for_each(|header| ledger.add(header));
@@ -111,6 +118,9 @@ impl Ledger {
     /// Why no block can be taken now, if none can.
     pub fn readiness(&self) -> Result<&ChainInfo, Problem> {
         let terms = self.terms.as_ref().map_err(Clone::clone)?;
+        if self.disk_faults > 0 {
+            return Err(disk_fails());
+        }
         match self.heard {
             Some(at) if at.elapsed() < STALLED_AFTER => Ok(terms),
             _ => Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000)),

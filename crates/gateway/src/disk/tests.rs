@@ -1,0 +1,95 @@
+//! What was confirmed must survive a kill, a failed sync and a power cut, in any order.
+
+use super::*;
+use lattice_files::testing::{Fault, cut_power, follow, set_fault};
+use lattice_http::wire::Stage;
+use lattice_protocol::{Digest, Head};
+use lattice_relay::testing::{Net, chain};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+struct Machine {
+    net: Net,
+    root: tempfile::TempDir,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let this = Self { net: Net::new(4, 1), root: tempfile::tempdir().unwrap() };
+        this.start();
+        ["queue", "dead"].iter().for_each(|name| follow(&this.folder(name)));
+        this
+    }
+
+    fn folder(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn start(&self) -> (Disk, Found) {
+        Disk::open(self.root.path(), self.net.validator_set.clone(), &chain(0)).unwrap()
+    }
+
+    fn draft(&self, bundle: &'static str) -> Draft {
+        let Net { validator_set: set, producer: key, state, .. } = &self.net;
+        let origin = state.chain(&chain(0)).unwrap().included;
+        Draft::new(set, key, chain(0), origin, Digest::ZERO, Head::ZERO, bundle.into())
+    }
+
+    fn queue_after_a_power_cut(&self, disk: Disk) -> Vec<Header> {
+        drop(disk);
+        ["queue", "dead"].iter().for_each(|name| cut_power(&self.folder(name)));
+        self.start().1.queue
+    }
+}
+
+/// A retry of the post is answered from what the start has found.
+#[test]
+fn a_block_that_is_found_after_a_kill_survives_a_power_cut() {
+    let machine = Machine::new();
+    let ((disk, _), draft) = (machine.start(), machine.draft("block"));
+    set_fault(&machine.folder("queue"), Some(Fault::Kill));
+    catch_unwind(AssertUnwindSafe(|| disk.accept(&draft))).unwrap_err();
+    drop(disk);
+    let (disk, found) = machine.start();
+    assert_eq!(found.queue, [draft.header.body]);
+    assert_eq!(machine.queue_after_a_power_cut(disk), found.queue);
+}
+
+#[test]
+fn an_old_death_does_not_come_back_for_a_block_that_was_accepted_again() {
+    for fault in [Fault::Full, Fault::Kill] {
+        let machine = Machine::new();
+        let ((mut disk, _), draft) = (machine.start(), machine.draft("block"));
+        disk.bury(&[BlockStatus::new(&draft.header.body, Stage::Refused)]).unwrap();
+        set_fault(&machine.folder("dead"), Some(fault));
+        let first = catch_unwind(AssertUnwindSafe(|| disk.accept(&draft).unwrap()));
+        assert!(first.is_err());
+        set_fault(&machine.folder("dead"), None);
+        if matches!(fault, Fault::Kill) {
+            drop(disk);
+            disk = machine.start().0;
+        }
+        disk.accept(&draft).unwrap();
+        assert_eq!(machine.queue_after_a_power_cut(disk), [draft.header.body], "{fault:?}");
+    }
+}
+
+#[test]
+fn a_failed_write_of_the_final_tip_does_not_remove_it() {
+    let machine = Machine::new();
+    let ((disk, _), first) = (machine.start(), machine.draft("block").header.body);
+    disk.finalize(&first).unwrap();
+    follow(machine.root.path());
+    set_fault(machine.root.path(), Some(Fault::Full));
+    disk.finalize(&machine.net.child(&chain(0), first.tip(), 0)).unwrap_err();
+    set_fault(machine.root.path(), None);
+    drop(disk);
+    assert!(machine.start().1.finalized.is_some());
+}
+
+#[test]
+fn a_directory_of_another_version_is_refused_as_such() {
+    let root = tempfile::tempdir().unwrap();
+    fs::write(root.path().join("owner"), "200 genesis chain\n").unwrap();
+    let error = claim(root.path(), "1 genesis chain\n").unwrap_err();
+    assert!(error.to_string().contains("format version 200"), "{error}");
+}

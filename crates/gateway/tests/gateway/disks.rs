@@ -1,0 +1,31 @@
+//! A gateway whose disk fails.
+
+use crate::stand_in::{Validators, ZEROS, no, until};
+use lattice_client::Code;
+use lattice_files::testing::{Fault, follow, set_fault};
+use std::time::Duration;
+use tokio::time::timeout;
+
+#[tokio::test]
+async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    assert_eq!(gateway.patiently(&query, "doomed").await.0, 200);
+    let dead = gateway.data.path().join("dead");
+    follow(&dead);
+    set_fault(&dead, Some(Fault::Full));
+    validators.script(|_, path| {
+        no(Code::WrongRules).filter(|_| matches!(path, ["hand-in" | "admission"]))
+    });
+    until(async || {
+        let answer = timeout(Duration::from_secs(30), gateway.post(&query, "doomed")).await;
+        let (status, body) = answer.expect("the post hangs");
+        (status == 503 && body["detail"].to_string().contains("disk")).then_some(())
+    })
+    .await;
+    assert_eq!(gateway.get("/readyz").await.0, 503);
+
+    validators.script(|_, _| None);
+    set_fault(&dead, None);
+    assert_eq!(gateway.patiently(&query, "another").await.0, 200);
+}

@@ -1,0 +1,4 @@
+//! A real gateway among scripted validators. `docs/answers.md` has the rules that it must keep.
+
+mod disks;
+mod stand_in;

@@ -1,0 +1,153 @@
+//! One server in the place of all validators, and a gateway that uses it.
+
+use axum::{
+    Json, Router,
+    http::Uri,
+    response::{IntoResponse, Response},
+};
+use lattice_client::{
+    Code, Problem,
+    wire::{ChainInfo, NodeStatus},
+};
+use lattice_protocol::{Params, Registration, Seed, SigningKey, ValidatorSet, deal};
+use lattice_relay::testing::{chain, rules};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
+use serde_json::Value;
+use std::{sync::Arc, time::Duration};
+use tokio::{net::TcpListener, time::sleep};
+
+pub const PRODUCER: Seed = Seed([1; 32]);
+pub const ZEROS: &str = "0000000000000000000000000000000000000000000000000000000000000000";
+
+/// It gets a validator's index and the parts of the path after `/v1`. `None` is the usual answer.
+type Script = Box<dyn Fn(u16, &[&str]) -> Option<Response> + Send>;
+
+pub struct Validators {
+    pub set: Arc<ValidatorSet>,
+    /// The chain as they all have it. They hold no blocks, and take none.
+    pub chain: Mutex<ChainInfo>,
+    script: Mutex<Script>,
+}
+
+/// A refusal by the first version of the chain's terms.
+pub fn no(code: Code) -> Option<Response> {
+    Some(Problem { chain_updates: Some(0), ..code.because("no") }.into_response())
+}
+
+impl Validators {
+    pub async fn start(count: u16) -> Arc<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let host = listener.local_addr().unwrap();
+        let own = Registration::new(chain(0), SigningKey::new(&PRODUCER).public(), rules(0));
+        let place = |index| (String::new(), format!("http://{host}/{index}"));
+        let rng = &mut StdRng::seed_from_u64(0);
+        let genesis = deal(rng, count, Params::default(), vec![own.clone()], place).genesis;
+        let info = ChainInfo {
+            name: own.name.clone(),
+            finalized: own.origin(),
+            included: own.origin(),
+            backers: (0..count.min(10)).collect(),
+            spare_backers: Vec::new(),
+            rules: own.rules.hash(),
+            limits: own.rules.limits,
+            schedule: Vec::new(),
+            owner: own.owner,
+            producers: own.producers.clone(),
+            interval_ms: own.interval_ms,
+            burst: own.burst,
+            sequence: 0,
+            registrar_sequence: 0,
+            allowance: own.allowance(),
+            suspended: false,
+            module_bytes: 0,
+            upload: None,
+        };
+        let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
+        let this = Arc::new(Self { set, chain: Mutex::new(info), script: Mutex::new(script) });
+        let server = this.clone();
+        let answer = async move |uri: Uri| {
+            let path: Vec<_> = uri.path().split('/').collect();
+            server.answer(path[1].parse().unwrap(), path.get(3..).unwrap_or_default())
+        };
+        tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
+        this
+    }
+
+    pub fn script(&self, script: impl Fn(u16, &[&str]) -> Option<Response> + Send + 'static) {
+        *self.script.lock() = Box::new(script);
+    }
+
+    fn answer(&self, at: u16, path: &[&str]) -> Response {
+        let info = self.chain.lock().clone();
+        self.script.lock()(at, path).unwrap_or_else(|| match path {
+            ["status"] => {
+                Json(NodeStatus { height: 5, synced: true, ..Default::default() }).into_response()
+            }
+            ["chains", _] => Json(info).into_response(),
+            ["chains", _, "final", at] if at.parse::<u64>().unwrap() > info.finalized.number => {
+                Code::NotFinal.because("not yet").into_response()
+            }
+            ["blocks", ..] => Code::UnknownBlock.because("truly").into_response(),
+            _ => Code::Busy.because("later").into_response(),
+        })
+    }
+
+    /// A gateway with an empty disk.
+    pub async fn gateway(&self) -> Gateway {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let data = tempfile::tempdir().unwrap();
+        let config = lattice_gateway::Config {
+            validator_set: self.set.clone(),
+            chain: chain(0),
+            producer: PRODUCER,
+            data: data.path().into(),
+            token: None,
+        };
+        tokio::spawn(lattice_gateway::serve(config, listener));
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(100));
+        Gateway { url, http: http.build().unwrap(), data }
+    }
+}
+
+pub struct Gateway {
+    pub url: String,
+    pub http: reqwest::Client,
+    pub data: tempfile::TempDir,
+}
+
+/// A status code, and the body if it is JSON.
+pub type Answer = (u16, Value);
+
+async fn send(request: reqwest::RequestBuilder) -> Answer {
+    let answer = request.send().await.expect("the gateway answers");
+    (answer.status().as_u16(), answer.json().await.unwrap_or_default())
+}
+
+impl Gateway {
+    pub async fn get(&self, path: &str) -> Answer {
+        send(self.http.get(format!("{}{path}", self.url))).await
+    }
+
+    /// It names a head, so that no rules are run.
+    pub async fn post(&self, query: &str, bundle: &'static str) -> Answer {
+        let url = format!("{}/v1/chains/chain-0/blocks?head={ZEROS}&{query}", self.url);
+        send(self.http.post(url).body(bundle)).await
+    }
+
+    /// The first answer to a post that is not "try again".
+    pub async fn patiently(&self, query: &str, bundle: &'static str) -> Answer {
+        until(async || Some(self.post(query, bundle).await).filter(|answer| answer.0 != 503)).await
+    }
+}
+
+pub async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    for _ in 0..600 {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("waited in vain");
+}
