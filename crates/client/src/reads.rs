@@ -118,7 +118,9 @@ impl Client {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
         let path = format!("/v1/blocks/{id}?until={until}&");
         let said: BlockStatus = self.poll(at, &path, wait).await?;
-        if said.header.id() != id || matches!(said.stage, Stage::Refused | Stage::Expired) {
+        if said.header.id() != id
+            || matches!(said.stage, Stage::Refused | Stage::Dropped | Stage::Expired)
+        {
             return Err(Error::lie("that is not the block's status"));
         }
         let plain = BlockStatus::new(&said.header, said.stage);

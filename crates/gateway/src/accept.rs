@@ -37,6 +37,7 @@ impl Gateway {
         if let Some(child) = self.child_of(parent).await? {
             return self.again(child, parent, post).await;
         }
+        self.may_build_on(&terms, parent)?;
         self.has_room(&terms, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
@@ -109,7 +110,7 @@ impl Gateway {
             let ledger = self.ledger.borrow();
             let alive = ledger.alive.get(&number).map(|b| BlockStatus::new(&b.header, b.stage));
             let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
-            let foreign = included.filter(|tip| ledger.status(tip.id).is_none());
+            let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
             (alive, ledger.final_number(), foreign)
         };
         if alive.is_some() {
@@ -155,6 +156,20 @@ impl Gateway {
         let BlockStatus { number, id, stage, .. } = child;
         let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
         Err(Code::WrongParent.because(taken))
+    }
+
+    /// Only the newest block is sure to reach the relay chain: it is alive here, or a third and one
+    /// give it as the chain's tip. The child of any other could wait for ever.
+    fn may_build_on(&self, terms: &ChainInfo, parent: Tip) -> Result<(), Problem> {
+        let (ledger, id) = (self.ledger.borrow(), parent.id);
+        match ledger.status(id).map(|status| status.stage) {
+            _ if ledger.newest(terms) == Some(parent) => Ok(()),
+            Some(Stage::Dropped) => Err(Code::Dropped.because("the parent is dropped")),
+            _ => {
+                Err(Code::Unavailable
+                    .because(format!("block {id} is not seen on the relay chain yet")))
+            }
+        }
     }
 
     fn has_room(&self, terms: &ChainInfo, parent: Tip, post: &Post) -> Result<(), Problem> {

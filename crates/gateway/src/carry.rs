@@ -86,7 +86,7 @@ impl Gateway {
         let _writing = self.writing.lock().await;
         let mut family = vec![own_end(header, &why)];
         // If a block of its number is final, it may be this one, so each child has its own end.
-        if family[0].stage.is_dead() || number > self.ledger.borrow().final_number() {
+        if family[0].stage != Stage::Expired || number > self.ledger.borrow().final_number() {
             for descendant in self.ledger.borrow().family(block).into_iter().skip(1) {
                 descendant.task.iter().for_each(|task| task.abort());
                 let end = inherited_end(&descendant.header, &why);
@@ -137,14 +137,16 @@ impl Drop for DiskFault<'_> {
     }
 }
 
-fn refused(header: &Header, reason: String) -> BlockStatus {
-    BlockStatus { reason: Some(reason), ..BlockStatus::new(header, Stage::Refused) }
+fn ended(header: &Header, stage: Stage, reason: String) -> BlockStatus {
+    BlockStatus { reason: Some(reason), ..BlockStatus::new(header, stage) }
 }
 
 fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
-        Undelivered::Refused(reason) | Undelivered::RefusedByTerms(reason) => {
-            refused(header, reason.clone())
+        Undelivered::Refused(reason) => ended(header, Stage::Refused, reason.clone()),
+        // The record outlives these terms, and other gateways have other keys.
+        Undelivered::RefusedByTerms(reason) | Undelivered::UnknownSigner(reason) => {
+            ended(header, Stage::Dropped, reason.clone())
         }
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
@@ -155,7 +157,9 @@ fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
 /// The end of a block whose ancestor ended for this reason. It claims no more than that does.
 fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
-        Undelivered::RefusedByTerms(_) => refused(header, format!("an ancestor is {why}")),
+        Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_) => {
+            ended(header, Stage::Dropped, format!("an ancestor is {why}"))
+        }
         Undelivered::Undetermined(_) => BlockStatus::new(header, Stage::Expired),
         _ => BlockStatus::new(header, Stage::Orphaned),
     }

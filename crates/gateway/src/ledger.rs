@@ -127,11 +127,17 @@ impl Ledger {
         }
     }
 
+    /// Whether a block that is seen on the relay chain is there by another's effort. One that was
+    /// dropped here can be.
+    pub fn is_foreign(&self, id: BlockId) -> bool {
+        self.alive(id).is_none() && !self.status(id).is_some_and(|own| own.stage.is_dead())
+    }
+
     /// The newest block on the relay chain, unless that is one of those alive here.
     fn foundation(&self, terms: &ChainInfo) -> Tip {
         let finalized = self.finalized.unwrap_or(terms.finalized);
         let included = terms.included;
-        let foreign = included.number > finalized.number && self.status(included.id).is_none();
+        let foreign = included.number > finalized.number && self.is_foreign(included.id);
         if foreign { included } else { finalized }
     }
 
@@ -215,7 +221,7 @@ impl Ledger {
             let delivery = self.alive.remove(&status.number).and_then(|block| block.task);
             delivery.filter(|_| generation > 0).inspect(AbortHandle::abort);
             self.dead.push_back(status.clone());
-            self.counts.dead += u64::from(status.stage.is_dead());
+            self.counts.dead += u64::from(status.stage != Stage::Expired);
         }
         self.dead.drain(..self.dead.len().saturating_sub(REMEMBERED)).collect()
     }

@@ -152,9 +152,10 @@ async fn post_block(
     if status.stage == Stage::Expired {
         return Err(Code::Expired.because(status.reason.unwrap_or_default()));
     }
-    if status.stage.is_dead() {
+    if status.stage > Stage::Expired {
+        let code = if status.stage.is_dead() { Code::BlockFailed } else { Code::Dropped };
         let reason = status.reason.as_deref().unwrap_or_default();
-        let problem = Code::BlockFailed.because(format!("the block is {}: {reason}", status.stage));
+        let problem = code.because(format!("the block is {}: {reason}", status.stage));
         return Err(Problem { block: Some(Box::new(status)), ..problem });
     }
     Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))

@@ -45,6 +45,8 @@ pub enum Code {
     /// Nobody has a record of the block: it was never saved, or is older than the network keeps. It
     /// claims nothing more, and the block may have been final.
     NoRecord,
+    /// The gateway has stopped offering the block, or its parent. That claims nothing.
+    Dropped,
     TooLarge,
     InvalidBlock,
     /// Its rules ran for far longer than their fuel suggests.
@@ -72,7 +74,7 @@ impl Code {
             WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             SlowRequest => StatusCode::REQUEST_TIMEOUT,
             WrongParent | WrongRules | Stale | AlreadyIncluded | NotBacker => StatusCode::CONFLICT,
-            Expired | NoRecord => StatusCode::GONE,
+            Expired | NoRecord | Dropped => StatusCode::GONE,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InvalidBlock | TooSlow | BlockFailed | OrderRejected => {
                 StatusCode::UNPROCESSABLE_ENTITY

@@ -21,7 +21,7 @@ pub const HEARTBEAT: Duration = Duration::from_millis(250);
 /// How long a hand-in that was begun ahead of its block may stay open.
 pub const AHEAD_TIME: Duration = Duration::from_secs(300);
 
-/// How far a block has come. The last five are ends.
+/// How far a block has come. The last six are ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Stage {
@@ -34,6 +34,9 @@ pub enum Stage {
     Final,
     /// The proof that would say whether it is final has expired. Only a gateway says this.
     Expired,
+    /// A gateway has stopped offering it, since the chain's terms refuse it as it was signed. It may
+    /// still become final: under another producer's key, or after a chain update.
+    Dropped,
     Refused,
     Invalid,
     Orphaned,
@@ -46,7 +49,7 @@ impl Stage {
 
     /// Whether the block will not become final.
     pub fn is_dead(self) -> bool {
-        self > Self::Expired
+        self > Self::Dropped
     }
 
     pub fn name(self) -> &'static str {
@@ -59,6 +62,7 @@ impl Stage {
             Self::Disputed => "disputed",
             Self::Final => "final",
             Self::Expired => "expired",
+            Self::Dropped => "dropped",
             Self::Refused => "refused",
             Self::Invalid => "invalid",
             Self::Orphaned => "orphaned",
@@ -102,7 +106,7 @@ pub struct BlockStatus {
     pub parent: BlockId,
     pub head: Head,
     pub stage: Stage,
-    /// Why it is expired, refused, invalid or orphaned.
+    /// Why it is expired, dropped, refused, invalid or orphaned.
     pub reason: Option<String>,
     /// What must happen next, unless it has ended.
     pub waiting_for: Option<String>,

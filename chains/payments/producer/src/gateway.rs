@@ -148,7 +148,8 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
             matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         if !busy || tries == TRIES {
             let problem: Problem = response.json().await.unwrap_or_default();
-            return Err(match problem.block {
+            // A block that is only dropped may still become final.
+            return Err(match problem.block.filter(|block| block.stage != "dropped") {
                 Some(block) => Error::Refused(block.reason.unwrap_or(block.stage)),
                 None => Error::Gateway(format!("{status}: {}", problem.detail)),
             });

@@ -220,7 +220,10 @@ pub fn losers_and_their_children_end_rightly(net: &Devnet, chain: &str) {
         by_terms(ending, "rules");
         undetermined(child_ending, "parent");
         producer.key = SigningKey::new(&lattice_protocol::Seed([7; 32]));
-        by_terms(deliver(&producer.draft(tip, "x")).await, "producers");
+        match deliver(&producer.draft(tip, "x")).await {
+            Err(Undelivered::UnknownSigner(why)) => assert!(why.contains("producers"), "{why}"),
+            other => panic!("{other:?}, not an unknown signer"),
+        }
         producer.chain = "nobody".parse().unwrap();
         undetermined(deliver(&producer.draft(tip, "x")).await, "no chain");
     });

@@ -59,16 +59,16 @@ impl Client {
     }
 
     async fn by_terms(&self, draft: &Draft) -> Option<Undelivered> {
-        let mut why = String::new();
         // A few are asked first, so that two lying backers cannot make us ask hundreds.
-        for count in [self.witnesses(), self.certain()] {
+        let refusal = |count| async move {
             let refusal = self.agreed(count, |at| self.current_admission(at, draft)).await.err()?;
-            refusal.code().filter(|code| BY_TERMS.contains(code))?;
-            why = refusal.to_string();
-        }
-        Some(match draft.chain_updates {
-            Some(_) => Undelivered::RefusedByTerms(why),
-            None => Undelivered::Undetermined(why),
+            Some((refusal.code().filter(|code| BY_TERMS.contains(code))?, refusal.to_string()))
+        };
+        refusal(self.witnesses()).await?;
+        Some(match (refusal(self.certain()).await?, draft.chain_updates) {
+            ((_, why), None) => Undelivered::Undetermined(why),
+            ((Code::UnknownProducer, why), _) => Undelivered::UnknownSigner(why),
+            ((_, why), _) => Undelivered::RefusedByTerms(why),
         })
     }
 

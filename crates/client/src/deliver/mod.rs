@@ -37,6 +37,10 @@ pub enum Undelivered {
     /// The chain's terms do not allow it. Only a later chain update can undo that.
     #[error("refused by the chain's terms: {0}")]
     RefusedByTerms(String),
+    /// The key that signed it is not a producer's. A block's id leaves the signer out, so this
+    /// claims nothing about the block: another producer may make it final.
+    #[error("not delivered under this key: {0}")]
+    UnknownSigner(String),
     #[error("a dispute found it invalid")]
     Invalid,
     #[error("an ancestor will never be final")]
@@ -70,7 +74,9 @@ impl Client {
         };
         own.reach(match &ending {
             Ok(_) | Err(Undelivered::Undetermined(_)) => Fate::Unknown,
-            Err(Undelivered::RefusedByTerms(_)) => Fate::RefusedByTerms,
+            Err(Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_)) => {
+                Fate::RefusedByTerms
+            }
             Err(Undelivered::Refused(_) | Undelivered::Invalid | Undelivered::Orphaned) => {
                 Fate::Dead
             }
