@@ -3,12 +3,12 @@
 use super::disk::Found;
 use lattice_http::{
     Code, Problem,
-    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+    wire::{BlockStatus, ChainInfo, Stage},
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, Tip, WINDOW};
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::task::AbortHandle;
 
@@ -16,8 +16,6 @@ use tokio::task::AbortHandle;
 pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
-/// The network counts as unable to finalize when its log is not seen to move for this long.
-const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) fn disk_fails() -> Problem {
     Code::Unavailable.because("the gateway cannot use its disk, which may be full")
@@ -49,10 +47,8 @@ pub(super) struct Ledger {
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
-    /// When the relay chain was last seen to be moving.
-    pub heard: Option<Instant>,
-    /// The network's status, and when it was given.
-    pub network: (NodeStatus, Instant),
+    /// After this the network counts as unable to finalize.
+    pub moving_until: Option<Instant>,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
     pub resumed: u64,
     /// Pieces of disk work that have failed, and are being tried again.
@@ -69,8 +65,7 @@ impl Ledger {
             tips: BTreeMap::new(),
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
-            heard: None,
-            network: (NodeStatus::default(), Instant::now()),
+            moving_until: None,
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
             counts: Counts::default(),
@@ -121,8 +116,8 @@ impl Ledger {
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
-        match self.heard {
-            Some(at) if at.elapsed() < STALLED_AFTER => Ok(terms),
+        match self.moving_until {
+            Some(end) if Instant::now() < end => Ok(terms),
             _ => Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000)),
         }
     }
@@ -235,7 +230,7 @@ async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
     let queue = vec![parent.clone(), net.child(&parent.chain, parent.tip(), 0)];
     let family: Vec<_> = queue.iter().map(|one| BlockStatus::new(one, Stage::Orphaned)).collect();
     let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
-    let delivery = tokio::spawn(tokio::time::sleep(Duration::from_secs(5)));
+    let delivery = tokio::spawn(tokio::time::sleep(std::time::Duration::from_secs(5)));
     ledger.alive.get_mut(&2).unwrap().task = Some(delivery.abort_handle());
     ledger.bury(&family);
     assert!(delivery.await.is_err_and(|error| error.is_cancelled()));

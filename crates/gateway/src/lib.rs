@@ -8,6 +8,7 @@ mod carry;
 mod disk;
 mod follow;
 mod ledger;
+mod pulse;
 mod reads;
 mod routes;
 
@@ -53,6 +54,7 @@ struct Gateway {
     key: SigningKey,
     disk: Arc<Disk>,
     ledger: watch::Sender<Ledger>,
+    pulse: parking_lot::Mutex<pulse::Pulse>,
     /// Posts are taken one at a time, in the order in which their bodies arrived.
     turn: Arc<Mutex<()>>,
     /// Held while a parent is taken or freed, from the decision until it is on disk.
@@ -80,6 +82,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
     let gateway = Arc::new(Gateway {
+        pulse: pulse::Pulse::new(validator_set.clone()).into(),
         client: Client::new(validator_set),
         chain,
         key: SigningKey::new(&producer),

@@ -10,7 +10,6 @@ use axum::{
     response::Response,
     routing::post,
 };
-use futures::future::OptionFuture;
 use lattice_http::{
     Code, Problem,
     server::{Binary, Connection, Path, Query, Site, receive},
@@ -164,8 +163,7 @@ async fn post_block(
 impl Gateway {
     /// A chain update or a recovery that the poster has just seen must not be news to the gateway.
     async fn catch_up(&self) {
-        let stalled = self.ledger.borrow().readiness().is_err();
-        let _ = tokio::join!(self.look(), OptionFuture::from(stalled.then(|| self.pulse())));
+        let _ = tokio::join!(self.look(), self.until(LOOK_TIME, |l| l.readiness().is_ok()));
     }
 
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
