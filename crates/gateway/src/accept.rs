@@ -22,6 +22,10 @@ pub(super) struct Post {
     pub head: Option<Head>,
 }
 
+fn doubt() -> Problem {
+    Code::Unavailable.because("the log has a rival of a block handed in here")
+}
+
 impl Gateway {
     /// Must not be cancelled: the disk and the ledger change together.
     pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
@@ -33,9 +37,10 @@ impl Gateway {
             // A burial keeps the lock until it is on disk.
             _ = self.until(Duration::MAX, |ledger| ledger.disk_faults > 0) => return Err(disk_fails()),
         };
+        let terms = self.ledger.borrow().terms.clone()?;
         let parent = self.parent(&terms, post.parent).await?;
         if let Some(child) = self.child_of(parent).await? {
-            return self.again(child, parent, post).await;
+            return self.again(&terms, child, parent, post).await;
         }
         self.may_build_on(&terms, parent)?;
         self.has_room(&terms, parent, &post)?;
@@ -61,12 +66,12 @@ impl Gateway {
         Ok(status)
     }
 
+    /// Only its header is taken from the network, and an end that is proven.
     async fn parent(&self, terms: &ChainInfo, named: Option<BlockId>) -> Result<Tip, Problem> {
         let (newest, known) = {
             let ledger = self.ledger.borrow();
             (ledger.newest(terms), named.and_then(|id| ledger.status(id)))
         };
-        let doubt = || Code::Unavailable.because("the log has a rival of a block handed in here");
         let Some(id) = named else { return newest.ok_or_else(doubt) };
         if let Some(tip) = newest.into_iter().chain([terms.finalized]).find(|tip| tip.id == id) {
             return Ok(tip);
@@ -79,14 +84,14 @@ impl Gateway {
         let status = match known {
             Some(status) => status,
             None => match self.client.block(id).await {
-                // Nobody may be seeing it onto the relay chain, and its child would wait for ever.
-                // One validator can make it seem so, so this is no denial.
-                Ok(status) if status.stage < Stage::Included => {
-                    let why = format!("block {id} is not seen on the relay chain yet");
-                    return Err(Code::Unavailable.because(why));
-                }
                 Ok(status) => status,
-                Err(error) if error.code() == Some(Code::UnknownBlock) => return Err(unknown()),
+                Err(error) if error.code() == Some(Code::UnknownBlock) => {
+                    // It may be an old final block, unless even the first still has its proof.
+                    if self.ledger.borrow().final_number() > 0 {
+                        self.due_proof(&self.chain, 1).await?;
+                    }
+                    return Err(unknown());
+                }
                 Err(error) => return Err(error.into()),
             },
         };
@@ -113,15 +118,12 @@ impl Gateway {
             let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
             (alive, ledger.final_number(), foreign)
         };
+        // An old disk may have a loser alive at a number that is final.
+        if number <= final_number {
+            return Ok(Some(BlockStatus::ruled(&self.due_proof(&self.chain, number).await?)));
+        }
         if alive.is_some() {
             return Ok(alive);
-        }
-        if number <= final_number {
-            let proof = self.final_proof(&self.chain, number).await.map_err(|problem| {
-                let lagging = problem.code == Code::NotFinal;
-                if lagging { Code::Unavailable.because(problem) } else { problem }
-            })?;
-            return Ok(Some(BlockStatus::ruled(&proof)));
         }
         // An earlier run, or another producer, may have blocks on the relay chain that are not
         // final.
@@ -140,6 +142,7 @@ impl Gateway {
     /// The same block again is harmless. Another would fork the chain.
     async fn again(
         &self,
+        terms: &ChainInfo,
         child: BlockStatus,
         parent: Tip,
         post: Post,
@@ -154,6 +157,10 @@ impl Gateway {
             return Ok(child);
         }
         let BlockStatus { number, id, stage, .. } = child;
+        // The post may repeat the rival.
+        if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
+            return Err(doubt());
+        }
         let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
         Err(Code::WrongParent.because(taken))
     }
@@ -173,7 +180,16 @@ impl Gateway {
     }
 
     fn has_room(&self, terms: &ChainInfo, parent: Tip, post: &Post) -> Result<(), Problem> {
-        let producer = self.key.public();
+        // The terms of a gateway that is cut off are old, so nothing is refused by them.
+        let turn_away = |problem| {
+            self.change(|ledger| ledger.counts.turned_away += 1);
+            problem
+        };
+        let waiting = {
+            let ledger = self.ledger.borrow();
+            ledger.readiness().map(|_| ledger.alive.len())
+        };
+        let (waiting, producer) = (waiting.map_err(turn_away)?, self.key.public());
         if !terms.producers.contains(&producer) {
             let why = format!("the gateway's key {producer} is not a producer of {}", self.chain);
             return Err(Code::UnknownProducer.because(why));
@@ -187,18 +203,11 @@ impl Gateway {
         if post.bundle.len() > limit as usize {
             return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));
         }
-        let room = {
-            let ledger = self.ledger.borrow();
-            let full = || Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
-            ledger.readiness().and_then(|_| {
-                if ledger.alive.len() < QUEUE {
-                    Ok(())
-                } else {
-                    Err(full().retry_in(terms.interval_ms.into()))
-                }
-            })
-        };
-        room.inspect_err(|_| self.change(|ledger| ledger.counts.turned_away += 1))
+        if waiting >= QUEUE {
+            let full = Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
+            return Err(turn_away(full.retry_in(terms.interval_ms.into())));
+        }
+        Ok(())
     }
 
     async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {

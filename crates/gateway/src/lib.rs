@@ -8,6 +8,7 @@ mod carry;
 mod disk;
 mod follow;
 mod ledger;
+mod proofs;
 mod pulse;
 mod reads;
 mod routes;

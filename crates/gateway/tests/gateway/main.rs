@@ -1,4 +1,5 @@
 //! A real gateway among scripted validators. `docs/answers.md` has the rules that it must keep.
 
+mod answers;
 mod disks;
 mod stand_in;

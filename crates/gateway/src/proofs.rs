@@ -1,0 +1,59 @@
+//! Proofs, and the evidence that there is none yet.
+//!
+//! A few validators can say "not final" of any block, and the ledger may be old. So the gateway
+//! says it only of a number above the final tip that a third and one give just then.
+
+use super::Gateway;
+use lattice_http::{Code, Problem, server::Reads, wire::BlockStatus};
+use lattice_protocol::{ChainName, Proof};
+
+impl Gateway {
+    pub(super) fn noted(&self, proof: Proof) -> Proof {
+        self.change(|ledger| ledger.proven(&self.chain, &proof));
+        proof
+    }
+
+    async fn fetch_proof(&self, name: &ChainName, number: u64) -> Result<Proof, Problem> {
+        let known = self.ledger.borrow().final_proof(name, number).cloned();
+        match known {
+            Some(proof) => Ok(proof),
+            None => Ok(self.noted(self.client.final_block(name, number).await?)),
+        }
+    }
+
+    /// The proof at a number that is known to be final.
+    pub(super) async fn due_proof(&self, name: &ChainName, number: u64) -> Result<Proof, Problem> {
+        self.fetch_proof(name, number).await.map_err(|problem| match problem.code {
+            Code::NotFinal => Code::Unavailable.because("the proof has not been found yet"),
+            _ => problem,
+        })
+    }
+
+    pub(super) async fn final_proof(
+        &self,
+        name: &ChainName,
+        number: u64,
+    ) -> Result<Proof, Problem> {
+        match self.fetch_proof(name, number).await {
+            Err(problem) if problem.code == Code::NotFinal => {}
+            answer => return answer,
+        }
+        if Reads::chain(self, name).await?.finalized.number < number {
+            return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
+        }
+        self.due_proof(name, number).await
+    }
+
+    /// The answer for a block whose proof was not found by its id.
+    pub(super) async fn proof_by_number(&self, block: BlockStatus) -> Result<Proof, Problem> {
+        let why = match self.final_proof(&block.chain, block.number).await {
+            Ok(proof) if proof.ruling.block == block.id => return Ok(proof),
+            Ok(proof) => format!("the final block with its number is {}", proof.ruling.block),
+            Err(problem) if problem.code == Code::NotFinal => {
+                format!("the block is {}, not final yet", block.stage)
+            }
+            Err(problem) => return Err(problem),
+        };
+        Err(Code::NotFinal.because(why))
+    }
+}

@@ -1,0 +1,111 @@
+//! No answer says more than its evidence.
+
+use crate::stand_in::{Validators, ZEROS, no, until};
+use axum::{Json, response::IntoResponse};
+use lattice_client::{Code, wire::NodeStatus};
+use lattice_protocol::{BlockId, Head, Header, Tip};
+use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::timeout;
+
+fn id(block: &Value) -> &str {
+    block["id"].as_str().unwrap()
+}
+
+fn tip(block: &Value) -> Tip {
+    serde_json::from_value::<Header>(block["header"].clone()).unwrap().tip()
+}
+
+#[tokio::test]
+async fn a_refusal_of_the_signer_frees_the_parent_and_claims_nothing() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let blocks = [gateway.patiently("", "one").await.1, gateway.patiently("", "two").await.1];
+    validators.script(|_, path| {
+        no(Code::UnknownProducer).filter(|_| matches!(path, ["hand-in" | "admission"]))
+    });
+    for block in &blocks {
+        let (_, status) = gateway.get(&format!("/v1/blocks/{}?wait_ms=60000", id(block))).await;
+        assert_eq!(status["stage"], "dropped");
+    }
+    let (status, problem) = gateway.patiently(&format!("parent={ZEROS}&wait=final"), "other").await;
+    assert_eq!((status, &problem["stage"]), (410, &json!("dropped")));
+
+    // Another key has the same blocks included. The gateway must follow them.
+    validators.script(|_, _| None);
+    validators.chain.lock().included = tip(&blocks[1]);
+    let on_top = format!("parent={}", id(&blocks[1]));
+    until(async || (gateway.post(&on_top, "three").await.0 == 200).then_some(())).await;
+}
+
+/// The liars answer at once, and the honest are too busy to give the proof.
+#[tokio::test]
+async fn liars_cannot_make_a_final_block_not_final() {
+    let validators = Validators::start(90).await;
+    let gateway = validators.gateway().await;
+    let block = gateway.patiently("", "one").await.1;
+    validators.script(|at, path| match path {
+        ["chains", _, "final", _] | ["blocks", ..] if at < 29 => no(Code::NotFinal),
+        ["blocks", ..] => no(Code::Busy),
+        _ => None,
+    });
+    {
+        let mut chain = validators.chain.lock();
+        (chain.finalized, chain.included) = (tip(&block), tip(&block));
+    }
+    for _ in 0..100 {
+        for path in ["chains/chain-0/final/1".into(), format!("blocks/{}/proof", id(&block))] {
+            let (status, body) = gateway.get(&format!("/v1/{path}")).await;
+            assert_eq!(status, 503, "{path}: {body}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_events_of_a_gateway_that_is_cut_off_end() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let events = gateway.http.get(format!("{}/v1/chains/chain-0/events", gateway.url));
+    let events = events.send().await.unwrap().error_for_status().unwrap();
+    validators.script(|_, _| no(Code::NotSynced));
+    timeout(Duration::from_secs(90), events.bytes()).await.expect("it never ends").unwrap();
+}
+
+/// The team comes back after the proofs have expired, and repeats its last post.
+#[tokio::test]
+async fn a_retry_of_a_final_block_is_not_told_that_its_parent_never_existed() {
+    let validators = Validators::start(4).await;
+    let newest = Tip { number: 2, id: BlockId([2; 32]), head: Head::ZERO };
+    {
+        let mut chain = validators.chain.lock();
+        (chain.finalized, chain.included) = (newest, newest);
+    }
+    validators.script(|_, path| no(Code::Expired).filter(|_| matches!(path, [_, _, "final", _])));
+    let gateway = validators.gateway().await;
+    let (status, body) = gateway.patiently(&format!("parent={}", BlockId([1; 32])), "two").await;
+    assert_eq!(status, 410, "{body}");
+}
+
+#[tokio::test]
+async fn a_third_sets_neither_the_status_nor_the_readiness() {
+    let validators = Validators::start(600).await;
+    let lie = || {
+        let (height, waiting_s, disabled) = (u64::MAX, 1e9, vec![300]);
+        let status = NodeStatus { height, waiting_s, disabled, synced: true, ..Default::default() };
+        Some(Json(status).into_response())
+    };
+    validators.script(move |at, path| match path {
+        ["status"] if at < 199 => lie(),
+        ["status"] => Some(Json(NodeStatus { height: 5, ..Default::default() }).into_response()),
+        _ => None,
+    });
+    let gateway = validators.gateway().await;
+    until(async || (gateway.get("/v1/status").await.1["height"] != 0).then_some(())).await;
+    for _ in 0..10 {
+        let (_, status) = gateway.get("/v1/status").await;
+        let said = ["height", "waiting_s", "disabled", "synced"].map(|name| &status[name]);
+        assert_eq!(said, [&json!(5), &json!(0.0), &json!([]), &json!(false)]);
+    }
+    validators.script(move |at, path| lie().filter(|_| at < 199 && path == ["status"]));
+    until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+}
