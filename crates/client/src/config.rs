@@ -40,6 +40,8 @@ pub struct Config {
     pub witnesses: usize,
     /// The most validators asked for something that any one of them can prove.
     pub most_asked: usize,
+    /// A longer list of chains is a lie, since no network may have more.
+    pub most_chains: usize,
 }
 
 impl Default for Config {
@@ -62,6 +64,7 @@ impl Default for Config {
             avoid_time: Duration::from_secs(120),
             witnesses: 4,
             most_asked: 24,
+            most_chains: 1024,
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Handing a block to one backer. Nothing that comes back has been verified.
+//! Handing a block to one backer. Only a verified certificate comes back.
 
 use crate::{
-    Client, Error,
+    Client, Error, blocking, is_saved,
     remote::{MAX_LINE_BYTES, carry, parse, read},
     warm::Ahead,
     wire::{HandInStep, SIGNED_HEADER},
@@ -13,8 +13,8 @@ use reqwest::{Method, Response, header};
 use tokio::{sync::watch, time::timeout};
 
 impl Client {
-    /// Hands a block to one backer, and waits until it is saved. `backers` are all who are being
-    /// asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
+    /// Hands a block to one backer, and returns the verified certificate that it is saved. `backers`
+    /// are all who are being asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
     pub async fn hand_in(
         &self,
         to: ValidatorIndex,
@@ -63,12 +63,25 @@ impl Client {
             self.outcome(response, header, heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
-        let outcome = timeout(config.transfer_time, attempt).await.unwrap_or_else(late);
+        let outcome = match timeout(config.transfer_time, attempt).await.unwrap_or_else(late) {
+            Ok(claimed) => self.certified(header, claimed).await,
+            failed => failed,
+        };
         match outcome {
             Ok(_) => self.with_warm(chain, |warm| warm.saved(to, is_warm)),
             Err(_) => drop(take_ahead()),
         }
         outcome
+    }
+
+    async fn certified(
+        &self,
+        header: &SignedHeader,
+        claimed: Candidate,
+    ) -> Result<Candidate, Error> {
+        let (validator_set, id) = (self.validator_set().clone(), header.body.id());
+        let checked = blocking(move || is_saved(&validator_set, id, &claimed).then_some(claimed));
+        checked.await.ok_or_else(|| Error::lie("a false certificate"))
     }
 
     /// Reads an accepted hand-in's answer.

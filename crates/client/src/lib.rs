@@ -4,6 +4,7 @@
 //! finality proof or with an [`Undelivered`]. Up to a third of the validators may lie,
 //! so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
+mod chains;
 mod config;
 mod deliver;
 mod draft;
@@ -14,6 +15,8 @@ mod quorum_query;
 mod reads;
 mod remote;
 mod rules;
+mod stages;
+mod survey;
 mod warm;
 mod watch;
 
@@ -28,6 +31,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer.
 pub const IDLE_CONNECTIONS: usize = 3;
@@ -53,6 +57,8 @@ struct Shared {
     uploads: Carrier,
     /// Each hand-in that is under way holds a clone, so that padding can give way to it.
     hand_ins: Arc<()>,
+    /// Sockets for surveys' overdue requests: enough for a silent third.
+    overdue: Semaphore,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -74,6 +80,7 @@ impl Client {
         let shared = Shared {
             config,
             peers: Mutex::new(peers::Peers::new(validator_set.thresholds(), config.avoid_time)),
+            overdue: Semaphore::new(validator_set.thresholds().faulty()),
             validator_set,
             http: http(),
             reads: pool(),

@@ -1,10 +1,7 @@
 //! Reads of the network as a whole. Each says how far its answer is verified.
 
 use crate::{
-    Client, Code, Error, blocking,
-    draft::describes,
-    quorum_query::Denials,
-    wire::{BlockStatus, ChainInfo, MAX_TEAM, NodeStatus, Stage},
+    Client, Code, Error, blocking, draft::describes, quorum_query::Denials, wire::NodeStatus,
 };
 use bytes::Bytes;
 use lattice_http::only_final;
@@ -49,44 +46,6 @@ impl Client {
         Ok(NodeStatus { synced, lag_s, waiting_s, validator: None, ..middle.clone() })
     }
 
-    /// One validator's word on a chain.
-    pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
-        let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
-        let thresholds = self.validator_set().thresholds();
-        let is_group = |group: &[ValidatorIndex]| {
-            group.len() <= MAX_TEAM && group.iter().all(|&backer| thresholds.contains(backer))
-        };
-        let sound = info.name == *name && is_group(&info.backers) && is_group(&info.spare_backers);
-        sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
-    }
-
-    /// A chain as a few validators agree it is. Its final tip is verified.
-    pub async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
-        let info = match self.agreed(self.witnesses(), |at| self.chain_at(at, name)).await {
-            Err(denial) if self.is_doubtful(&denial, self.witnesses()) => {
-                return self.certain_chain(name).await;
-            }
-            info => info?,
-        };
-        if self.witnesses() == self.certain() {
-            return Ok(info);
-        }
-        let mut registered = self.validator_set().genesis().chains.iter();
-        let proven = match info.finalized.number {
-            0 => registered.any(|chain| chain.name == *name && chain.origin() == info.finalized),
-            _ => self.hasty().proof(info.finalized.id).await.is_ok_and(|proof| {
-                proof.header.chain == *name && proof.header.tip() == info.finalized
-            }),
-        };
-        // A chain that has been idle for longer than the retention has no proof to show.
-        if proven { Ok(info) } else { self.certain_chain(name).await }
-    }
-
-    /// A chain as at least one honest, synced validator has it.
-    pub async fn certain_chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
-        self.agreed(self.certain(), |at| self.chain_at(at, name)).await
-    }
-
     /// The rules with this hash, which a block of the chain may still name.
     pub async fn rules(
         &self,
@@ -106,74 +65,6 @@ impl Client {
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
         })
         .await
-    }
-
-    /// One validator's word on a block's stage. Only its header is verified.
-    pub(crate) async fn claimed_status(
-        &self,
-        at: ValidatorIndex,
-        id: BlockId,
-        until: Option<(Stage, Duration)>,
-    ) -> Result<BlockStatus, Error> {
-        let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
-        let path = format!("/v1/blocks/{id}?until={until}&");
-        let said: BlockStatus = self.poll(at, &path, wait).await?;
-        if said.header.id() != id
-            || matches!(said.stage, Stage::Refused | Stage::Dropped | Stage::Expired)
-        {
-            return Err(Error::lie("that is not the block's status"));
-        }
-        let plain = BlockStatus::new(&said.header, said.stage);
-        let waiting_for = said.waiting_for.filter(|_| !said.stage.is_end());
-        Ok(BlockStatus { waiting_for, saved_ms: said.saved_ms, timeline: said.timeline, ..plain })
-    }
-
-    /// A block's status. An end is verified by its proof. An earlier stage is the lowest that a
-    /// few validators give.
-    pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
-        let ask = |at| async move {
-            let status = self.claimed_status(at, id, None).await?;
-            if status.stage.is_end() {
-                let proof = self.ruling_at(at, id, Duration::ZERO).await?;
-                if BlockStatus::ruled(&proof).stage != status.stage {
-                    return Err(Error::lie("the proof is of another end"));
-                }
-            }
-            Ok(status)
-        };
-        let mut denials = self.denials();
-        let mut open: Vec<BlockStatus> = Vec::new();
-        let judge = |answer: Result<BlockStatus, Error>| match answer {
-            Ok(status) if status.stage.is_end() => Some(Ok(Some(status))),
-            Ok(status) => {
-                open.push(status);
-                (open.len() >= self.witnesses()).then_some(Ok(None))
-            }
-            Err(error) => denials.add(error).map(Err),
-        };
-        let settled = self
-            .quorum_query(
-                (self.witnesses(), self.some(self.0.config.most_asked)),
-                self.silence(),
-                ask,
-                judge,
-            )
-            .await;
-        match (settled, open.into_iter().min_by_key(|status| status.stage)) {
-            (Some(Ok(Some(status))), _) | (Some(Ok(None)), Some(status)) => Ok(status),
-            // The header is genuine, but too few vouch for its stage.
-            (_, Some(status)) => Ok(BlockStatus::new(&status.header, Stage::Received)),
-            (Some(Err(denial)), None) => {
-                let status = self.confirm(denial, self.silence(), ask).await?;
-                let is_proven = status.stage.is_end();
-                Ok(if is_proven {
-                    status
-                } else {
-                    BlockStatus::new(&status.header, Stage::Received)
-                })
-            }
-            _ => Err(denials.undecided()),
-        }
     }
 
     /// A saved block's bundle, verified against its id.
@@ -265,7 +156,7 @@ impl Client {
     }
 
     /// Gives a chain update to enough validators that an honest one sees it onto the relay chain,
-    /// or learns why it is rejected. [`Client::chain`] shows when it has taken effect.
+    /// or learns why it is rejected. [`Client::certain_chain`] shows when it has taken effect.
     pub async fn chain_update(&self, chain_update: &SignedChainUpdate) -> Result<(), Error> {
         let (enough, post) =
             (self.certain().min(8), |at| self.post(at, "/v1/orders", chain_update));

@@ -85,7 +85,7 @@ async fn a_third_that_answers_first_denies_nothing() {
         assert_eq!(network.saying(lie).bundle(id).await, Ok(network.draft.bundle.clone()));
         assert_eq!(network.saying(lie).block(id).await.unwrap().header, *header);
         assert_eq!(network.saying(lie).proof(id).await.unwrap_err().code(), Some(Code::NotFinal));
-        let undecided = network.saying(lie).chain(&header.chain).await.unwrap_err();
+        let undecided = network.saying(lie).certain_chain(&header.chain).await.unwrap_err();
         assert_eq!(undecided.code(), Some(Code::Unavailable));
     }
 }

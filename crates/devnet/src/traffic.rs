@@ -28,7 +28,7 @@ pub async fn produce(validator_set: Arc<ValidatorSet>, toy: Toy, phase: f64) -> 
 }
 
 async fn one_block(client: &Client, toy: Toy) -> Result<()> {
-    let (due, chain) = (Instant::now(), client.chain(&toy.name).await?);
+    let (due, chain) = (Instant::now(), client.certain_chain(&toy.name).await?);
     let (validator_set, bytes) =
         (client.validator_set().clone(), rand::random_range(10_000..1_000_000));
     let draft = blocking(move || {

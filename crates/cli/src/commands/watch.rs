@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.network.run(async |client, output| {
-        let newest = client.chain(&args.chain).await?.finalized.number;
+        let newest = client.certain_chain(&args.chain).await?.finalized.number;
         let after = args.after.unwrap_or(newest);
         if after < newest
             && let Err(error) = client.final_block(&args.chain, after + 1).await

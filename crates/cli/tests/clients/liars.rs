@@ -129,7 +129,7 @@ pub fn one_liar_in_four_decides_nothing(net: &Devnet, chain: &str) {
             let mut producer = Producer::new(net, chain);
             // The first of the group, whom a new client always asks.
             let liar = loop {
-                if let Ok(info) = producer.client().chain(&producer.chain).await {
+                if let Ok(info) = producer.client().certain_chain(&producer.chain).await {
                     break usize::from(info.backers[0]);
                 }
             };
@@ -161,7 +161,7 @@ async fn reads_are_true(client: Client, draft: &Draft) {
     loop {
         let stage = client.block(draft.id()).await.map(|status| status.stage);
         assert!(!stage.as_ref().is_ok_and(|stage| stage.is_dead()));
-        let tip = client.chain(&draft.header.body.chain).await.map(|info| info.finalized);
+        let tip = client.certain_chain(&draft.header.body.chain).await.map(|info| info.finalized);
         assert!(!tip.as_ref().is_ok_and(|tip| tip.number > draft.tip().number));
         let bundle = client.bundle(draft.id()).await;
         assert!(!bundle.as_ref().is_ok_and(|bundle| *bundle != draft.bundle));

@@ -48,7 +48,7 @@ pub fn blocks_are_saved_over_requests_that_were_begun_ahead(net: &Devnet, chain:
             while !producer.client().status(index).await.is_ok_and(|status| status.synced) {}
         }
         while client.prepare(name, BUNDLE_BYTES).await.is_err() {}
-        let team = client.chain(name).await.unwrap().backers[..2].to_vec();
+        let team = client.certain_chain(name).await.unwrap().backers[..2].to_vec();
         let hand_in = |to| client.hand_in(to, header, &team, draft.bundle.clone());
         let (first, second) = tokio::join!(hand_in(team[0]), hand_in(team[1]));
         for candidate in [first.unwrap(), second.unwrap()] {

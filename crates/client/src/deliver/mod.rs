@@ -24,7 +24,8 @@ pub enum Progress {
     Accepted(Instant),
     /// Verified: the bundle can be rebuilt whatever happens to a third of the validators.
     Saved(Candidate),
-    /// Two validators say so. It is not reported for a block that was not seen saved.
+    /// A third and one have said so. Nobody is asked only for this, so in a large network it is
+    /// seldom reported: [`Client::block`] does ask. Nor is it for a block that was not seen saved.
     Included,
 }
 

@@ -21,7 +21,7 @@ struct Gateway {
 impl Gateway {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let Network { validator_set, info } =
+        let Network { validator_set, info, .. } =
             Network::new(4, &listener.local_addr().unwrap().to_string());
         let (name, chain) = (info.name.clone(), Arc::new(Mutex::new(info)));
         let shared = chain.clone();

@@ -7,8 +7,13 @@ use axum::{
 };
 use futures::{FutureExt, future::BoxFuture};
 use lattice_client::{Carrier, Client, Draft, Error, wire::ChainInfo};
-use lattice_protocol::{Head, Params, Registration, Seed, SigningKey, Tip, ValidatorSet, deal};
-use lattice_relay::testing::{chain, rules};
+use lattice_protocol::{
+    Head, Params, Registration, Seed, SigningKey, Tickets, Tip, ValidatorSet, deal,
+};
+use lattice_relay::{
+    State,
+    testing::{Net, chain, rules},
+};
 use rand::{SeedableRng, rngs::StdRng};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -19,6 +24,8 @@ pub const PRODUCER: Seed = Seed([1; 32]);
 pub struct Network {
     pub validator_set: Arc<ValidatorSet>,
     pub info: ChainInfo,
+    /// It signs as the validators would.
+    pub net: Net,
 }
 
 /// A request, with the validator that it is for and the parts of its path after `/v1`.
@@ -45,7 +52,19 @@ impl Network {
         let own = Registration::new(chain(0), SigningKey::new(&PRODUCER).public(), rules(0));
         let place = |index| (String::new(), format!("http://{host}/{index}"));
         let rng = &mut StdRng::seed_from_u64(0);
-        let genesis = deal(rng, validators, Params::default(), vec![own.clone()], place).genesis;
+        let founded = deal(rng, validators, Params::default(), vec![own.clone()], place);
+        let validator_set = ValidatorSet::new(founded.genesis).unwrap();
+        let tickets = (0..).zip(&founded.validators);
+        let net = Net {
+            tickets: tickets
+                .map(|(v, keys)| Tickets::new(validator_set.clone(), keys, v))
+                .collect(),
+            state: State::genesis(&validator_set).unwrap(),
+            keys: founded.validators.into(),
+            registrar: SigningKey::new(&founded.registrar),
+            producer: SigningKey::new(&PRODUCER),
+            validator_set: validator_set.clone(),
+        };
         let info = ChainInfo {
             name: own.name.clone(),
             finalized: own.origin(),
@@ -66,7 +85,7 @@ impl Network {
             module_bytes: 0,
             upload: None,
         };
-        Self { validator_set: ValidatorSet::new(genesis).unwrap(), info }
+        Self { validator_set, info, net }
     }
 
     /// A valid block.
@@ -92,16 +111,23 @@ impl Network {
         info: impl Fn() -> ChainInfo + Send + Sync + 'static,
         answer: impl Fn(Request) -> F + Send + Sync + 'static,
     ) -> Client {
+        self.bare_client(move |request| match request.path()[..] {
+            ["chains", _] => {
+                let answer = Json(info()).into_response();
+                sleep(ROUND_TRIP).map(|()| answer).boxed()
+            }
+            _ => answer(request).boxed(),
+        })
+    }
+
+    /// The same, but `answer` gets every question.
+    pub fn bare_client(
+        &self,
+        answer: impl Fn(Request) -> BoxFuture<'static, Response> + Send + Sync + 'static,
+    ) -> Client {
         let carrier: Carrier = Arc::new(move |mut sent| {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
-            let request = Request::new(sent.url().path(), body);
-            let response: BoxFuture<Response> = match request.path()[..] {
-                ["chains", _] => {
-                    let answer = Json(info()).into_response();
-                    sleep(ROUND_TRIP).map(|()| answer).boxed()
-                }
-                _ => answer(request).boxed(),
-            };
+            let response = answer(Request::new(sent.url().path(), body));
             let limited = timeout(*sent.timeout().expect("a time limit"), response);
             let passed_on = |response: Response| {
                 response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into()

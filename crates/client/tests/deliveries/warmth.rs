@@ -9,7 +9,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use lattice_client::{Client, Code, Config, wire::HandInStep};
 use lattice_http::server::serve_over;
-use lattice_relay::testing::{Net, chain};
+use lattice_relay::testing::chain;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -32,10 +32,17 @@ struct Seen {
     has_ended: bool,
 }
 
-#[derive(Clone, Default)]
-struct Backers(Arc<Mutex<Vec<Seen>>>);
+/// With the line that says that the block of `hand_in` is saved.
+#[derive(Clone)]
+struct Backers(Arc<Mutex<Vec<Seen>>>, String);
 
 impl Backers {
+    fn of(network: &Network) -> Self {
+        let header = network.draft(network.info.included, BUNDLE_BYTES).header.body;
+        let step = HandInStep::Saved(Box::new(network.net.candidate(header)));
+        Self(Arc::default(), serde_json::to_string(&step).unwrap() + "\n")
+    }
+
     fn seen(&self) -> Vec<Seen> {
         self.0.lock().clone()
     }
@@ -46,7 +53,7 @@ impl Backers {
             return Code::Busy.because("later").into_response();
         }
         let (to, is_ahead) = (request.to, request.path() == ["hand-in", "ahead"]);
-        let index = self.0.lock().len();
+        let (index, line) = (self.0.lock().len(), self.1.clone());
         self.0.lock().push(Seen { to, is_ahead, ..Seen::default() });
         let [(began, has_begun), (arrived, has_arrived)] =
             [(); 2].map(|()| oneshot::channel::<()>());
@@ -76,16 +83,15 @@ impl Backers {
         let saved = async {
             let _ = has_arrived.await;
             sleep(Duration::from_millis(500)).await;
-            let net = Net::new(4, 1);
-            let step = HandInStep::Saved(Box::new(net.candidate(net.header(&chain(0), 0))));
-            Ok::<_, Infallible>(serde_json::to_string(&step).unwrap() + "\n")
+            Ok::<_, Infallible>(line)
         };
         Body::from_stream(stream::once(saved)).into_response()
     }
 }
 
 async fn prepared(bundle_bytes: usize, pause_ms: u64, refuses: bool) -> (Network, Client, Backers) {
-    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let network = Network::new(10, "validators");
+    let backers = Backers::of(&network);
     let (shared, pause) = (backers.clone(), Duration::from_millis(pause_ms));
     let client = network.client(move |request| shared.clone().answer(request, pause, refuses));
     client.prepare(&chain(0), bundle_bytes).await.unwrap();
@@ -110,7 +116,7 @@ async fn until(is_so: impl Fn() -> bool) {
 async fn on_real_sockets_a_block_takes_the_padded_request_and_opens_no_connection() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let network = Network::new(10, &listener.local_addr().unwrap().to_string());
-    let (backers, connections) = (Backers::default(), Arc::new(Mutex::new(0)));
+    let (backers, connections) = (Backers::of(&network), Arc::new(Mutex::new(0)));
     let (shared, info, count) = (backers.clone(), network.info.clone(), connections.clone());
     let answer = async move |request: axum::extract::Request| {
         let (head, body) = request.into_parts();
@@ -187,7 +193,8 @@ async fn after_a_refusal_a_backer_is_sent_nothing_unasked() {
 
 #[tokio::test(start_paused = true)]
 async fn a_block_whose_open_request_breaks_goes_the_usual_way_at_once() {
-    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let network = Network::new(10, "validators");
+    let backers = Backers::of(&network);
     let shared = backers.clone();
     let client = network.client(move |request: Request| {
         let (is_ahead, shared) = (request.path() == ["hand-in", "ahead"], shared.clone());
@@ -208,7 +215,8 @@ async fn a_block_whose_open_request_breaks_goes_the_usual_way_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn the_last_group_takes_a_block_while_the_next_is_being_padded() {
-    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let network = Network::new(10, "validators");
+    let backers = Backers::of(&network);
     let (shared, info) = (backers.clone(), Arc::new(Mutex::new(network.info.clone())));
     let (told, pause) = (info.clone(), Duration::from_millis(20));
     let client = network.client_told(
@@ -243,7 +251,8 @@ async fn a_backer_that_refuses_padding_is_left_alone_for_a_while() {
 
 #[tokio::test(start_paused = true)]
 async fn a_warm_chains_group_is_fetched_without_a_delivery() {
-    let (network, backers) = (Network::new(10, "validators"), Backers::default());
+    let network = Network::new(10, "validators");
+    let backers = Backers::of(&network);
     let shared = backers.clone();
     let client =
         network.client(move |request| shared.clone().answer(request, Duration::ZERO, false));

@@ -25,7 +25,7 @@ async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(),
             assert!(info.name == header.chain && info.backers.iter().all(|&backer| backer < 4));
             info.rules_at(2);
         }
-        2 => drop(client.chain(&header.chain).await?),
+        2 => drop(client.certain_chain(&header.chain).await?),
         3 => {
             let status = client.block(id).await?;
             assert_eq!((status.id, status.number, &status.header), (id, 1, header));
@@ -41,9 +41,8 @@ async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(),
         }
         _ => {
             let candidate = client.hand_in(0, &draft.header, &[0, 1], draft.bundle.clone()).await?;
-            if is_saved(&truth.validator_set, id, &candidate) {
-                assert_eq!(candidate.header, draft.header);
-            }
+            assert!(is_saved(&truth.validator_set, id, &candidate));
+            assert_eq!(candidate.header, draft.header);
         }
     }
     Ok(())

@@ -1,0 +1,153 @@
+//! A chain's terms and tips are true and recent, however fast the tips move.
+
+use crate::{LIARS, NETWORK, after, among_liars};
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use futures::{
+    FutureExt,
+    future::{join_all, pending},
+};
+use lattice_client::{
+    Code,
+    wire::{BlockStatus, ChainInfo, RulesInfo, Stage},
+};
+use lattice_protocol::{BlockId, Header, Proof, Tip};
+use lattice_relay::testing::chain;
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::Instant;
+
+/// Blocks 1 to 8 of the chain, with their finality proofs.
+static PROOFS: LazyLock<Vec<Proof>> = LazyLock::new(|| {
+    let mut net = NETWORK.net.clone();
+    net.step(&net.commitments_due());
+    let mut finalize = |_| {
+        let serial = net.include(&chain(0));
+        let ruled = net.approve(serial);
+        net.proof(&ruled, 0)
+    };
+    (0..8).map(&mut finalize).collect()
+});
+
+fn header(number: u64) -> &'static Header {
+    &PROOFS[number as usize - 1].header
+}
+
+fn info(finalized: Tip, included: Tip) -> ChainInfo {
+    let ChainInfo { rules: hash, limits, .. } = NETWORK.info;
+    let schedule = vec![RulesInfo { from_number: finalized.number + 1, hash, limits }];
+    ChainInfo { finalized, included, schedule, ..NETWORK.info.clone() }
+}
+
+fn answer(info: ChainInfo, path: &[&str]) -> Response {
+    match path {
+        ["chains"] => Json([info]).into_response(),
+        ["chains", _] => Json(info).into_response(),
+        ["chains", _, "final", number] => {
+            Json(&PROOFS[number.parse::<usize>().unwrap() - 1]).into_response()
+        }
+        ["blocks", id] => match PROOFS.iter().find(|it| it.header.id().to_string() == *id) {
+            Some(proof) => Json(BlockStatus::new(&proof.header, Stage::Included)).into_response(),
+            None => Code::UnknownBlock.because("truly").into_response(),
+        },
+        _ => Code::Busy.because("later").into_response(),
+    }
+}
+
+/// Old tips, invented ones that all liars share, others that each has for itself, and false terms.
+fn lie(kind: u16, liar: u16, path: &[&str]) -> Response {
+    let invented = |number, salt| Tip { number, id: BlockId([salt; 32]), ..header(1).tip() };
+    let info = match kind {
+        0 => info(header(1).tip(), header(1).tip()),
+        1 => info(header(4).tip(), invented(7, 0)),
+        2 => info(invented(1 << 60, 0), invented(1 << 60, 0)),
+        3 => info(invented(4, liar as u8), invented(7, liar as u8 % 2)),
+        _ => ChainInfo { producers: Vec::new(), ..info(header(4).tip(), header(7).tip()) },
+    };
+    match path {
+        ["chains"] | ["chains", _] => answer(info, path),
+        _ => Code::Busy.because("a lie").into_response(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_change_no_tip_and_no_term() {
+    let truth = info(header(4).tip(), header(7).tip());
+    for kind in 0..5 {
+        let told = truth.clone();
+        let client = among_liars(
+            move |at, path| lie(kind, at, path),
+            move |_, path| answer(told.clone(), path),
+        );
+        assert_eq!(client.certain_chain(&chain(0)).await, Ok(truth.clone()));
+        assert_eq!(client.certain_chains().await, Ok(vec![(chain(0), Some(truth.clone()))]));
+    }
+}
+
+/// No tip is named by a third and one, as when the chain moves on twice while they are asked.
+#[tokio::test(start_paused = true)]
+async fn tips_that_no_third_agrees_on_are_still_true_and_recent() {
+    let moving = |at: u16, path: &[&str]| {
+        let step = u64::from(at % 3);
+        answer(info(header(3 + step).tip(), header(6 + step).tip()), path)
+    };
+    for kind in [0, 2, 3, 4] {
+        let client = among_liars(move |at, path| lie(kind, at, path), moving);
+        let told = client.certain_chain(&chain(0)).await.unwrap();
+        let numbers = (told.finalized.number, told.included.number);
+        assert!(matches!(numbers, (3..=5, 6..=8)), "{numbers:?}");
+        assert_eq!(told, info(header(numbers.0).tip(), header(numbers.1).tip()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_neither_hide_a_chain_nor_add_one_nor_vote_twice() {
+    let added = ChainInfo { name: chain(1), ..NETWORK.info.clone() };
+    let forged = ChainInfo { suspended: true, ..NETWORK.info.clone() };
+    for list in [vec![], vec![NETWORK.info.clone(), added], vec![forged; 300]] {
+        let truth = |_, path: &[&str]| answer(NETWORK.info.clone(), path);
+        let client = among_liars(move |_, _| Json(&list).into_response(), truth);
+        assert_eq!(client.certain_chains().await, Ok(vec![(chain(0), Some(NETWORK.info.clone()))]));
+    }
+}
+
+/// A request that is open until it is dropped.
+struct Socket(Arc<AtomicUsize>);
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_third_costs_neither_its_time_limit_nor_a_socket_for_each_question() {
+    let (open, most) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let peak = most.clone();
+    let client = NETWORK.bare_client(move |request| {
+        peak.fetch_max(open.fetch_add(1, Relaxed) + 1, Relaxed);
+        let socket = Socket(open.clone());
+        let answer = match request.to {
+            ..LIARS => pending().boxed(),
+            _ => after(Duration::from_millis(50), Json(&NETWORK.info)),
+        };
+        answer.inspect(move |_| drop(socket)).boxed()
+    });
+    let (start, name) = (Instant::now(), chain(0));
+    client.certain_chain(&name).await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    assert!(join_all((0..8).map(|_| client.certain_chain(&name))).await.iter().all(Result::is_ok));
+    assert!(most.load(Relaxed) <= 8 * 2 * 48 + 200, "{most:?}");
+}
+
+#[test]
+fn the_longest_true_list_of_chains_is_believed() {
+    assert_eq!(lattice_client::Config::default().most_chains, lattice_relay::MAX_CHAINS);
+}

@@ -1,0 +1,115 @@
+//! A stage is proven, or a third and one vouch for it.
+
+use crate::{LIARS, NETWORK, among_liars};
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use lattice_client::{
+    Code, Draft, Error, Progress,
+    wire::{BlockStatus, HandInStep, Stage},
+};
+use lattice_protocol::{Candidate, Entry, Timeline};
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::time::timeout;
+
+fn draft() -> Draft {
+    NETWORK.draft(NETWORK.info.included, 8)
+}
+
+fn saying(status: Option<BlockStatus>) -> impl Fn(u16, &[&str]) -> Response {
+    move |_, _| match &status {
+        Some(status) => Json(status).into_response(),
+        None => Code::UnknownBlock.because("no").into_response(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_move_a_block_neither_forward_nor_back() {
+    use Stage::*;
+    let header = draft().header.body;
+    let status = |stage| BlockStatus::new(&header, stage);
+    let stages = [Received, Backed, Saved, Included, Approved, Disputed].map(Some);
+    for truth in stages.into_iter().chain([None]) {
+        for lie in stages.into_iter().chain([None]).filter(|lie| lie.or(truth).is_some()) {
+            let waiting_for = Some("nothing: it is final".to_string());
+            let timeline = Some(Timeline::default());
+            let lie = lie.map(|stage| BlockStatus { waiting_for, timeline, ..status(stage) });
+            let client = among_liars(saying(lie), saying(truth.map(status)));
+            assert_eq!(client.block(header.id()).await, Ok(status(truth.unwrap_or(Received))));
+            let hasty = client.hasty().block(header.id()).await;
+            assert!(hasty.is_err() || hasty == Ok(status(truth.unwrap_or(Received))), "{hasty:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_only_liars_answering_there_is_no_stage() {
+    let header = draft().header.body;
+    for lie in [Stage::Received, Stage::Approved] {
+        let busy = |_, _: &[&str]| Code::NotSynced.because("truly").into_response();
+        let client = among_liars(saying(Some(BlockStatus::new(&header, lie))), busy);
+        assert_eq!(client.block(header.id()).await.unwrap_err().code(), Some(Code::Unavailable));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_proof_carries_no_false_timeline() {
+    let (header, mut net) = (draft().header.body, NETWORK.net.clone());
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(header.clone())))]);
+    let ruled = net.approve(0);
+    let proof = net.proof(&ruled, 0);
+    let at_height = |height| {
+        let (proof, timeline) = (proof.clone(), Some(Timeline { height, ..Timeline::default() }));
+        move |_, path: &[&str]| match path {
+            [.., "ruling"] => Json(&proof).into_response(),
+            _ => Json(BlockStatus { timeline: timeline.clone(), ..BlockStatus::ruled(&proof) })
+                .into_response(),
+        }
+    };
+    for _ in 0..10 {
+        let status = among_liars(at_height(666), at_height(2)).block(header.id()).await.unwrap();
+        assert_eq!((status.stage, status.timeline.unwrap().height), (Stage::Final, 2));
+    }
+}
+
+fn saved(candidate: &Candidate) -> Response {
+    let step = HandInStep::Saved(Box::new(candidate.clone()));
+    (serde_json::to_string(&step).unwrap() + "\n").into_response()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hand_in_returns_no_certificate_that_only_liars_signed() {
+    let draft = draft();
+    let mut thin = NETWORK.net.candidate(draft.header.body.clone());
+    thin.saved.signers = (0..LIARS).collect();
+    let client = among_liars(move |_, _| saved(&thin), saying(None));
+    let answer = client.hand_in(0, &draft.header, &[0, 1], draft.bundle.clone()).await;
+    assert!(matches!(answer, Err(Error::Lie(_))), "{answer:?}");
+}
+
+/// The block is truly saved, and the relay chain never takes it.
+#[tokio::test(start_paused = true)]
+async fn a_delivery_reports_no_inclusion_on_the_word_of_liars() {
+    let draft = draft();
+    let candidate = NETWORK.net.candidate(draft.header.body.clone());
+    let telling = |stage| {
+        let (candidate, status) = (candidate.clone(), BlockStatus::new(&draft.header.body, stage));
+        move |_, path: &[&str]| match path {
+            ["hand-in"] => saved(&candidate),
+            ["chains", _] => Json(&NETWORK.info).into_response(),
+            ["blocks", _] => Json(&status).into_response(),
+            ["candidates"] if stage == Stage::Included => {
+                Code::AlreadyIncluded.because("a lie").into_response()
+            }
+            _ => Code::NotFinal.because("not yet").into_response(),
+        }
+    };
+    let (client, told) =
+        (among_liars(telling(Stage::Included), telling(Stage::Saved)), Mutex::new(Vec::new()));
+    let delivery = client.deliver(&draft, |progress| told.lock().push(progress));
+    assert!(timeout(Duration::from_secs(60), delivery).await.is_err());
+    assert!(matches!(told.lock()[..], [Progress::Accepted(_), Progress::Saved(_)]));
+}

@@ -1,0 +1,26 @@
+# Bug 15: a block that no honest validator holds was called "saved" or "approved"
+
+**Fixed.**
+
+**How it showed.** With 29 liars of 90, `Client::block` called such a block approved in 74 to 87 tries of 100, and a gateway built on it.
+`lattice submit --backers` printed "saved" for a certificate that nobody had signed.
+
+**Cause.** `Client::block` took the first four statuses, and `Client::hand_in` returned whatever the backer sent. Each caller had to know that.
+The same held for `Client::chain` (terms and included tip from four validators), `Progress::Included` (two) and a final block's timeline (one).
+
+**Fix.** The library no longer returns any of these on less than a proof or a third and one.
+
+- `hand_in` verifies the certificate itself.
+- `block` (`client/src/stages.rs`) gives the stage that a third and one have seen reached, once a third and one have also seen no more than that. So liars move
+  a block neither forward nor back. `approved` and `disputed` do not follow from each other, and are counted apart. A timeline or a `waiting_for` is passed on only if a third and one give it alike.
+- `Client::chain` is gone. `certain_chain` is the only way to a tip ([bug 30](bug-30-busy-chains-terms.md) made it work on a busy chain).
+- A delivery still grows patient on two claims of inclusion, but reports none on fewer than a third and one.
+
+**Tests.** The first cases are in `client/tests/crowds.rs` (`no_honest`, `builds_on`) and `cli/tests/one_liar.rs` (`submit`). `client/tests/thirds/stages.rs` has 199 liars
+among 600, who answer first, for every pair of a true and a false stage.
+
+**Old tests changed.** The scripted backers of `deliveries/warmth.rs` gave a certificate of another network, and now give a true one. `fuzz/answers.rs` now requires that
+whatever `hand_in` returns is verified. Tests that called `Client::chain` call `certain_chain`.
+
+**Cost.** At 600 validators, a status or a chain read through the library or a gateway takes 201 requests or more, where it took four: about five round trips. A hasty read of a block that has
+ended is as cheap as before, and has no timeline there. A status from the library has no `saved_ms`, which was one validator's clock.
