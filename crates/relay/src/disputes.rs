@@ -19,6 +19,7 @@ const HISTORY: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Dispute {
+    /// Whose accusation opened it. That may have been of another approved block of the chain.
     pub accuser: ValidatorIndex,
     pub opened_ms: u64,
     pub valid: Signers,
@@ -104,9 +105,6 @@ impl State {
             Some(Dispute { outcome: Some(_), .. }) => Err(Rejection::Obsolete),
             // The disabled still vote: the thresholds never change.
             Some(_) => Ok(()),
-            // It would be final if its parent were. Liars could otherwise accuse each block just as
-            // its parent's dispute ends, and the waits would add up.
-            None if block.approved => Err(Rejection::Obsolete),
             None if self.is_disabled(validator) => Err(Rejection::Disabled(validator)),
             None if verdict == Verdict::Valid => Err(Rejection::Awaits("an accusation")),
             None if self.may_accuse(validator) => Ok(()),
@@ -136,25 +134,17 @@ impl Draft<'_> {
     pub fn vote(&mut self, votes: &Signed<Votes>) -> Result<(), Rejection> {
         self.state.vet_votes(self.validator_set, &votes.body)?;
         votes.check(self.validator_set)?;
-        let (voter, opened_ms) = (votes.body.validator, self.state.time_ms);
+        let voter = votes.body.validator;
         let mut accuses = false;
         for &(serial, verdict) in &votes.body.verdicts {
             if self.state.vet_verdict(voter, (serial, verdict)).is_err() {
                 continue;
             }
-            let block = self.state.edit_pending(serial);
-            if block.dispute.is_none() {
-                let accuser = voter;
+            if self.state.pending[&serial].dispute.is_none() {
                 accuses = true;
-                self.events.push(about!(block, Disputed, accuser));
+                self.accuse(voter, serial);
             }
-            let dispute = block.dispute.get_or_insert_with(|| Dispute {
-                accuser: voter,
-                opened_ms,
-                valid: Default::default(),
-                invalid: Default::default(),
-                outcome: None,
-            });
+            let Some(dispute) = &mut self.state.edit_pending(serial).dispute else { continue };
             match verdict {
                 Verdict::Valid => dispute.valid.insert(voter),
                 Verdict::Invalid => dispute.invalid.insert(voter),
@@ -164,6 +154,23 @@ impl Draft<'_> {
             self.state.ballots.keep(votes, accuses);
         }
         Ok(())
+    }
+
+    /// An approved block waits only for its parent. Liars could accuse each such block just as its
+    /// parent's dispute ends, and the waits would add up. So an accusation of one disputes all of
+    /// its chain's approved blocks at once, and none can be disputed twice.
+    fn accuse(&mut self, accuser: ValidatorIndex, accused: Serial) {
+        let block = &self.state.pending[&accused];
+        let joins = |other: &Pending| block.approved && other.approved && other.dispute.is_none();
+        let own = self.state.pending_of(&self.state.chains[&block.header.body.chain]);
+        let disputed = own.filter(|other| other.serial == accused || joins(other));
+        let opened_ms = self.state.time_ms;
+        for serial in Vec::from_iter(disputed.map(|block| block.serial)) {
+            let block = self.state.edit_pending(serial);
+            let (valid, invalid) = Default::default();
+            block.dispute = Some(Dispute { accuser, opened_ms, valid, invalid, outcome: None });
+            self.events.push(about!(block, Disputed, accuser));
+        }
     }
 
     /// Whether these votes only add to sides that have won already. A leader leaves such votes out,

@@ -167,12 +167,34 @@ fn padded_votes_cannot_swell_the_state_and_still_count() {
 }
 
 #[test]
-fn a_block_that_waits_only_for_its_parent_cannot_be_accused() {
+fn an_approved_block_that_is_accused_in_time_is_never_final() {
     let mut net = Net::new(10, 1);
     let [parent, child] = [0, 0].map(|index| net.include(&chain(index)));
-    net.step(&[net.votes(0, &[(parent, Verdict::Invalid)])]);
-    let accusation = net.votes(1, &[(child, Verdict::Invalid)]);
-    assert!(net.try_step(std::slice::from_ref(&accusation)).is_ok());
     net.approve(child);
-    assert_eq!(rejection(&net, accusation), Rejection::Obsolete);
+    net.step(&[net.votes(1, &[(child, Invalid)])]);
+    assert_eq!(rulings(&net.approve(parent)), [(parent, Final)]);
+    let applied = net.step(&votes(&net, 2..8, child, Invalid));
+    assert_eq!(rulings(&applied), [(child, RulingKind::Invalid)]);
+}
+
+/// Liars accuse whatever they can, just as the disputes that are open end.
+#[test]
+fn approved_blocks_cannot_be_disputed_one_after_another() {
+    for first_accused in 1..5 {
+        let mut net = Net::new(10, 2);
+        let blocks = [0; 5].map(|index| net.include(&chain(index)));
+        let [_, other] = [1; 2].map(|index| net.include(&chain(index)));
+        net.step(&[net.votes(0, &[(blocks[0], Invalid)])]);
+        blocks[1..].iter().chain([&other]).for_each(|&block| _ = net.approve(block));
+
+        let mut entries = votes(&net, 3..10, blocks[0], Valid);
+        entries.push(net.votes(1, &[(blocks[first_accused], Invalid)]));
+        net.step(&entries);
+        assert!(net.block(other).dispute.is_none(), "another chain pays nothing");
+
+        let verdicts = Vec::from_iter(blocks[1..].iter().map(|&block| (block, Valid)));
+        net.step(&Vec::from_iter((3..10).map(|voter| net.votes(voter, &verdicts))));
+        assert_eq!(net.state.chain(&chain(0)).unwrap().finalized.number, 5);
+        assert_eq!(disabled(&net), [0, 1]);
+    }
 }
