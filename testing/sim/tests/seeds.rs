@@ -3,7 +3,10 @@
 use lattice_sim::{
     Counts, Episode, Fault, Mishap, Plan, Scale, Setup, Tally, Violation, fuzz, play, simulate,
 };
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::{
+    process::Command,
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -37,9 +40,16 @@ fn counts_outlive_a_crash_and_show_what_never_acted() {
     assert!(Counts::default().missing(Scale::Large).contains(&"relay:draw_decided"));
 }
 
+/// Each commit has seeds of its own, so that a run before the push plays those that CI will play.
+fn seed_of_this_commit() -> Option<u64> {
+    let tree = Command::new("git").args(["rev-parse", "HEAD^{tree}"]).output().ok()?.stdout;
+    u64::from_str_radix(str::from_utf8(tree.get(..12)?).ok()?, 16).ok()
+}
+
 #[test]
 fn new_seeds_keep_every_promise() {
-    let first = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let by_the_clock = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let first = seed_of_this_commit().unwrap_or_else(by_the_clock);
     for seed in first..first + 3 {
         play(&Plan::new(seed)).unwrap();
     }

@@ -1,0 +1,20 @@
+# Bug 47: tests failed now and then, with nothing wrong in the system
+
+**Fixed.**
+
+**How it showed.** Three tests of `client/tests/fuzz` failed together in one CI run, and in 1 of 32 runs on a crowded core. `a_healthy_network` failed 14 times in 17 when it was starved.
+
+**The causes.**
+
+- On a busy machine the gateway measures a long round trip, and begins its hand-ins ahead. The fuzzer's stand-in for the validators took such a chunked body for the next request, and panicked.
+- The same fuzzer read the answer after a `HEAD`'s as its body.
+- `a_healthy_network` waits 60 s for the bundle "Loop" to use up the default fuel. Checks run at a low priority, so a starved backer never got that far.
+
+**The fix.** The stand-in closes such a connection, and a `HEAD` has no body. The two chains that get "Loop" have a tenth of the default fuel. Every assertion and time limit is as it was.
+That a starved validator is slow is a bug of its own, number 45.
+
+`new_seeds_keep_every_promise` took its three seeds from the clock, so one commit could pass and then fail. They now follow from the commit's tree. Each commit still plays new seeds, and a run before the push plays the same ones as CI.
+
+**The tests.** With 25 ms added to each of the stand-in's answers, the three failed 3 times in 3 before, and none in 3 afterwards. Under contention none of 64 runs failed. Those figures are of 5a09828.
+
+**What it cost.** Nothing in the product changed.
