@@ -47,12 +47,17 @@ pub struct Files<E> {
 }
 
 impl<E: Storage + Clock> Files<E> {
+    /// The names in a partition, which may be missing.
+    pub async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        match self.context.scan(partition).await {
+            Err(Error::PartitionMissing(_)) => Ok(Vec::new()),
+            names => names,
+        }
+    }
+
     /// Segments in order, then index files in order.
     pub async fn list(&self) -> Result<Vec<File>, Error> {
-        let names = match self.context.scan(&self.partition).await {
-            Err(Error::PartitionMissing(_)) => Vec::new(),
-            names => names?,
-        };
+        let names = self.scan(&self.partition).await?;
         let mut files: Vec<_> = names.iter().filter_map(|name| File::parse(name)).collect();
         files.sort();
         Ok(files)
@@ -81,7 +86,7 @@ impl<E: Storage + Clock> Files<E> {
     pub async fn open_segment(&self, number: u32) -> Result<Option<(Arc<E::Blob>, u32)>, Error> {
         match self.open(File::Segment(number)).await {
             Ok((blob, len)) => Ok(Some((blob, u32::try_from(len).unwrap_or(u32::MAX)))),
-            Err(cause @ Error::BlobCorrupt(..)) => {
+            Err(cause @ (Error::BlobCorrupt(..) | Error::ReadFailed)) => {
                 tracing::warn!(%cause, "a segment is damaged, and its records count as lost");
                 Ok(None)
             }
@@ -97,6 +102,21 @@ impl<E: Storage + Clock> Files<E> {
 /// A blob of any runtime, for reading.
 pub trait Source: Send + Sync {
     fn read(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Bytes, Error>>;
+
+    /// `None` if the disk cannot give these bytes, which is how it reports a bad sector. It is
+    /// asked twice, so that a passing error costs nothing.
+    fn read_if_sound(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
+        Box::pin(async move {
+            for _ in 0..2 {
+                match self.read(offset, len).await {
+                    Ok(bytes) => return Ok(Some(bytes)),
+                    Err(Error::Closed) => return Err(Error::Closed),
+                    Err(cause) => tracing::warn!(%cause, "the disk could not be read"),
+                }
+            }
+            Ok(None)
+        })
+    }
 }
 
 impl<B: Blob> Source for B {

@@ -8,7 +8,7 @@ use crate::{
 };
 use hashbrown::HashTable;
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, RandomState},
     sync::Arc,
 };
@@ -57,6 +57,10 @@ pub struct Index {
     /// Never iterated, so its random seed, which guards against chosen keys, shows nowhere.
     table: HashTable<Slot>,
     hasher: RandomState,
+    /// The keys whose newest value is damaged, with their deadlines.
+    lost: BTreeMap<Key, u64>,
+    /// The owner has said that nothing is missing, apart from `lost`.
+    pub is_marked_whole: bool,
 }
 
 fn rank(segments: &VecDeque<Segment>, number: u32) -> usize {
@@ -79,6 +83,36 @@ impl Index {
 
     pub fn oldest_segment(&self) -> Option<u32> {
         self.segments.front().map(|segment| segment.number)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_marked_whole && self.lost.is_empty()
+    }
+
+    pub fn lost(&self) -> impl ExactSizeIterator<Item = &Key> {
+        self.lost.keys()
+    }
+
+    /// Forgets a damaged record, and remembers that it is lost.
+    pub fn lose(&mut self, key: &Key) {
+        self.lost.extend(self.deadline_ms(key).map(|deadline_ms| (*key, deadline_ms)));
+        self.remove(key);
+    }
+
+    /// A lost record is missed for as long as it would have been kept.
+    pub fn miss_until(&mut self, key: &Key, ms: u64) {
+        if let Some(deadline_ms) = self.lost.get_mut(key) {
+            *deadline_ms = ms.max(*deadline_ms);
+        }
+    }
+
+    pub fn write_off(&mut self, key: &Key) {
+        self.lost.remove(key);
+    }
+
+    /// The segment after the oldest.
+    pub fn second_segment(&self) -> Option<u32> {
+        self.segments.get(1).map(|segment| segment.number)
     }
 
     fn slot(&self, key: &Key) -> Option<Slot> {
@@ -116,6 +150,7 @@ impl Index {
         let bytes = header.record_bytes();
         self.segments.back_mut().expect("records follow their segment").bytes += u64::from(bytes);
         if header.kind == Kind::Extend {
+            self.miss_until(&key, deadline_ms);
             let Some(slot) = self.slot(&key) else { return false };
             let rank = rank(&self.segments, slot.segment);
             let entry = &mut self.segments[rank].entries[slot.entry as usize];
@@ -123,6 +158,7 @@ impl Index {
             return true;
         }
         self.remove(&key);
+        self.lost.remove(&key);
         let segment = self.segments.back_mut().expect("records follow their segment");
         let slot = Slot { segment: segment.number, entry: segment.entries.len() as u32 };
         segment.entries.push(Entry { key, deadline_ms, offset, bytes });
@@ -133,7 +169,7 @@ impl Index {
         true
     }
 
-    pub fn remove(&mut self, key: &Key) {
+    fn remove(&mut self, key: &Key) {
         let is_key = |slot: &Slot| entry(&self.segments, *slot).key == *key;
         let Ok(found) = self.table.find_entry(self.hasher.hash_one(key), is_key) else { return };
         let (slot, _) = found.remove();
@@ -152,6 +188,7 @@ impl Index {
             segment.earliest_ms = kept.min().unwrap_or(u64::MAX);
         }
         expired.iter().for_each(|key| self.remove(key));
+        self.lost.retain(|_, deadline_ms| *deadline_ms >= now_ms);
     }
 
     /// The last of the oldest segments that are worth retiring. Their live records will be copied,
@@ -224,7 +261,8 @@ impl Segment {
 impl Found {
     /// The record's value, or `None` if it is damaged.
     pub async fn read(&self) -> Result<Option<bytes::Bytes>, commonware_runtime::Error> {
-        let record = self.source.read(self.at.offset, self.bytes).await?;
+        let record = self.source.read_if_sound(self.at.offset, self.bytes).await?;
+        let Some(record) = record else { return Ok(None) };
         let value = record.slice(HEADER_BYTES..);
         let header = Header::decode(&record, self.at);
         Ok(header.filter(|header| header.key == self.key && header.matches(&value)).map(|_| value))

@@ -7,6 +7,7 @@
 //!
 //! It runs on any commonware runtime. [`disk`] has a simulated disk that can crash and rot.
 
+mod bounds;
 pub mod disk;
 mod files;
 mod index;
@@ -46,7 +47,7 @@ pub struct Cursor(pub u64);
 /// Why a segment store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The record failed its checksum, and is now absent.
+    /// The record failed its checksum or could not be read, and is now absent.
     #[error("a stored record is damaged and has been dropped")]
     Damaged,
     /// The disk refused an operation. After a write or a sync, every later write fails too,

@@ -4,6 +4,7 @@
 
 use crate::{
     Key,
+    bounds::BoundsFile,
     files::{File, Files, Source, Unreadable},
     index::Index,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
@@ -24,6 +25,7 @@ pub struct Recovered<B> {
     pub open: OpenSegment<B>,
     /// The segments that have an index file.
     pub indexed: BTreeSet<u32>,
+    pub bounds: BoundsFile,
     pub damage: u64,
 }
 
@@ -39,6 +41,8 @@ struct Contents {
     end: u32,
     /// How much of the segment is known to have been synced.
     synced: u32,
+    /// The disk could not give all of it.
+    has_bad_sector: bool,
 }
 
 impl Contents {
@@ -59,8 +63,6 @@ impl Contents {
 #[derive(Default)]
 struct Replay {
     index: Index,
-    /// Keys whose newest value is damaged.
-    damaged: BTreeSet<Key>,
     /// Stretches of synced data that are gone or unreadable. Each held one record at least.
     holes: u64,
 }
@@ -75,10 +77,7 @@ impl Replay {
         for RecoveredRecord { offset, header, is_sound } in &contents.records {
             self.index.apply(*offset, header);
             if !is_sound {
-                self.index.remove(&header.key);
-                self.damaged.insert(header.key);
-            } else if header.kind == Kind::Put {
-                self.damaged.remove(&header.key);
+                self.index.lose(&header.key);
             }
         }
         self.holes += u64::from(contents.end < contents.synced);
@@ -98,13 +97,16 @@ pub async fn recover<E: Storage + Clock>(
     }
     let mut replay = Replay::default();
     // Segments are numbered without gaps, and an index file goes before its segment does.
-    let known: BTreeSet<u32> = numbers.iter().chain(&indexed).copied().collect();
+    let bounds = BoundsFile::open(files).await?;
+    let owed = bounds.get().first..bounds.get().end;
+    let ends = owed.clone().take(1).chain(owed.clone().next_back());
+    let known: BTreeSet<u32> = numbers.iter().chain(&indexed).copied().chain(ends).collect();
     if let (Some(first), Some(last)) = (known.first(), known.last()) {
         replay.holes += u64::from(last - first) + 1 - numbers.len() as u64;
     }
     let last = match (numbers.last().copied(), known.last().copied()) {
         (Some(segment), Some(any)) if segment == any => segment,
-        (_, any) => any.map_or(0, |number| number + 1),
+        (_, any) => any.map_or(owed.start, |number| number + 1),
     };
     for number in numbers.into_iter().filter(|number| *number != last) {
         let Some((blob, len)) = files.open_segment(number).await? else {
@@ -122,15 +124,18 @@ pub async fn recover<E: Storage + Clock>(
         replay.index.add_segment(number, blob);
         replay.apply(&contents);
     }
-    let open = recover_last(files, last, only_key, &mut replay).await?;
-    let damage = replay.holes + replay.damaged.len() as u64;
-    Ok(Recovered { index: replay.index, open, indexed, damage })
+    let open = recover_last(files, last, owed.contains(&last), only_key, &mut replay).await?;
+    let Replay { mut index, holes } = replay;
+    let damage = holes + index.lost().len() as u64;
+    index.is_marked_whole = bounds.get().is_whole && damage == 0;
+    Ok(Recovered { index, open, indexed, bounds, damage })
 }
 
 /// Cuts off the torn tail, and syncs the rest: it may have been read from the page cache.
 async fn recover_last<E: Storage + Clock>(
     files: &Files<E>,
     number: u32,
+    had_a_record: bool,
     only_key: Option<Key>,
     replay: &mut Replay,
 ) -> Result<OpenSegment<E::Blob>, Error> {
@@ -139,6 +144,14 @@ async fn recover_last<E: Storage + Clock>(
         return begin_segment(files, number + 1, replay).await;
     };
     let mut contents = read_segment(&*blob, number, len).await?;
+    if contents.has_bad_sector {
+        // A write beside a bad sector may fail too, so this file takes no more.
+        blob.sync().await?;
+        replay.index.add_segment(number, blob);
+        replay.apply(&contents);
+        return begin_segment(files, number + 1, replay).await;
+    }
+    contents.synced = contents.synced.max(FIRST_OFFSET + u32::from(had_a_record));
     if let [.., first, second] = &contents.records[..]
         && first.offset >= contents.synced
         && are_rotten_twins(&*blob, first, second).await?
@@ -221,24 +234,28 @@ async fn read_index<E: Storage + Clock>(
     let (blob, len) = match files.open(File::Index(segment)).await {
         Err(
             Error::BlobCorrupt(..)
+            | Error::ReadFailed
             | Error::BlobVersionMismatch { .. }
             | Error::BlobLayoutMismatch { .. },
         ) => return Ok(None),
         opened => opened?,
     };
-    let bytes = blob.read(0, len.min(segment_len.into()) as u32).await?;
+    let bytes = blob.read_if_sound(0, len.min(segment_len.into()) as u32).await?;
+    let Some(bytes) = bytes else { return Ok(None) };
     let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
     for bytes in bytes.chunks(HEADER_BYTES) {
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
         records.push(RecoveredRecord { offset, header, is_sound: true });
         offset += header.record_bytes();
     }
-    Ok((offset == segment_len).then_some(Contents { records, end: offset, synced: offset }))
+    let contents = Contents { records, end: offset, synced: offset, has_bad_sector: false };
+    Ok((offset == segment_len).then_some(contents))
 }
 
 /// Reads and checks records until one has no legible header.
 async fn read_segment(source: &dyn Source, segment: u32, len: u32) -> Result<Contents, Error> {
-    let mut window = Window { source, len, start: 0, bytes: Bytes::new() };
+    let mut window =
+        Window { source, len, start: 0, bytes: Bytes::new(), bad_before: 0, has_failed: false };
     let mut synced = decode_marks(segment, window.read(0, FIRST_OFFSET).await?);
     let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
     loop {
@@ -252,7 +269,9 @@ async fn read_segment(source: &dyn Source, segment: u32, len: u32) -> Result<Con
         records.push(RecoveredRecord { offset, header, is_sound: header.matches(value) });
         offset += header.record_bytes();
     }
-    Ok(Contents { records, end: offset, synced })
+    // What cannot be read may have been synced.
+    let synced = if window.has_failed { synced.max(len) } else { synced };
+    Ok(Contents { records, end: offset, synced, has_bad_sector: window.has_failed })
 }
 
 /// Reads a file from front to back in large pieces.
@@ -261,17 +280,29 @@ struct Window<'a> {
     len: u32,
     start: u32,
     bytes: Bytes,
+    /// A large piece that ended here could not be read, so up to here it reads no more than it must.
+    bad_before: u32,
+    has_failed: bool,
 }
 
 impl Window<'_> {
-    /// Up to `count` bytes; fewer at the end of the file.
+    /// Up to `count` bytes; fewer at the end of the file, and none if they cannot be read.
     async fn read(&mut self, offset: u32, count: u32) -> Result<&[u8], Error> {
         let offset = offset.min(self.len);
         let count = count.min(self.len - offset);
         if offset + count > self.start + self.bytes.len() as u32 {
-            let ahead = count.max(WINDOW_BYTES).min(self.len - offset);
-            self.bytes = self.source.read(offset, ahead).await?;
-            self.start = offset;
+            let mut bytes = None;
+            if offset >= self.bad_before {
+                let ahead = count.max(WINDOW_BYTES).min(self.len - offset);
+                bytes = self.source.read(offset, ahead).await.ok();
+                self.bad_before = if bytes.is_none() { offset + ahead } else { 0 };
+            }
+            if bytes.is_none() {
+                bytes = self.source.read_if_sound(offset, count).await?;
+            }
+            self.has_failed |= bytes.is_none();
+            let Some(bytes) = bytes else { return Ok(&[]) };
+            (self.start, self.bytes) = (offset, bytes);
         }
         Ok(&self.bytes[(offset - self.start) as usize..][..count as usize])
     }

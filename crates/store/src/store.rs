@@ -35,11 +35,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    /// Forgets a record that failed its checksum, unless a newer one has taken its place.
+    /// Forgets a damaged record, unless a newer one has taken its place.
     pub fn drop_damaged(&self, found: &Found) {
         let mut index = self.index.lock();
         if index.find(&found.key).is_some_and(|newest| newest.at == found.at) {
-            index.remove(&found.key);
+            index.lose(&found.key);
             self.metrics.damaged.inc();
             tracing::warn!(store = self.name, "dropped a damaged record");
         }
@@ -90,7 +90,7 @@ impl SegmentStore {
             partition: name.clone(),
             version: config.version,
         };
-        let Recovered { index, open, indexed, damage } =
+        let Recovered { index, open, indexed, bounds, damage } =
             recover(&files, only_key).await.map_err(|cause| Error::disk(&name, &cause))?;
         let metrics = StoreMetrics {
             syncs: context.counter("syncs", "Group commits"),
@@ -101,7 +101,9 @@ impl SegmentStore {
         let index = Mutex::new(index);
         let shared = Arc::new(Shared { name, damage_at_open: damage, index, metrics });
         let (requests, queue) = mpsc::channel(QUEUE);
-        let writer = Writer { files, config, shared: shared.clone(), open, indexed, failure: None };
+        let mut writer =
+            Writer { files, config, shared: shared.clone(), open, indexed, bounds, failure: None };
+        writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
         context.spawn(|_| writer.run(queue));
         Ok(Self { shared, requests })
     }
@@ -134,13 +136,15 @@ impl SegmentStore {
         self.ask(|reply| Request::Append { record: None, sync: true, reply }).await.map(drop)
     }
 
-    /// A key's newest value. A record that fails its checksum gives [`Error::Damaged`], and is
-    /// absent from then on.
+    /// A key's newest value. A record that fails its checksum or cannot be read gives
+    /// [`Error::Damaged`]. From then on it is absent, and among the [`lost`](Self::lost).
     pub async fn get(&self, key: Key) -> Result<Option<Bytes>, Error> {
         let Some(found) = self.shared.index.lock().find(&key) else { return Ok(None) };
         let value = found.read().await.map_err(|cause| Error::disk(&self.shared.name, &cause))?;
         if value.is_none() {
             self.shared.drop_damaged(&found);
+            // So that a restart does not forget it. If this fails, so does the next write.
+            _ = self.ask(|reply| Request::Settle { reply }).await;
             return Err(Error::Damaged);
         }
         Ok(value)
@@ -158,6 +162,7 @@ impl SegmentStore {
 
     /// Durably moves a record's deadline later, if it is earlier. False if there is no such record.
     pub async fn keep_until(&self, key: Key, ms: u64) -> Result<bool, Error> {
+        self.shared.index.lock().miss_until(&key, ms);
         match self.kept_until(key) {
             None => Ok(false),
             Some(deadline_ms) if deadline_ms >= ms => Ok(true),
@@ -214,6 +219,34 @@ impl SegmentStore {
     /// Values in sealed segments of a MiB or more are checked only by [`get`](Self::get).
     pub fn damage_at_open(&self) -> u64 {
         self.shared.damage_at_open
+    }
+
+    /// Up to `limit` keys that damage has taken, and how many there are. A key counts until it is
+    /// put again, is written off, or would have expired.
+    pub fn lost(&self, limit: usize) -> (Vec<Key>, usize) {
+        let index = self.shared.index.lock();
+        (index.lost().take(limit).copied().collect(), index.lost().len())
+    }
+
+    /// Says that a lost key is not wanted back.
+    pub async fn write_off(&self, key: Key) -> Result<(), Error> {
+        self.shared.index.lock().write_off(&key);
+        self.ask(|reply| Request::Settle { reply }).await
+    }
+
+    /// Whether it was [marked whole](Self::mark_whole), and no loss is known since that has not
+    /// been made good. A new segment store is not, nor one in which opening found damage.
+    pub fn is_whole(&self) -> bool {
+        self.shared.index.lock().is_whole()
+    }
+
+    /// Durably says whether it holds all that it should, apart from the [`lost`](Self::lost) keys.
+    ///
+    /// While it is marked, each synced write takes a second sync, of the mark that vouches for it.
+    /// Without that, damage to the last write before a power cut would pass for a torn write.
+    pub async fn mark_whole(&self, is_whole: bool) -> Result<(), Error> {
+        self.shared.index.lock().is_marked_whole = is_whole;
+        self.ask(|reply| Request::Settle { reply }).await
     }
 
     async fn write(&self, key: Key, value: Bytes, until_ms: u64, sync: bool) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 
 use crate::{
     Config, Error, Key,
+    bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, MARK_BYTES, Position, encode_mark},
     store::Shared,
@@ -25,6 +26,8 @@ pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
 pub enum Request {
     /// Answers whether the record's key is present afterwards.
     Append { record: Option<QueuedRecord>, sync: bool, reply: Reply<bool> },
+    /// Answers once the disk says whether the segment store is whole.
+    Settle { reply: Reply<()> },
     /// Forgets expired records, and answers with the last segment that is worth retiring.
     Expire { now_ms: u64, reply: Reply<Option<u32>> },
     /// Retires the oldest segment unless it comes after `through`, and answers with the bytes
@@ -53,6 +56,8 @@ pub struct OpenSegment<B> {
     synced: u32,
     /// The highest mark written since opening.
     marked: u32,
+    /// The highest mark synced since opening.
+    vouched: u32,
     marks_written: u64,
     /// Its index file so far.
     headers: Vec<u8>,
@@ -68,6 +73,7 @@ impl<B: Blob> OpenSegment<B> {
             len: FIRST_OFFSET,
             synced: FIRST_OFFSET,
             marked: FIRST_OFFSET,
+            vouched: FIRST_OFFSET,
             marks_written: 0,
             headers: Vec::new(),
             first_deadline_ms: None,
@@ -125,13 +131,20 @@ impl<B: Blob> OpenSegment<B> {
         Ok(())
     }
 
-    /// Notes how much is synced. The note itself needs no sync: it is true whenever it lands.
-    async fn mark(&mut self) -> Result<(), DiskError> {
-        if self.marked < self.synced {
+    /// Notes how much is synced. The note is true whenever it lands, so its own sync is optional.
+    async fn mark(&mut self, sync: bool) -> Result<(), DiskError> {
+        let (done, options) = match sync {
+            true => (self.vouched, WriteOptions::SYNC),
+            false => (self.marked, WriteOptions::default()),
+        };
+        if done < self.synced {
             let offset = self.marks_written % 2 * MARK_BYTES as u64;
             let mark = encode_mark(self.number, self.synced).to_vec();
-            self.blob.write_at(offset, mark, WriteOptions::default()).await?;
+            self.blob.write_at(offset, mark, options).await?;
             self.marked = self.synced;
+            if sync {
+                self.vouched = self.synced;
+            }
             self.marks_written += 1;
         }
         Ok(())
@@ -166,6 +179,7 @@ pub struct Writer<E: Storage> {
     pub shared: Arc<Shared>,
     pub open: OpenSegment<E::Blob>,
     pub indexed: BTreeSet<u32>,
+    pub bounds: BoundsFile,
     /// The first failure. Nothing is written after it.
     pub failure: Option<Error>,
 }
@@ -182,7 +196,8 @@ impl<E: Storage + Clock> Writer<E> {
                     continue;
                 }
                 Err(_) => {
-                    _ = self.attempt(async |writer| writer.open.mark().await).await;
+                    _ = self.attempt(async |writer| writer.settle().await).await;
+                    _ = self.attempt(async |writer| writer.open.mark(false).await).await;
                     let Some(request) = requests.recv().await else { return };
                     request
                 }
@@ -201,6 +216,9 @@ impl<E: Storage + Clock> Writer<E> {
                 if batch.is_full(&self.config) {
                     self.commit(batch).await;
                 }
+            }
+            Request::Settle { reply } => {
+                _ = reply.send(self.attempt(async |writer| writer.settle().await).await);
             }
             Request::Expire { now_ms, reply } => {
                 self.commit(batch).await;
@@ -232,6 +250,23 @@ impl<E: Storage + Clock> Writer<E> {
         })
     }
 
+    /// Leaves on the disk what the next opening needs, to notice the loss of anything synced.
+    pub async fn settle(&mut self) -> Result<(), DiskError> {
+        self.settle_from(self.bounds.get().first).await
+    }
+
+    async fn settle_from(&mut self, first: u32) -> Result<(), DiskError> {
+        let (is_marked, is_whole) = {
+            let index = self.shared.index.lock();
+            (index.is_marked_whole, index.is_whole())
+        };
+        if is_marked {
+            self.open.mark(true).await?;
+        }
+        let end = self.open.number + u32::from(self.open.synced > FIRST_OFFSET);
+        self.bounds.set(&self.files, Bounds { first, end, is_whole }).await
+    }
+
     async fn commit(&mut self, batch: &mut Batch) {
         let Batch { records, sync, replies, .. } = std::mem::take(batch);
         let present = self.attempt(async move |writer| writer.append(&records, sync).await).await;
@@ -256,6 +291,7 @@ impl<E: Storage + Clock> Writer<E> {
         }
         if sync {
             self.open.sync().await?;
+            self.settle().await?;
             self.shared.metrics.syncs.inc();
         }
         let mut index = self.shared.index.lock();
@@ -270,7 +306,7 @@ impl<E: Storage + Clock> Writer<E> {
     /// Finishes the open segment and starts the next.
     async fn seal(&mut self) -> Result<(), DiskError> {
         self.open.sync().await?;
-        self.open.mark().await?;
+        self.open.mark(false).await?;
         let number = self.open.number;
         if self.open.len >= INDEXED_FROM_BYTES {
             // A crash may have left one, and its header may have rotted since.
@@ -311,9 +347,14 @@ impl<E: Storage + Clock> Writer<E> {
         }
         // Also syncs any unsynced put that replaced a record which is about to go.
         self.append(&batch.records, true).await?;
-        if self.indexed.remove(&oldest) {
-            self.files.remove(File::Index(oldest)).await?;
+        let next = self.shared.index.lock().second_segment().unwrap_or(self.open.number);
+        // With the index files of segments that were lost.
+        while let Some(&number) = self.indexed.first().filter(|number| **number < next) {
+            self.files.remove(File::Index(number)).await?;
+            self.indexed.remove(&number);
         }
+        // The segment may hold the only sign of a loss.
+        self.settle_from(next).await?;
         self.files.remove(File::Segment(oldest)).await?;
         Ok(Some(self.shared.index.lock().remove_oldest() - moved_bytes))
     }

@@ -10,6 +10,11 @@ pub trait Index: Send + Sync {
     fn kept_until(&self, key: Key) -> Option<u64>;
 
     fn count(&self) -> usize;
+
+    /// Up to `most` of the records that damage has taken, and how many there are.
+    fn lost(&self, _most: usize) -> (Vec<Key>, usize) {
+        (Vec::new(), 0)
+    }
 }
 
 impl Index for SegmentStore {
@@ -19,6 +24,10 @@ impl Index for SegmentStore {
 
     fn count(&self) -> usize {
         self.len()
+    }
+
+    fn lost(&self, most: usize) -> (Vec<Key>, usize) {
+        self.lost(most)
     }
 }
 
@@ -40,6 +49,15 @@ impl ChunkIndex {
 
     pub fn count(&self) -> usize {
         self.index.count()
+    }
+
+    /// Up to `most` of the blocks whose chunks were found damaged and are not back yet.
+    pub fn lost(&self, most: usize) -> Vec<BlockId> {
+        self.index.lost(most).0.into_iter().map(BlockId).collect()
+    }
+
+    pub fn lost_count(&self) -> usize {
+        self.index.lost(0).1
     }
 
     pub fn kept_until(&self, block: &BlockId) -> Option<u64> {

@@ -3,37 +3,34 @@
 //! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear
 //! for every restart. So a mark on the disk says that it is not needed. An empty disk has no mark,
 //! and a restart in the middle of repair finds none.
+//!
+//! The store of chunks keeps the mark itself, so that it cannot lose a chunk and keep the mark,
+//! whoever's read finds the damage. A chunk that is lost by name needs no proof: the disk is intact
+//! again once repair has restored it, or has found that it is not owed.
 
-use crate::{Error, chunks::read};
-use lattice_protocol::encode;
-use lattice_store::{Key, SegmentStore};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
-
-const KEY: Key = [0; 32];
+use crate::Error;
+use lattice_protocol::BlockId;
+use lattice_store::SegmentStore;
 
 #[derive(Clone)]
-pub struct Intact {
-    store: SegmentStore,
-    is_set: Arc<AtomicBool>,
-}
+pub struct Intact(SegmentStore);
 
 impl Intact {
-    pub async fn load(store: SegmentStore) -> Self {
-        let is_set = store.damage_at_open() == 0 && read(&store, KEY).await == Some(true);
-        Self { store, is_set: Arc::new(is_set.into()) }
+    pub fn of(chunks: SegmentStore) -> Self {
+        Self(chunks)
     }
 
     pub fn get(&self) -> bool {
-        self.is_set.load(Ordering::Relaxed)
+        self.0.is_whole()
     }
 
+    /// Setting it does not excuse a chunk that is lost by name.
     pub async fn set(&self, intact: bool) -> Result<(), Error> {
-        if self.is_set.swap(intact, Ordering::Relaxed) != intact {
-            self.store.put(KEY, encode(&intact).into(), 0).await?;
-        }
-        Ok(())
+        Ok(self.0.mark_whole(intact).await?)
+    }
+
+    /// Stops missing a damaged chunk.
+    pub async fn write_off(&self, block: BlockId) -> Result<(), Error> {
+        Ok(self.0.write_off(block.0).await?)
     }
 }

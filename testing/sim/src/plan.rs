@@ -33,9 +33,12 @@ pub enum Mishap {
     Rollback {
         age_ms: u64,
     },
-    /// Bits flip under the running validator, or just before a restart.
+    /// Bits flip and sectors become unreadable, under the running validator or just before a
+    /// restart. The next `reads` fail wherever they are.
     Rot {
         bits: u32,
+        sectors: u32,
+        reads: u64,
         restart: bool,
     },
     FailSync(u64),
@@ -300,7 +303,12 @@ impl Storm<'_> {
         match self.rng.random_range(0..7) {
             0 | 1 => Mishap::Wipe,
             2 | 3 => Mishap::Rollback { age_ms: self.rng.random_range(100..8000) },
-            4 | 5 => Mishap::Rot { bits: self.rng.random_range(1..30), restart: self.rng.random() },
+            4 | 5 => {
+                let bits = self.rng.random_range(1..30);
+                // One draw decides all three, so that the rest of a seed's plan does not move.
+                let (sectors, reads) = (bits % 4, u64::from(bits % 7));
+                Mishap::Rot { bits, sectors, reads, restart: self.rng.random() }
+            }
             _ => Mishap::Skew { ms: 3 * 24 * 3600 * 1000 },
         }
     }

@@ -156,7 +156,7 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
             machine.disk.restore(image.expect("the copy comes first"));
             checker.rolled_back(victim);
         }
-        Mishap::Rot { bits, restart } => {
+        Mishap::Rot { bits, sectors, reads, restart } => {
             if restart {
                 machine.kill();
             }
@@ -165,6 +165,10 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
             for _ in 0..bits {
                 machine.disk.flip_bit();
             }
+            for _ in 0..sectors {
+                machine.disk.spoil_sector_in("");
+            }
+            machine.disk.fail_reads(reads);
         }
         Mishap::FailSync(n) => machine.disk.fail_sync(n),
         Mishap::FailWrite(n) => machine.disk.fail_write(n),

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use std::ops::Range;
 
+const SECTOR_BYTES: usize = 512;
+
 #[derive(Clone)]
 pub enum Change {
     Write { offset: usize, bytes: Bytes },
@@ -63,6 +65,8 @@ pub struct File {
     changes: u64,
     /// The bits that have flipped since they were written.
     flipped: Vec<usize>,
+    /// The bytes that cannot be read.
+    bad_sectors: Vec<Range<usize>>,
     /// The run of the validator that opened it last.
     pub opened_in: Option<u64>,
     pub is_open: bool,
@@ -115,6 +119,7 @@ impl File {
             Change::Resize(len) => bit / 8 < *len,
         });
         change.apply(&mut self.visible);
+        self.bad_sectors.retain(|sector| sector.start < self.visible.len());
         self.pending.push(Pending { number: self.changes, change, is_synced: false });
         self.changes += 1;
         self.changes - 1
@@ -141,6 +146,16 @@ impl File {
             }
         }
         self.visible.clone_from(&self.durable);
+    }
+
+    /// Makes what the sector with this byte holds unreadable.
+    pub fn spoil(&mut self, at: usize) {
+        let start = at - at % SECTOR_BYTES;
+        self.bad_sectors.push(start..self.visible.len().min(start + SECTOR_BYTES));
+    }
+
+    pub fn is_readable(&self, bytes: Range<usize>) -> bool {
+        self.bad_sectors.iter().all(|bad| bad.end <= bytes.start || bytes.end <= bad.start)
     }
 
     pub fn flip(&mut self, bit: usize) {

@@ -119,6 +119,25 @@ impl SimDisk {
         self.state.lock().flip("", bit)
     }
 
+    /// Makes one random sector unreadable for good, in the partitions whose names start with
+    /// `prefix`. A copy of the disk still has its bytes.
+    pub fn spoil_sector_in(&self, prefix: &str) -> bool {
+        let mut state = self.state.lock();
+        let bytes = state.used_bytes(prefix);
+        let byte = state.rng.random_range(0..bytes.max(1));
+        state.spoil(prefix, byte)
+    }
+
+    /// The same for the sector with the given byte, counting through those files in order.
+    pub fn spoil_sector_at(&self, prefix: &str, byte: u64) -> bool {
+        self.state.lock().spoil(prefix, byte)
+    }
+
+    /// Makes the next `count` reads fail, and no later one.
+    pub fn fail_reads(&self, count: u64) {
+        self.state.lock().failing_reads = count;
+    }
+
     /// Makes the nth write fail, part done.
     pub fn fail_write(&self, n: u64) {
         self.state.lock().failing_write.set(n);

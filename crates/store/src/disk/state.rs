@@ -35,6 +35,7 @@ pub struct State {
     pub failing_write: Countdown,
     pub failing_sync: Countdown,
     pub last_operation: Countdown,
+    pub failing_reads: u64,
     pub capacity_bytes: Option<u64>,
     pub sync_pause: Option<Pause>,
     pub read_pause: Option<Pause>,
@@ -52,6 +53,7 @@ impl State {
             failing_write: Countdown::default(),
             failing_sync: Countdown::default(),
             last_operation: Countdown::default(),
+            failing_reads: 0,
             capacity_bytes: None,
             sync_pause: None,
             read_pause: None,
@@ -63,6 +65,7 @@ impl State {
     pub fn next_run(&mut self) {
         self.run += 1;
         self.is_down = false;
+        self.failing_reads = 0;
         for fault in [&mut self.failing_write, &mut self.failing_sync, &mut self.last_operation] {
             fault.set(0);
         }
@@ -91,12 +94,20 @@ impl State {
         self.files_in(prefix).map(|file| file.lock().contents().len() as u64).sum()
     }
 
-    pub fn flip(&self, prefix: &str, mut bit: u64) -> bool {
+    pub fn flip(&self, prefix: &str, bit: u64) -> bool {
+        self.harm(prefix, bit, File::flip)
+    }
+
+    pub fn spoil(&self, prefix: &str, byte: u64) -> bool {
+        self.harm(prefix, 8 * byte, |file, bit| file.spoil(bit / 8))
+    }
+
+    fn harm(&self, prefix: &str, mut bit: u64, harm: fn(&mut File, usize)) -> bool {
         for file in self.files_in(prefix) {
             let mut file = file.lock();
             let bits = 8 * file.contents().len() as u64;
             if bit < bits {
-                file.flip(bit as usize);
+                harm(&mut file, bit as usize);
                 return true;
             }
             bit -= bits;

@@ -121,8 +121,13 @@ impl SimBlob {
     }
 
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
-        self.disk.state.lock().check_alive(self.disk.run)?;
+        let mut state = self.disk.state.lock();
+        state.check_alive(self.disk.run).map_err(|_| Error::Closed)?;
         let file = self.file.lock();
+        if state.failing_reads > 0 || !file.is_readable(offset as usize..offset as usize + len) {
+            state.failing_reads = state.failing_reads.saturating_sub(1);
+            return Err(io::Error::other("the simulated read failed").into());
+        }
         let bytes = file.contents().get(offset as usize..).and_then(|rest| rest.get(..len));
         bytes.map(Vec::from).ok_or(Error::BlobInsufficientLength)
     }

@@ -1,0 +1,41 @@
+# Bug 6: damaged chunks were found and not repaired, and lost files were not noticed
+
+**Fixed.**
+
+## How it showed
+
+- A client's read, a peer's lookup or pruning found a damaged chunk and dropped it. Repair was not told, and `chunks_missing` stayed 0.
+- The disk answered EIO. The key stayed in the index, so repair saw no gap. In the open segment, one such sector stopped every start.
+- The folder `chunks`, or its first or last segment, was deleted. The mark "intact" lived in another folder and survived.
+- A flipped bit in the last write before a power cut passed for a torn write.
+
+## The cause
+
+The store knew of a loss, the mark lived elsewhere, and only one of many readers carried word between them.
+
+## The fix
+
+The store keeps the mark itself, and the folder `intact` is gone.
+
+- Every read goes through one function. A record that fails its checksum, or that the disk refuses twice, moves to the store's set of *lost* keys
+  under the index's lock. The store is not whole while that set has a key, so there is no moment at which a chunk is absent and the disk is intact.
+- Repair takes its gaps from that set at every tick. A key leaves it when the chunk is put again, when repair finds that it is not owed, or when it would have
+  expired. Such a loss needs no proof from the inventories, unless a restart comes in between.
+- `NAME-bounds` holds one empty file, whose name gives the first and last segments and the mark. It is changed before a segment is removed, and after a new
+  segment's first sync. So a lost folder, and any lost or emptied segment, is damage at the next start.
+- Opening reads around a bad sector, and writes no more to that file. A bad sector under a value costs that record. Under a record's header in a segment
+  without an index file it costs the rest of that segment, since a search for the next header could be fooled by the bytes of a chunk.
+- While a store is marked whole, a put is confirmed only once the mark that vouches for it is synced too.
+
+## Tests
+
+`store/losses` (all new) and `sim/durability damage::`. The simulated disk can now spoil a sector and fail reads, and the mishap `Rot` of the random
+seeds does both, without moving the rest of any seed's plan.
+
+## What it cost
+
+Saving a chunk takes two syncs in a row instead of one. Beginning or retiring a segment also makes one empty file and removes one. Each store has a second folder.
+
+## What is left
+
+Nothing reads old chunks just to check them, so damage in a large sealed segment is found only when somebody asks for the chunk.
