@@ -10,6 +10,11 @@ use std::{
 pub trait Monotonic {
     /// Milliseconds on a clock that nobody sets. Only differences within one process have meaning.
     fn monotonic_ms(&self) -> u64;
+
+    /// The same on a clock that nobody speeds up either. A time daemon can slew the other by 8%.
+    fn unslewed_ms(&self) -> u64 {
+        self.monotonic_ms()
+    }
 }
 
 impl Monotonic for tokio::Context {
@@ -19,6 +24,12 @@ impl Monotonic for tokio::Context {
             LazyLock::new(|| (SystemTime::now(), Instant::now()));
         let (wall, instant) = *START;
         (wall.duration_since(UNIX_EPOCH).unwrap_or_default() + instant.elapsed()).as_millis() as u64
+    }
+
+    #[cfg(target_os = "linux")]
+    fn unslewed_ms(&self) -> u64 {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicRaw);
+        now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
     }
 }
 
@@ -32,5 +43,9 @@ impl Monotonic for deterministic::Context {
 impl<E: Monotonic, D> Monotonic for WithDisk<E, D> {
     fn monotonic_ms(&self) -> u64 {
         self.inner().monotonic_ms()
+    }
+
+    fn unslewed_ms(&self) -> u64 {
+        self.inner().unslewed_ms()
     }
 }

@@ -179,6 +179,15 @@ impl Index {
         segment.live_bytes -= u64::from(bytes);
     }
 
+    pub fn latest_deadline_ms(&self) -> u64 {
+        self.segments.iter().flat_map(Segment::live).map(|e| e.deadline_ms).max().unwrap_or(0)
+    }
+
+    pub fn expiring(&self, now_ms: u64) -> Vec<Key> {
+        let due = self.segments.iter().filter(|segment| segment.earliest_ms < now_ms);
+        due.flat_map(Segment::live).filter(|e| e.deadline_ms < now_ms).map(|e| e.key).collect()
+    }
+
     /// Forgets every record whose deadline is before `now_ms`.
     pub fn expire(&mut self, now_ms: u64) {
         let mut expired = Vec::new();

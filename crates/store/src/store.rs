@@ -160,6 +160,16 @@ impl SegmentStore {
         self.shared.index.lock().deadline_ms(&key)
     }
 
+    /// The latest deadline of any record, or zero.
+    pub fn latest_deadline_ms(&self) -> u64 {
+        self.shared.index.lock().latest_deadline_ms()
+    }
+
+    /// The keys that [`prune`](Self::prune) would forget at `now_ms`.
+    pub fn expiring(&self, now_ms: u64) -> Vec<Key> {
+        self.shared.index.lock().expiring(now_ms)
+    }
+
     /// Durably moves a record's deadline later, if it is earlier. False if there is no such record.
     pub async fn keep_until(&self, key: Key, ms: u64) -> Result<bool, Error> {
         self.shared.index.lock().miss_until(&key, ms);

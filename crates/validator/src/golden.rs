@@ -1,7 +1,12 @@
 //! Golden vectors of the erasure code, and of the keys and values that a validator stores.
 
 use crate::{
-    BlockRecord, archive::Archive, chunks::Chunks, signer::Verdicts, validation::code,
+    BlockRecord,
+    ages::{Ages, Milestones},
+    archive::Archive,
+    chunks::Chunks,
+    signer::Verdicts,
+    validation::code,
     wire::Message,
 };
 use commonware_runtime::{Runner, Supervisor, deterministic};
@@ -17,7 +22,7 @@ fn final_record(net: &mut Net) -> BlockRecord {
     let serial = net.include(&chain(0));
     let applied = net.approve(serial);
     let (ruled, proof) = (applied.ruled[0].clone(), Some(net.proof(&applied, 0)));
-    BlockRecord { header: ruled.header, proof, timeline: Some(ruled.timeline), kept_until_ms: None }
+    BlockRecord { header: ruled.header, proof, timeline: Some(ruled.timeline) }
 }
 
 #[test]
@@ -40,9 +45,13 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
         golden.text("chunk root", Digest(encoding.root()));
         golden.value("chunk message", &Message::Chunk { block, chunk: encoding.chunk(6) });
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
-        Chunks::new(chunks, params.clone()).hold(record.header.clone(), chunk, 9).await.unwrap();
+        let ages = Ages::new(params, 0, Milestones::default(), || 0);
+        Chunks::new(chunks, archive.clone(), ages.clone())
+            .hold(record.header.clone(), chunk, 9)
+            .await
+            .unwrap();
         Verdicts::new(verdicts).record(block, Verdict::Valid, 9).await.unwrap();
-        Archive::new(archive, params.retention_ms).put(record).await.unwrap();
+        Archive::new(archive, ages).put(record).await.unwrap();
 
         for (name, store) in stores {
             let (mut keys, _) = store.list(None, 10).await.unwrap();

@@ -1,7 +1,7 @@
 //! What the stages may know of the disk. It is all in memory, and they cannot change it.
 
-use lattice_protocol::{BlockId, Params};
-use lattice_relay::State;
+use crate::ages::Ages;
+use lattice_protocol::{BlockId, Digest};
 use lattice_store::{Key, SegmentStore};
 use std::sync::Arc;
 
@@ -31,20 +31,26 @@ impl Index for SegmentStore {
     }
 }
 
+/// The key of the archive's note that a block's chunk had its whole life on this disk.
+pub fn released_key(block: &BlockId) -> Key {
+    Digest::of("released", block).0
+}
+
 /// Which chunks this validator holds, and until when.
 #[derive(Clone)]
 pub struct ChunkIndex {
     index: Arc<dyn Index>,
-    retention_ms: u64,
+    archive: Arc<dyn Index>,
+    ages: Ages,
 }
 
 impl ChunkIndex {
-    pub fn new(index: Arc<dyn Index>, params: &Params) -> Self {
-        Self { index, retention_ms: params.retention_ms }
+    pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>, ages: Ages) -> Self {
+        Self { index, archive, ages }
     }
 
     pub fn contains(&self, block: &BlockId) -> bool {
-        self.kept_until(block).is_some()
+        self.index.kept_until(block.0).is_some()
     }
 
     pub fn count(&self) -> usize {
@@ -60,19 +66,13 @@ impl ChunkIndex {
         self.index.lost(0).1
     }
 
-    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
-        self.index.kept_until(block.0)
+    /// Whether a chunk is here, and will be for the retention time from now.
+    pub fn lasts(&self, block: &BlockId) -> bool {
+        self.index.kept_until(block.0).is_some_and(|ms| ms >= self.ages.promised_until_ms())
     }
 
-    /// Whether a chunk is here, and will be for the retention time from `from_ms`.
-    pub fn lasts(&self, block: &BlockId, from_ms: u64) -> bool {
-        self.kept_until(block).is_some_and(|ms| ms >= from_ms + self.retention_ms)
-    }
-
-    /// Whether a chunk is here past its deadline. It goes by relay time, which no one clock can
-    /// move.
-    pub fn has_lapsed(&self, block: &BlockId, state: &State) -> bool {
-        self.kept_until(block).is_some_and(|ms| ms < state.time_ms())
-            && state.pending_block(block).is_none()
+    /// Whether the chunk of a block that is not final was pruned here, and has not been sent again.
+    pub fn was_released(&self, block: &BlockId) -> bool {
+        self.archive.kept_until(released_key(block)).is_some_and(|ms| ms > self.ages.now_ms())
     }
 }

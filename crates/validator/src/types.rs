@@ -117,8 +117,6 @@ pub struct Known {
     pub timeline: Option<Timeline>,
     /// When a holder had its chunk on disk, by that holder's clock.
     pub saved_ms: Option<u64>,
-    /// For a block that is not final: the latest that any peer keeps it, if enough have answered.
-    pub kept_until_ms: Option<u64>,
     /// Proves that it is final, invalid or orphaned.
     pub proof: Option<Proof>,
     pub pending: Option<Arc<Pending>>,
@@ -126,15 +124,7 @@ pub struct Known {
 
 impl Known {
     pub(crate) fn unruled(header: SignedHeader, stage: Stage) -> Self {
-        Self {
-            header,
-            stage,
-            timeline: None,
-            saved_ms: None,
-            kept_until_ms: None,
-            proof: None,
-            pending: None,
-        }
+        Self { header, stage, timeline: None, saved_ms: None, proof: None, pending: None }
     }
 
     pub(crate) fn pending(pending: Arc<Pending>) -> Self {

@@ -35,12 +35,6 @@ async fn saved_only(world: &mut World, backers: Vec<u16>) -> Arc<Truth> {
     truth
 }
 
-async fn sleep(world: &mut World, hours: u64) {
-    world.machines.iter_mut().for_each(Machine::crash);
-    world.skip(hours * HOUR_MS).await;
-    world.machines.iter_mut().for_each(Machine::start);
-}
-
 async fn restart(world: &mut World, validator: u16) {
     world.machine(validator).crash();
     world.machine(validator).start();
@@ -143,16 +137,25 @@ fn a_validator_that_restarts_in_every_period_still_prunes() {
     const PERIOD: u64 = 70;
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(34, 4) }, async |world| {
         let truth = saved_only(world, vec![0, 1, 2]).await;
-        sleep(world, 26).await;
-        for _ in 0..5 {
-            assert!(world.holds(3, &truth) || !world.holds(0, &truth), "it prunes no sooner");
-            restart(world, 3).await;
-            world.run_heights(PERIOD).await;
+        for hours in [2, 24] {
+            world.machines.iter().for_each(Machine::pause);
+            world.skip(hours * HOUR_MS).await;
+            world.machines.iter().for_each(Machine::resume);
+            restart_in_each_of_five_periods(world, &truth).await;
         }
         assert!(!world.holds(0, &truth));
         assert!(!world.holds(3, &truth));
     })
     .unwrap();
+
+    async fn restart_in_each_of_five_periods(world: &mut World, truth: &Truth) {
+        world.run_heights(2).await;
+        for _ in 0..5 {
+            assert!(world.holds(3, truth) || !world.holds(0, truth), "it prunes no sooner");
+            restart(world, 3).await;
+            world.run_heights(PERIOD).await;
+        }
+    }
 }
 
 /// With a third silent, every honest validator's denial is needed.
@@ -163,8 +166,13 @@ fn a_clock_that_was_a_year_ahead_does_not_keep_a_block_from_being_gone() {
         world.run_heights(3).await;
         world.machine(6).set_skew_ms(365 * 24 * HOUR_MS as i64);
         let truth = saved_only(world, vec![2, 3, 4]).await;
+        // A chunk that arrived only after the pause would rightly get a later life.
+        world.run_for(35_000).await;
         world.machine(6).set_skew_ms(0);
-        sleep(world, 26).await;
+        world.age(26 * HOUR_MS).await;
+        // A restart empties the caches.
+        world.machines.iter_mut().for_each(Machine::crash);
+        world.machines.iter_mut().for_each(Machine::start);
         world.run_heights(15).await;
         for validator in [2, 6] {
             assert_eq!(refusal(world, validator, truth.id()).await, Some(Missing::Unknown));

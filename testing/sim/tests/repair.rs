@@ -319,12 +319,7 @@ fn outlasts_an_endless_inventory(invented: usize) {
             (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block) }) => {
                 let record = headers.get(&block).map(|header| {
                     let header = producer.sign(header.clone());
-                    Box::new(BlockRecord {
-                        header,
-                        proof: None,
-                        timeline: None,
-                        kept_until_ms: None,
-                    })
+                    Box::new(BlockRecord { header, proof: None, timeline: None })
                 });
                 Forgery::Reply(Message::Found(Found { nonce, released: record.is_none(), record }))
             }

@@ -17,12 +17,24 @@ const PERIOD: u64 = 3;
 /// Chunks are pruned only after three whole periods.
 const PRUNING_HEIGHTS: u64 = 5 * PERIOD;
 
-/// Switches the network off until `until_ms`, and lets it run until it has had cause to prune.
-async fn sleep_until(world: &mut World, until_ms: u64) {
+/// Empties every cache, and shows that what was decided before is on disk.
+async fn restart_all(world: &mut World) {
     world.machines.iter_mut().for_each(Machine::crash);
-    world.skip(until_ms - world.now_ms()).await;
     world.machines.iter_mut().for_each(Machine::start);
     world.run_heights(PRUNING_HEIGHTS).await;
+}
+
+/// Lets time pass for everybody but `validator`, whose running time so falls behind.
+async fn switch_off_for(world: &mut World, validator: ValidatorIndex, ms: u64) {
+    world.machine(validator).kill();
+    world.age(ms).await;
+    world.machine(validator).start();
+    world.expect_health(60_000).await;
+    world.run_heights(PRUNING_HEIGHTS).await;
+}
+
+fn holders(world: &World, truth: &Truth) -> Vec<ValidatorIndex> {
+    world.checker().honest().iter().copied().filter(|&one| world.holds(one, truth)).collect()
 }
 
 /// A block that is saved, and never included because its parent is missing.
@@ -61,7 +73,8 @@ fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
         world.expect("it is final", 30_000, |world| world.checker().is_final(truth.id())).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
 
-        sleep_until(world, day_over_ms - 40_000).await;
+        world.age_until(day_over_ms - 80_000).await;
+        restart_all(world).await;
         world.run_for((day_over_ms - 5000).saturating_sub(world.now_ms())).await;
         let holders = (2..7).filter(|&one| world.holds(one, &truth)).count();
         world.require(
@@ -71,7 +84,8 @@ fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
         world.expect_intact(2, &truth).await;
         world.require(world.now_ms() < day_over_ms, "it is rebuilt in the day's last seconds");
 
-        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        restart_all(world).await;
         world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
         let answer = world.rebuild(2, truth.id()).await;
         world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
@@ -104,21 +118,21 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(13, 4) }, async |world| {
         let truth = world.finalize_one(0).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
-        sleep_until(world, day_over_ms - HOUR_MS).await;
+        world.age_until(day_over_ms - HOUR_MS).await;
         let period = world.handle(1).unwrap().state().period();
         let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), period }).into();
         world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
         world.run_for(1000).await;
         world.require(world.holds(1, &truth), "it is held when it is asked for");
 
-        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
+        world.age_until(day_over_ms + 2 * HOUR_MS).await;
         world.require(!world.holds(1, &truth), "its space is freed");
     })
     .unwrap();
 }
 
 #[test]
-fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
+fn repair_gives_a_block_that_was_only_saved_one_life_and_no_more() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
         world.run_heights(1).await;
         let producer = world.producers[0].clone();
@@ -127,36 +141,48 @@ fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
         world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
 
-        sleep_until(world, day_over_ms - 12 * HOUR_MS).await;
+        world.age_until(day_over_ms - 12 * HOUR_MS).await;
         for holder in [2, 3] {
             world.machine(holder).kill();
             world.machine(holder).disk.wipe();
             world.machine(holder).start();
             world.expect_health(60_000).await;
         }
-        sleep_until(world, day_over_ms - 60_000).await;
+        world.age_until(day_over_ms - 60_000).await;
         world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
-        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
-        world.require(!(0..4).any(|one| world.holds(one, &truth)), "its space is freed");
+        world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        // Enough still hold it, and a restart reads their inventories.
+        restart_all(world).await;
+        world.expect_health(60_000).await;
+        world.run_for(60_000).await;
+        assert_eq!(holders(world, &truth), [2, 3], "who has let it go does not restore it");
+        world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
 }
 
-/// A validator with a slow clock prunes late, so for a while it alone has a chunk. The liars'
-/// silence keeps those who lack theirs from being enough.
+/// A validator that was switched off prunes late, so for a while it alone has a chunk. The liars'
+/// silence keeps those who lack theirs from being enough. A slow clock delays nothing.
 #[test]
-fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
+fn a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
-    simulate(&Setup { liars, period_heights: 20, ..Setup::new(21, 7) }, async |world| {
+    simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(21, 7) }, async |world| {
         let truth = saved_only(world).await;
         world.run_for(1000).await;
-        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
-        world.machine(6).set_skew_ms(-2 * HOUR_MS as i64);
-        world.run_heights(80).await;
-        let holders: Vec<_> = (2..7).filter(|&one| world.holds(one, &truth)).collect();
-        assert_eq!(holders, [6]);
+        switch_off_for(world, 6, 2 * HOUR_MS).await;
+        world.age(24 * HOUR_MS).await;
+        restart_all(world).await;
+        assert_eq!(holders(world, &truth), [6]);
         let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
-        assert_eq!(answers, (Some(Missing::Expired), Some(Missing::Unknown)));
+        assert_eq!(answers, (Some(Missing::Unavailable), Some(Missing::Unavailable)));
+
+        world.machine(6).set_skew_ms(-4 * HOUR_MS as i64);
+        world.age(2 * HOUR_MS).await;
+        world.run_heights(80).await;
+        assert!(holders(world, &truth).is_empty());
+        let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
+        assert_eq!(answers, (Some(Missing::Unknown), Some(Missing::Unknown)));
     })
     .unwrap();
 }
@@ -164,14 +190,12 @@ fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() 
 #[test]
 fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(22, 7) }, async |world| {
-        world.run_heights(1).await;
-        world.machine(6).set_skew_ms(23 * HOUR_MS as i64);
         let truth = saved_only(world).await;
         world.run_for(1000).await;
-        world.machine(6).set_skew_ms(0);
-        sleep_until(world, world.now_ms() + 26 * HOUR_MS).await;
-        let holders: Vec<_> = (0..7).filter(|&one| world.holds(one, &truth)).collect();
-        assert_eq!(holders, [6]);
+        switch_off_for(world, 6, 23 * HOUR_MS).await;
+        world.age(3 * HOUR_MS).await;
+        restart_all(world).await;
+        assert_eq!(holders(world, &truth), [6]);
         for validator in [2, 6] {
             assert_eq!(refusal(world, validator, &truth).await, Some(Missing::Unknown));
         }
@@ -194,7 +218,8 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         };
         world.net().surrender(lose_bulk_to(5));
         let truth = saved_only(world).await;
-        sleep_until(world, world.now_ms() + 24 * HOUR_MS - 120_000).await;
+        world.age(24 * HOUR_MS - 120_000).await;
+        restart_all(world).await;
         world.net().surrender(lose_bulk_to(0));
         world.machine(2).set_skew_ms(365 * 24 * HOUR_MS as i64);
         let rebuilds = Arc::new(Mutex::new(BTreeSet::new()));
@@ -239,11 +264,11 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(14, 4) }, async |world| {
         let block = world.finalize_one(0).await.id();
         let final_ms = world.now_ms();
-        sleep_until(world, final_ms + 26 * HOUR_MS).await;
+        world.age_until(final_ms + 26 * HOUR_MS).await;
         assert_eq!(get(world, &format!("/v1/blocks/{block}/bundle")).await, Some(410));
         assert_eq!(get(world, &format!("/v1/blocks/{block}/proof")).await, Some(200));
 
-        sleep_until(world, final_ms + 50 * HOUR_MS).await;
+        world.age_until(final_ms + 50 * HOUR_MS).await;
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
@@ -268,6 +293,8 @@ async fn save_again(world: &mut World, truth: &Truth) -> u64 {
     };
     let (first, second) = futures::join!(hand_in(2), hand_in(3));
     assert!(first.is_ok() && second.is_ok(), "{first:?} {second:?}");
+    // A chunk that arrived only after the next pause would rightly get a later life.
+    world.run_for(35_000).await;
     began_ms
 }
 
@@ -276,14 +303,18 @@ async fn save_again(world: &mut World, truth: &Truth) -> u64 {
 fn repair_restores_a_block_that_was_saved_twice_in_the_last_minutes_of_its_second_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(24, 7) }, async |world| {
         let truth = saved_only(world).await;
-        sleep_until(world, world.now_ms() + HOUR_MS * 5 / 6).await;
+        world.age(HOUR_MS * 5 / 6).await;
         let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
 
-        sleep_until(world, day_over_ms - HOUR_MS / 6).await;
+        // The relay chain goes on, so that the votes' periods end.
+        world.age(HOUR_MS / 4).await;
+        world.age_until(day_over_ms - HOUR_MS / 6).await;
         wipe_and_repair(world, 5).await;
         world.require(world.holds(5, &truth), "its chunk is back");
-        sleep_until(world, day_over_ms + HOUR_MS).await;
-        world.require(!(0..7).any(|one| world.holds(one, &truth)), "its space is freed");
+        world.age_until(day_over_ms + HOUR_MS).await;
+        assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
+        world.age(25 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
 }
@@ -308,18 +339,21 @@ fn an_orphan_that_is_saved_again_lasts_a_day_from_then() {
             .expect("it is orphaned", 90_000, |w| w.checker().ending(truth.id()) == orphaned)
             .await;
         world.machines.iter().for_each(Machine::reset_check_ms);
-        sleep_until(world, world.now_ms() + 20 * HOUR_MS).await;
+        world.age(20 * HOUR_MS).await;
         let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
 
-        sleep_until(world, day_over_ms - 12 * HOUR_MS).await;
+        world.age_until(day_over_ms - 12 * HOUR_MS).await;
         world.expect_intact(2, &truth).await;
         wipe_and_repair(world, 5).await;
-        sleep_until(world, day_over_ms - 60_000).await;
+        world.age_until(day_over_ms - 60_000).await;
         world.require(world.holds(5, &truth), "a restored chunk lasts as long as the others");
-        sleep_until(world, day_over_ms + 2 * HOUR_MS).await;
-        world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
+        world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        restart_all(world).await;
+        assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
         let answer = world.rebuild(2, truth.id()).await;
         world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
+        world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
 }

@@ -65,7 +65,7 @@ impl Holder {
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if ctx.chunks.lasts(&block, ctx.state.time_ms()) {
+        if ctx.chunks.lasts(&block) {
             self.sign_again(ctx, from, (block, period), &backers);
             return None;
         }

@@ -103,7 +103,7 @@ impl PeerServer {
             return ctx.meters.dropped("peer_over_budget");
         }
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
-            && (!ctx.chunks.contains(&block) || ctx.chunks.has_lapsed(&block, &ctx.state))
+            && !ctx.chunks.contains(&block)
         {
             let answer = match Self::may_deny(ctx) {
                 true => Message::Released { block, rebuild },

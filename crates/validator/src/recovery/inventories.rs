@@ -13,7 +13,7 @@ mod tests;
 
 use crate::{
     absence::includes_a_holder,
-    chunks::{life_ms, slack_ms},
+    ages::{life_ms, slack_ms},
     context::Context,
     driver::TICK_MS,
     wire::Message,

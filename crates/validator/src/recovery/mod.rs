@@ -38,7 +38,12 @@ pub struct Recovery {
 }
 
 fn retention<'a>(ctx: &'a Context, known: &'a Known) -> Retention<'a> {
-    Retention { known, params: ctx.validator_set.params(), now_ms: ctx.state.time_ms() }
+    Retention {
+        known,
+        params: ctx.validator_set.params(),
+        ages: &ctx.ages,
+        relay_ms: ctx.state.time_ms(),
+    }
 }
 
 impl Recovery {
@@ -119,7 +124,7 @@ impl Recovery {
     }
 
     fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
-        if !retention(ctx, &known).is_worth_restoring() {
+        if !retention(ctx, &known).is_worth_restoring(&ctx.chunks) {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
         if self.is_hearsay(&block, &known) && !self.allowances.has_room(ctx, &known.header) {

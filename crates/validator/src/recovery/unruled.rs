@@ -5,8 +5,8 @@
 //! takes them no faster than holders take the chain's new blocks.
 
 use crate::{
+    ages::{life_ms, slack_ms},
     bucket::ChainBuckets,
-    chunks::{life_ms, slack_ms},
     context::Context,
 };
 use lattice_protocol::SignedHeader;

@@ -48,16 +48,17 @@ fn a_peer_that_spends_one_budget_keeps_the_others() {
 }
 
 #[test]
-fn a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing_or_past_its_time() {
+fn a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing() {
     let (mut h, mut server) = (Harness::new(7), PeerServer::default());
     let [kept, lapsed, missing] = [1, 2, 3].map(|n| BlockId([n; 32]));
     h.hold(kept);
-    h.hold_until(lapsed, h.ctx.state.time_ms() - 1);
+    // The relay chain may have stalled, so a chunk is owed until it is pruned.
+    h.hold_until(lapsed, 0);
     let released = [kept, lapsed, missing].map(|block| {
         server.on_want(&mut h.ctx, 1, block, Purpose::Client(9), false);
         h.sent().iter().any(|(_, sent)| matches!(sent, Message::Released { rebuild: 9, .. }))
     });
-    assert_eq!(released, [false, true, true]);
+    assert_eq!(released, [false, false, true]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ const NONCE: Nonce = 5;
 const VALIDATORS: ValidatorIndex = 31;
 
 fn unruled(header: SignedHeader) -> BlockRecord {
-    BlockRecord { header, proof: None, timeline: None, kept_until_ms: None }
+    BlockRecord { header, proof: None, timeline: None }
 }
 
 /// Runs a client's lookup to its end. `peer` gives each validator's answer, or `None` for silence.

@@ -1,6 +1,6 @@
 use crate::{
     Known, Stage,
-    chunks::{life_ms, slack_ms},
+    ages::{life_ms, slack_ms},
     context::Job,
     harness::Harness,
     recovery::Recovery,

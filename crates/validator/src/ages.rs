@@ -1,0 +1,147 @@
+//! R3: the one place that says how old something is, and so when it may go.
+//!
+//! A wall clock can be wrong at any start, and relay time follows the wall clocks ahead and never
+//! comes back. So ages are in *running time*: a monotonic clock, summed over this disk's runs. It
+//! never runs faster than true time. Time switched off does not count, which only keeps data longer.
+//!
+//! Every deadline on the disk is at most one life after the running time at which it was written.
+//! The latest deadline therefore tells a new run where to go on, and no other record is needed.
+
+mod milestones;
+
+pub use milestones::{CERTIFICATE_PERIODS, Milestones};
+
+use lattice_protocol::{ChainName, Params, Proof};
+use lattice_relay::State;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// The life given to a chunk or a verdict. The slack spares a rewrite when its block becomes final.
+pub fn life_ms(params: &Params) -> u64 {
+    params.retention_ms + slack_ms(params)
+}
+
+/// The life given to a record of the archive.
+pub fn proof_life_ms(params: &Params) -> u64 {
+    2 * params.retention_ms + margin_ms(params)
+}
+
+pub fn slack_ms(params: &Params) -> u64 {
+    params.retention_ms / 24
+}
+
+/// Far more than a quartz clock gains in two retention times.
+fn margin_ms(params: &Params) -> u64 {
+    slack_ms(params) / 4
+}
+
+#[derive(Clone)]
+pub struct Ages(Arc<Inner>);
+
+struct Inner {
+    params: Params,
+    clock: Box<dyn Fn() -> u64 + Send + Sync>,
+    milestones: Mutex<Milestones>,
+}
+
+impl Ages {
+    /// Goes on from the running time `from_ms`, at the pace of `monotonic_ms`.
+    pub fn new(
+        params: &Params,
+        from_ms: u64,
+        milestones: Milestones,
+        monotonic_ms: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
+        let began_ms = monotonic_ms();
+        let clock = Box::new(move || from_ms + monotonic_ms().saturating_sub(began_ms));
+        Self(Arc::new(Inner { params: params.clone(), clock, milestones: Mutex::new(milestones) }))
+    }
+
+    /// The running time.
+    pub fn now_ms(&self) -> u64 {
+        (self.0.clock)()
+    }
+
+    /// The earliest deadline that a chunk or a verdict may have, if it is vouched for now.
+    pub fn promised_until_ms(&self) -> u64 {
+        self.now_ms() + self.0.params.retention_ms
+    }
+
+    /// The deadline of a chunk or a verdict that is written now.
+    pub fn life_until_ms(&self) -> u64 {
+        self.now_ms() + life_ms(&self.0.params)
+    }
+
+    /// The deadline of a note that is written to the archive now.
+    pub fn note_until_ms(&self) -> u64 {
+        self.now_ms() + proof_life_ms(&self.0.params)
+    }
+
+    /// Notes a final state. True if the milestones have changed enough to be saved.
+    pub fn note(&self, state: &State) -> bool {
+        let params = &self.0.params;
+        let mut milestones = self.0.milestones.lock();
+        let now_ms = self.now_ms();
+        milestones.forget_before(now_ms.saturating_sub(proof_life_ms(params)));
+        let step_ms = (slack_ms(params) / 2).max(1);
+        let is_new = milestones.note(now_ms, step_ms, state.height(), state.period());
+        if is_new {
+            let tips = state.chains().map(|chain| (chain.name.clone(), chain.finalized.number));
+            milestones.note_tips(now_ms, self.promised_ms(), tips.collect());
+        }
+        is_new
+    }
+
+    pub fn has_noted(&self, height: u64) -> bool {
+        self.0.milestones.lock().reached_by_ms(height).is_some()
+    }
+
+    pub fn milestones(&self) -> Milestones {
+        self.0.milestones.lock().clone()
+    }
+
+    /// Chunks and verdicts with an earlier deadline may go, unless their blocks are pending.
+    ///
+    /// A vote can complete a certificate, and that can be included, until its periods are over,
+    /// however long the relay chain stalls. So the retention time counts from then. That also
+    /// covers a ruling that this validator skipped by a snapshot, since it ended those periods later.
+    pub fn horizon_ms(&self) -> u64 {
+        let retention_ms = self.0.params.retention_ms;
+        let then = self.now_ms().checked_sub(retention_ms);
+        let then = then.and_then(|then_ms| self.0.milestones.lock().as_of(then_ms));
+        then.map_or(0, |then| then.settled_ms + retention_ms)
+    }
+
+    /// A running time by which a ruling had been made. A new disk takes all rulings for new.
+    fn ruled_by_ms(&self, proof: &Proof) -> u64 {
+        let height = proof.finality_certificate.headers.first().map(|header| header.height);
+        let seen_ms = height.and_then(|height| self.0.milestones.lock().reached_by_ms(height));
+        seen_ms.unwrap_or_else(|| self.now_ms())
+    }
+
+    fn promised_ms(&self) -> u64 {
+        self.0.params.retention_ms + margin_ms(&self.0.params)
+    }
+
+    /// Whether a whole retention time has certainly passed since a ruling.
+    pub fn is_bundle_over(&self, proof: &Proof) -> bool {
+        self.ruled_by_ms(proof) + self.promised_ms() < self.now_ms()
+    }
+
+    /// The deadline of a proof. It is the same whenever the proof arrives, so passing one from
+    /// validator to validator does not keep it alive.
+    pub fn proof_until_ms(&self, proof: &Proof) -> u64 {
+        self.ruled_by_ms(proof) + proof_life_ms(&self.0.params)
+    }
+
+    pub fn is_proof_over(&self, proof: &Proof) -> bool {
+        self.proof_until_ms(proof) < self.now_ms()
+    }
+
+    /// A number up to which a chain's blocks were final a whole retention time ago. It lags by half
+    /// of one at most, so it covers every block whose proof has expired here.
+    pub fn old_number(&self, chain: &ChainName) -> u64 {
+        let then = self.now_ms().checked_sub(self.promised_ms());
+        then.map_or(0, |then_ms| self.0.milestones.lock().final_as_of(chain, then_ms))
+    }
+}

@@ -1,0 +1,13 @@
+# Bugs 17 and 33, the clocks' part: After a jump, young blocks were called expired and disks filled
+
+**Fixed.**
+
+**How it showed.** The clocks jumped ahead and were put right. A block that had been saved minutes before was called expired while its chunks were slow. After a jump of a year, nothing that was saved later was freed for a year.
+
+**The cause.** Holders denied a chunk once relay time had passed its deadline, and new deadlines followed relay time while deletion waited for the wall clock.
+
+**The fix.** Deadlines and deletion use the same running time ([bug 1](bug-01-clocks-ahead-at-a-start.md)). A holder denies only a chunk that it lacks.
+
+**Tests.** `a_block_that_was_saved_minutes_ago_is_not_called_expired_after_a_jump` and `pruning_goes_on_after_a_jump_of_a_year_was_put_right`, in `sim/durability`.
+
+**What it cost.** A validator no longer says "expired" of a block without a ruling because its own chunk is past its deadline.
