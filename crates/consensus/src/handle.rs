@@ -52,6 +52,7 @@ pub struct Shared {
     pub timing: Timing,
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
+    pub certified_height: AtomicU64,
     pub counters: Counters,
 }
 
@@ -102,6 +103,7 @@ impl Shared {
             timing,
             schedule,
             archived,
+            certified_height: AtomicU64::new(0),
             counters,
         }
     }
@@ -151,6 +153,11 @@ impl Consensus {
     /// Says that the validator has durably stored all it needs up to `height`.
     pub fn archived(&self, height: u64) {
         self.shared.archived.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// Since its start, this validator has voted to finalize no block above this height.
+    pub fn certified_height(&self) -> u64 {
+        self.shared.certified_height.load(Ordering::Relaxed)
     }
 
     /// A final block of the last hour. One that is damaged or missing is fetched for next time.

@@ -32,7 +32,8 @@ impl RelayFollower {
             match update {
                 Update::State(state) => {
                     self.stages.send_modify(|newest| newest.state = state.clone());
-                    self.handle.0.newest.lock().state = state;
+                    self.handle.0.newest.lock().state = state.clone();
+                    self.handle.0.freshness.on_state(&state);
                 }
                 Update::Mode(mode) => {
                     // Only an empty, old or damaged disk fences a validator (R12).
@@ -41,6 +42,9 @@ impl RelayFollower {
                     }
                     self.stages.send_modify(|newest| newest.mode = mode);
                     self.handle.0.newest.lock().mode = mode;
+                    if mode == Mode::Voting {
+                        self.handle.0.freshness.on_caught_up();
+                    }
                 }
                 Update::Finalized(finalized) => self.on_finalized(finalized).await?,
                 Update::Failed(why) => return Err(Error::Log(why)),
@@ -59,6 +63,7 @@ impl RelayFollower {
         let has_passed_a_milestone = shared.ages.note(state);
         shared.archive.file(&shared.validator_set, &finalized).await?;
         shared.newest.lock().state = state.clone();
+        shared.freshness.on_state(state);
         let _ = shared.finalized.send(finalized.clone());
         shared.meters.follow(shared.me, &finalized);
         for ruled in &finalized.ruled {

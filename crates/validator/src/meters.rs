@@ -58,7 +58,7 @@ impl Meters {
         let meters = Self {
             height: context.gauge("height", "The newest final relay height"),
             synced: context.gauge("synced", "1 when caught up and voting"),
-            lag_ms: context.gauge("lag_ms", "How far log time is behind the local clock"),
+            lag_ms: context.gauge("lag_ms", "How old the newest relay block is, or may be"),
             peers: context.gauge("peers", "Validators that are connected"),
             checks_begun: context.counter("checks_begun", "Checks begun for approval"),
             alarms: context.counter("alarms", "Final blocks that this validator found invalid"),

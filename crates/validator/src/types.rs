@@ -154,7 +154,8 @@ pub struct Status {
     pub height: u64,
     /// Caught up and voting.
     pub synced: bool,
-    /// How far relay time is behind the local clock.
+    /// The age of the newest relay block, or the time since the state was last known to be current.
+    /// No wrong clock and no slow feed of old blocks can hold it below `stall_ms`.
     pub lag_ms: u64,
     pub mode: Mode,
     pub peers: usize,

@@ -1,0 +1,220 @@
+//! How far behind the network this validator's final state may be.
+//!
+//! No clock can tell by itself. Relay time may be days ahead of the wall clock, the wall clock may
+//! be stepped, and old blocks that are fed slowly come as often as new ones. What can tell is a
+//! quorum's word on the height, in answer to a question of ours. That takes a message to and from
+//! everybody, so it is asked only when one of two free signs fails: relay time is near the wall
+//! clock, and it has kept pace with the monotonic clock since a quorum last spoke.
+
+use crate::{context::Context, wire::Message};
+use lattice_consensus::Consensus;
+use lattice_net::To;
+use lattice_protocol::{Thresholds, ValidatorIndex};
+use lattice_relay::State;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+/// Older questions could no longer show that the state is current.
+const OPEN_QUESTIONS: usize = 4;
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub monotonic_ms: u64,
+    pub wall_ms: u64,
+}
+
+impl Moment {
+    /// By the clock that has gone further, since the monotonic one stops in a suspended machine.
+    fn since(self, then: Self) -> u64 {
+        let by_wall_ms = self.wall_ms.saturating_sub(then.wall_ms);
+        by_wall_ms.max(self.monotonic_ms.saturating_sub(then.monotonic_ms))
+    }
+}
+
+struct Question {
+    nonce: u64,
+    asked: Moment,
+    heights: BTreeMap<ValidatorIndex, u64>,
+}
+
+struct Evidence {
+    quorum: usize,
+    stall_ms: u64,
+    height: u64,
+    time_ms: u64,
+    /// When the newest block came, by the monotonic clock.
+    moved_ms: Option<u64>,
+    started_ms: u64,
+    has_caught_up: bool,
+    /// When the state was current, by a quorum's word and the relay time that has passed since.
+    paced_ms: u64,
+    /// When the newest question was asked to which a quorum has named no height above ours.
+    vouched: Option<Moment>,
+    questions: VecDeque<Question>,
+}
+
+impl Evidence {
+    fn new(quorum: usize, stall_ms: u64, height: u64, time_ms: u64, now: Moment) -> Self {
+        Self {
+            quorum,
+            stall_ms,
+            height,
+            time_ms,
+            moved_ms: None,
+            started_ms: now.monotonic_ms,
+            has_caught_up: false,
+            // It will not count as caught up before it has what a quorum shows it at this start.
+            paced_ms: now.monotonic_ms,
+            vouched: None,
+            questions: VecDeque::new(),
+        }
+    }
+
+    fn on_state(&mut self, height: u64, time_ms: u64, now: Moment) {
+        if height <= self.height {
+            return;
+        }
+        if self.has_caught_up {
+            // A longer step may be a jump of other validators' clocks, in which no time passed.
+            let step_ms = time_ms.saturating_sub(self.time_ms).min(self.stall_ms / 3);
+            self.paced_ms = now.monotonic_ms.min(self.paced_ms + step_ms);
+        }
+        (self.height, self.time_ms, self.moved_ms) = (height, time_ms, Some(now.monotonic_ms));
+        self.count();
+    }
+
+    fn on_answer(&mut self, from: ValidatorIndex, nonce: u64, height: u64) {
+        let question = self.questions.iter_mut().find(|question| question.nonce == nonce);
+        if question.is_some_and(|it| it.heights.insert(from, height).is_none())
+            && height <= self.height
+        {
+            self.count();
+        }
+    }
+
+    /// Any quorum that finalized a higher block shares an honest member with the one that answered.
+    fn count(&mut self) {
+        let is_settled = |question: &Question| {
+            let reached = question.heights.values().filter(|&&height| height <= self.height);
+            question.heights.len() >= self.quorum && reached.count() >= self.quorum
+        };
+        if let Some(newest) = self.questions.iter().rposition(is_settled) {
+            let asked = self.questions[newest].asked;
+            self.questions.drain(..=newest);
+            (self.vouched, self.paced_ms) = (Some(asked), self.paced_ms.max(asked.monotonic_ms));
+        }
+    }
+
+    fn wall_age_ms(&self, now: Moment) -> u64 {
+        now.wall_ms.saturating_sub(self.time_ms)
+    }
+
+    fn still_ms(&self, now: Moment) -> u64 {
+        match self.moved_ms {
+            Some(moved_ms) => now.monotonic_ms.saturating_sub(moved_ms),
+            None => self.wall_age_ms(now).max(now.monotonic_ms.saturating_sub(self.started_ms)),
+        }
+    }
+
+    /// The time since the state is known to have been current.
+    fn doubt_ms(&self, now: Moment) -> u64 {
+        let by_clocks = self.wall_age_ms(now).max(now.monotonic_ms.saturating_sub(self.paced_ms));
+        self.vouched.map_or(by_clocks, |vouched| by_clocks.min(now.since(vouched)))
+    }
+
+    fn lag_ms(&self, now: Moment) -> u64 {
+        let doubt_ms = self.doubt_ms(now);
+        // A doubt within the limit mostly shows how long ago we last asked.
+        let is_within = doubt_ms <= self.stall_ms;
+        let age_ms = if is_within { doubt_ms.min(self.wall_age_ms(now)) } else { doubt_ms };
+        age_ms.max(self.still_ms(now))
+    }
+
+    /// It asks well before the limit, and not while the relay chain's own stall explains the doubt.
+    fn ask(&mut self, nonce: u64, now: Moment) -> bool {
+        let (doubt_ms, still_ms, pause_ms) =
+            (self.doubt_ms(now), self.still_ms(now), self.stall_ms / 4);
+        let is_recent = |last: &Question| now.monotonic_ms < last.asked.monotonic_ms + pause_ms;
+        let is_due = doubt_ms > (self.stall_ms / 2).max(still_ms.saturating_add(pause_ms))
+            && still_ms <= self.stall_ms
+            && !self.questions.back().is_some_and(is_recent);
+        if is_due {
+            if self.questions.len() == OPEN_QUESTIONS {
+                self.questions.pop_front();
+            }
+            self.questions.push_back(Question { nonce, asked: now, heights: BTreeMap::new() });
+        }
+        is_due
+    }
+}
+
+pub struct Freshness {
+    evidence: Mutex<Evidence>,
+    consensus: Consensus,
+    clocks: Box<dyn Fn() -> Moment + Send + Sync>,
+}
+
+impl Freshness {
+    pub fn new(
+        (thresholds, stall_ms): (Thresholds, u64),
+        state: &State,
+        consensus: Consensus,
+        clocks: impl Fn() -> Moment + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let evidence =
+            Evidence::new(thresholds.quorum(), stall_ms, state.height(), state.time_ms(), clocks());
+        Arc::new(Self { evidence: evidence.into(), consensus, clocks: Box::new(clocks) })
+    }
+
+    /// Call it only once clients are answered from `state`.
+    pub fn on_state(&self, state: &State) {
+        self.evidence.lock().on_state(state.height(), state.time_ms(), (self.clocks)());
+    }
+
+    pub fn on_caught_up(&self) {
+        self.evidence.lock().has_caught_up = true;
+    }
+
+    /// The time since a new final block came.
+    pub fn still_ms(&self) -> u64 {
+        self.evidence.lock().still_ms((self.clocks)())
+    }
+
+    /// Over [`stall_ms`](lattice_protocol::Params::stall_ms) unless the state is known to have been
+    /// current within that time, and has moved within it.
+    pub fn lag_ms(&self) -> u64 {
+        self.evidence.lock().lag_ms((self.clocks)())
+    }
+
+    pub fn on_tick(&self, ctx: &mut Context) {
+        let now = (self.clocks)();
+        // No earlier run of this validator asked at the same time by both clocks.
+        let nonce = now.monotonic_ms.rotate_left(32) ^ now.wall_ms;
+        if ctx.synced() && self.evidence.lock().ask(nonce, now) {
+            ctx.send(To::Others, &Message::AskHeight { nonce });
+            self.on_height(ctx.me, nonce, self.height(ctx));
+        }
+    }
+
+    /// A validator that may not sign does not know what it has voted for.
+    pub fn on_ask(&self, ctx: &mut Context, from: ValidatorIndex, nonce: u64) {
+        if ctx.may_sign() {
+            ctx.send(To::One(from), &Message::Height { nonce, height: self.height(ctx) });
+        }
+    }
+
+    pub fn on_height(&self, from: ValidatorIndex, nonce: u64, height: u64) {
+        self.evidence.lock().on_answer(from, nonce, height);
+    }
+
+    /// Our final height would not do: we may have helped to finalize a block, and not been told.
+    fn height(&self, ctx: &Context) -> u64 {
+        ctx.state.height().max(self.consensus.certified_height())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,95 @@
+use super::*;
+
+const STALL_MS: u64 = 12_000;
+const START_MS: u64 = 1 << 40;
+const DAY_MS: u64 = 86_400_000;
+
+/// One of 600, which has caught up.
+struct Bench {
+    evidence: Evidence,
+    now: Moment,
+    asked: Vec<u64>,
+}
+
+impl Bench {
+    fn new(relay_ahead_ms: u64) -> Self {
+        let now = Moment { monotonic_ms: START_MS, wall_ms: START_MS };
+        let mut evidence = Evidence::new(401, STALL_MS, 1, START_MS + relay_ahead_ms, now);
+        evidence.has_caught_up = true;
+        Self { evidence, now, asked: Vec::new() }
+    }
+
+    /// Each second brings a block that is `step_ms` later than the last.
+    fn feed(&mut self, seconds: u64, step_ms: u64) {
+        for _ in 0..seconds {
+            let Self { evidence, now, asked } = self;
+            (now.monotonic_ms, now.wall_ms) = (now.monotonic_ms + 1000, now.wall_ms + 1000);
+            evidence.on_state(evidence.height + 1, evidence.time_ms + step_ms, *now);
+            asked.extend(evidence.ask(now.monotonic_ms, *now).then_some(now.monotonic_ms));
+        }
+    }
+
+    fn answer(&mut self, peers: std::ops::Range<ValidatorIndex>, nonce: u64, ahead: u64) {
+        let height = self.evidence.height + ahead;
+        peers.for_each(|peer| self.evidence.on_answer(peer, nonce, height));
+    }
+
+    fn last_asked(&self) -> u64 {
+        *self.asked.last().unwrap()
+    }
+
+    fn is_current(&self) -> bool {
+        self.evidence.lag_ms(self.now) <= STALL_MS
+    }
+}
+
+#[test]
+fn nobody_is_asked_while_the_clocks_agree() {
+    let mut bench = Bench::new(0);
+    bench.feed(1000, 1000);
+    assert!(bench.is_current() && bench.asked.is_empty());
+}
+
+#[test]
+fn a_slow_feed_is_current_only_on_the_word_of_a_quorum() {
+    let mut bench = Bench::new(DAY_MS);
+    bench.feed(30, 500);
+    let nonce = bench.last_asked();
+    for _ in 0..3 {
+        // The liars, and every honest validator that a quorum can do without.
+        bench.answer(0..400, nonce, 0);
+    }
+    bench.answer(400..600, nonce, 1);
+    assert!(!bench.is_current());
+    bench.feed(1, 500);
+    assert!(bench.is_current(), "it has reached the height that they named");
+}
+
+#[test]
+fn answers_that_were_held_back_prove_nothing() {
+    let mut bench = Bench::new(DAY_MS);
+    bench.feed(15, 500);
+    let nonce = bench.last_asked();
+    bench.feed(30, 500);
+    bench.answer(0..600, nonce, 0);
+    assert!(!bench.is_current());
+}
+
+#[test]
+fn a_jump_of_relay_time_does_not_make_old_blocks_new() {
+    let mut bench = Bench::new(0);
+    bench.feed(600, 500);
+    bench.feed(1, DAY_MS);
+    bench.feed(5, 1000);
+    assert!(!bench.is_current());
+}
+
+#[test]
+fn time_in_a_suspended_machine_counts() {
+    let mut bench = Bench::new(0);
+    bench.feed(15, 500);
+    bench.answer(0..600, bench.last_asked(), 0);
+    assert!(bench.is_current());
+    bench.now.wall_ms += DAY_MS;
+    assert!(!bench.is_current());
+}

@@ -1,0 +1,33 @@
+# Bug 19: A validator that was cut off stayed "ready", and called a final block not final
+
+**Fixed.**
+
+**How it showed.** All clocks were ten minutes fast at the start, and were then corrected. A validator that was cut off for 40 s
+still gave 200 on `/readyz`, `lag_s: 0`, and "not final yet" for a block that had long been final.
+
+**The cause.** Its only measure of age was the wall clock less relay time, which is zero while relay time is ahead. The same measure
+made every validator call itself stale for a minute after a forward step of the clocks (part of bug 43).
+
+**The fix** is `validator/src/freshness.rs`. Hand-ins now go by the monotonic time since the last new final block. That is not
+enough for reads, since old blocks that are fed slowly come as often as new ones. So a state is also current only if one of these holds:
+
+- Both clocks say so. Relay time is within 12 s of the wall clock, and has kept pace with the monotonic clock since the start or a quorum's
+  last word. One block counts for 4 s at most, since a longer step may be a jump of the others' clocks.
+- A quorum said so within 12 s. The validator asks everybody, with a nonce, for the highest block that they have voted to finalize, and
+  has reached the heights that a quorum named. Any quorum that finalized more shares an honest member with that one.
+
+It asks once the doubt has reached 6 s, so a sound validator stays ready. A read that takes time must find it ready before and after.
+
+**Tests.** `sim/tests/freshness.rs` has the cut, the slow feed and the forward step. `freshness/tests.rs` has 199 liars among 600, answers that are held back,
+a jump of relay time and a suspended machine. On real processes the validator that is cut off now answers 503 to both requests, and a block
+that is due 1.5 s after a forward step is final 1.6 s after it, in place of 62 s.
+
+**The cost.** Two new messages, `AskHeight` and `Height`. While the clocks are in doubt, each validator sends and gets one for each peer every
+6 s, or every 3 s while no quorum answers. With right clocks none is sent, except after a slow start or long views. After a stall of over 12 s or a step of the clock,
+reads wait a round trip and up to one more relay block. In doubt, reads need a quorum that answers, as the relay chain needs one that votes.
+
+**What is left.** A validator forgets at a restart which blocks it has voted for. If it is the only honest member that two quorums share, and was not shown
+the finalization at its start either, its answer can be a few heights low until its next vote.
+
+**Not chosen.** Asking all the time costs 240,000 messages a second in a network of 600. Our own signature in a certificate proves nothing about its age,
+since a liar can add a late vote to an old sum.

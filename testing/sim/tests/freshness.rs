@@ -1,0 +1,94 @@
+//! A validator answers from its state only while that is current, whatever its clock says.
+
+use lattice_net::Lane;
+use lattice_sim::{Fate, Setup, World, fuzz::Server, simulate};
+
+async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
+    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
+    server.ask(world, request.into(), u64::MAX).await.unwrap()[9..12].parse().unwrap()
+}
+
+fn set_clocks(world: &mut World, skew_ms: i64) {
+    (0..4).for_each(|validator| world.machine(validator).set_skew_ms(skew_ms));
+}
+
+fn is_current(world: &World) -> bool {
+    let status = world.handle(0).unwrap().status();
+    status.synced && status.lag_ms <= world.validator_set().params().stall_ms()
+}
+
+async fn expect_current_throughout(world: &mut World, ms: u64) {
+    for _ in 0..ms / 100 {
+        world.run_for(100).await;
+        assert!(is_current(world), "it is not ready after {} ms", world.elapsed_ms());
+    }
+}
+
+#[test]
+fn a_validator_that_is_cut_off_is_not_ready_although_relay_time_is_ahead_of_its_clock() {
+    simulate(&Setup::new(1, 4), async |world| {
+        world.run_heights(3).await;
+        let server = Server::new(world).unwrap();
+        set_clocks(world, -600_000);
+        expect_current_throughout(world, 60_000).await;
+
+        world.net().cut_off(&[0], false);
+        world.run_for(world.validator_set().params().stall_ms() + 1000).await;
+        let name = world.handle(0).unwrap().state().chains().next().unwrap().name.clone();
+        for path in ["/readyz".into(), format!("/v1/chains/{name}")] {
+            assert_eq!(status(world, &server, &path).await, 503, "{path}");
+        }
+        world.net().heal();
+        world.expect("it is ready again", 10_000, is_current).await;
+    })
+    .unwrap();
+}
+
+/// It hears everything, in order, and never goes long without a new block. But it hears it all late.
+#[test]
+fn a_validator_that_is_fed_old_blocks_slowly_is_not_ready() {
+    simulate(&Setup::new(2, 4), async |world| {
+        world.run_heights(3).await;
+        set_clocks(world, -600_000);
+        let stall_ms = world.validator_set().params().stall_ms();
+        let (feed, fed) = std::sync::mpsc::channel();
+        world.net().surrender(move |packet| {
+            // Asking for blocks would bring it new ones.
+            if packet.to == 0 {
+                feed.send(packet.clone()).unwrap();
+            }
+            let is_lost = packet.to == 0 || (packet.from == 0 && packet.lane != Lane::Duty);
+            if is_lost { Fate::Lose } else { Fate::Deliver }
+        });
+        let (mut steps, mut heights) = (std::collections::VecDeque::new(), Vec::new());
+        for step in 0..6 * stall_ms / 50 {
+            world.run_for(50).await;
+            steps.push_back(Vec::from_iter(fed.try_iter()));
+            if step % 2 == 1 {
+                let due = steps.pop_front().into_iter().flatten();
+                due.for_each(|packet| _ = world.net().inject(packet));
+            }
+            heights.push(world.handle(0).unwrap().status().height);
+        }
+        let lately = heights[heights.len() - (stall_ms / 100) as usize];
+        assert!(heights.last() > Some(&lately), "it is still being fed");
+        assert!(!is_current(world));
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_forward_step_of_all_clocks_stops_no_hand_in_and_reads_only_for_a_moment() {
+    simulate(&Setup::new(3, 4), async |world| {
+        world.run_heights(3).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        for step in 1..=3 {
+            set_clocks(world, step * 20_000);
+            let answer = world.handle(0).unwrap().may_hand_in(&truth.header);
+            assert!(answer.is_ok(), "{answer:?}");
+            world.run_for(3000).await;
+            expect_current_throughout(world, 20_000).await;
+        }
+    })
+    .unwrap();
+}
