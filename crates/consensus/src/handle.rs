@@ -22,6 +22,9 @@ use std::sync::{
 };
 use tokio::sync::mpsc;
 
+/// The importer remembers only a few heights to mend, so more would be of no use.
+const WAITING_MENDS: usize = 64;
+
 pub struct Counters {
     pub dropped: Counter,
     pub refused: Counter,
@@ -142,7 +145,11 @@ impl Consensus {
 
     /// Sends a client's entry to the next leaders, once. The client must repeat it.
     pub fn forward(&self, entry: Entry) {
-        self.command(Command::Submit(entry, Origin::Client));
+        if self.has_fewer_waiting(self.commands.max_capacity() / 2) {
+            self.command(Command::Submit(entry, Origin::Client));
+        } else {
+            self.shared.counters.dropped.inc();
+        }
     }
 
     /// Puts `entry` into this validator's own pool only.
@@ -163,7 +170,7 @@ impl Consensus {
     /// A final block of the last hour. One that is damaged or missing is fetched for next time.
     pub async fn block(&self, height: u64) -> Option<(RelayBlock, FinalityCertificate)> {
         let Some(certified) = self.shared.archive.certified(height).await else {
-            self.command(Command::Mend(height));
+            self.mend(height);
             return None;
         };
         Some((decode(&certified.block).ok()?, certified.finality_certificate))
@@ -173,7 +180,7 @@ impl Consensus {
     pub async fn header(&self, height: u64) -> Option<RelayHeader> {
         let Some(finality_certificate) = self.shared.archive.finality_certificate(height).await
         else {
-            self.command(Command::Mend(height));
+            self.mend(height);
             return None;
         };
         finality_certificate.headers.into_iter().next()
@@ -190,9 +197,43 @@ impl Consensus {
         self.shared.schedule.lock().seems_live(validator)
     }
 
+    /// A height that is passed over here is mended when somebody next asks for it.
+    fn mend(&self, height: u64) {
+        if self.has_fewer_waiting(WAITING_MENDS) {
+            self.command(Command::Mend(height));
+        }
+    }
+
+    /// Clients can cause commands without end, and must leave room for the validator's own.
+    fn has_fewer_waiting(&self, most: usize) -> bool {
+        self.commands.max_capacity() - self.commands.capacity() < most
+    }
+
     fn command(&self, command: Command) {
         if self.commands.try_send(command).is_err() {
             self.shared.counters.dropped.inc();
         }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn clients_cannot_crowd_the_validators_own_entries_out_of_the_queue() {
+    use crate::harness;
+    use lattice_relay::testing::{Net, chain};
+    let net = Net::new(4, 1);
+    let entry = Entry::Candidate(Box::new(net.candidate(net.header(&chain(0), 0))));
+    harness::run(harness::bystander, async |shared, _| {
+        let (commands, mut queue) = mpsc::channel(crate::COMMANDS);
+        let consensus = Consensus { shared, commands };
+        for height in 0..crate::COMMANDS as u64 {
+            assert!(consensus.header(height).await.is_none());
+            assert!(consensus.block(height).await.is_none());
+        }
+        (0..crate::COMMANDS).for_each(|_| consensus.forward(entry.clone()));
+        consensus.submit(entry.clone());
+        let queued = Vec::from_iter(std::iter::from_fn(|| queue.try_recv().ok()));
+        assert!(queued.iter().any(|it| matches!(it, Command::Submit(_, Origin::Client))));
+        assert!(matches!(queued.last(), Some(Command::Submit(_, Origin::Own))));
+    });
 }

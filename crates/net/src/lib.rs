@@ -11,7 +11,7 @@ mod workers;
 
 pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
 pub use monotonic::Monotonic;
-pub use workers::{Staged, Threads, Urgency, WorkerJob, Workers, run};
+pub use workers::{Staged, Threads, Urgency, WorkerJob, Workers, read_apart, run};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use rand_core::CryptoRng;

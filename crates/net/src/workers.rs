@@ -2,11 +2,14 @@
 
 use futures::channel::oneshot;
 use std::{
+    future::poll_fn,
     io,
+    pin::pin,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, mpsc},
     thread,
 };
+use tokio::runtime::{self, Handle, Runtime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -32,6 +35,22 @@ pub trait Workers: Send + Sync + 'static {
 
     /// How many [`Urgency::Check`] jobs run at once.
     fn checkers(&self) -> usize;
+
+    /// Whose threads are to wait for the disk when peers ask for something. See [`read_apart`].
+    fn readers(&self) -> Option<&Handle> {
+        None
+    }
+}
+
+/// Runs `job` so that its reads wait on the workers' threads for that. Peers decide how many such
+/// reads there are, and on the runtime's own threads each vote's sync would queue behind them all.
+pub async fn read_apart<T>(workers: Arc<dyn Workers>, job: impl Future<Output = T>) -> T {
+    let mut job = pin!(job);
+    poll_fn(|waiter| {
+        let _entered = workers.readers().map(Handle::enter);
+        job.as_mut().poll(waiter)
+    })
+    .await
 }
 
 /// Starts `work` at once. The result is `None` if the workers have stopped.
@@ -54,9 +73,18 @@ pub struct Threads {
     prompt: mpsc::Sender<WorkerJob>,
     check: mpsc::Sender<WorkerJob>,
     checkers: usize,
+    /// It has no tasks: only its threads for blocking work are used.
+    readers: Option<Runtime>,
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.readers.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Threads {
+    const READ_THREADS: usize = 16;
     const PROMPT_THREADS: usize = 2;
     const CHECK_NICENESS: i32 = 10;
 
@@ -64,7 +92,9 @@ impl Threads {
         let checkers = checkers.max(1);
         let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
         let check = pool("check", checkers, Self::CHECK_NICENESS)?;
-        Ok(Self { prompt, check, checkers })
+        let mut readers = runtime::Builder::new_multi_thread();
+        readers.thread_name("read").worker_threads(1).max_blocking_threads(Self::READ_THREADS);
+        Ok(Self { prompt, check, checkers, readers: Some(readers.enable_time().build()?) })
     }
 }
 
@@ -80,6 +110,10 @@ impl Workers for Threads {
 
     fn checkers(&self) -> usize {
         self.checkers
+    }
+
+    fn readers(&self) -> Option<&Handle> {
+        self.readers.as_ref().map(Runtime::handle)
     }
 }
 
@@ -108,4 +142,20 @@ fn lower_priority(niceness: i32) {
         // A thread that keeps its priority still does its work.
         let _ = rustix::process::nice(niceness);
     }
+}
+
+#[cfg(test)]
+#[test]
+fn reads_that_never_end_leave_the_runtime_its_threads_for_the_disk() {
+    use futures::FutureExt;
+    use tokio::{task::spawn_blocking, time::timeout};
+    let workers: Arc<dyn Workers> = Arc::new(Threads::start(1).unwrap());
+    let main = runtime::Builder::new_current_thread().max_blocking_threads(1).enable_time().build();
+    main.unwrap().block_on(async {
+        let (_release, held) = mpsc::channel::<()>();
+        let read = async { spawn_blocking(move || held.recv()).await };
+        assert!(read_apart(workers.clone(), read).now_or_never().is_none());
+        let synced = timeout(std::time::Duration::from_secs(60), spawn_blocking(|| ())).await;
+        assert!(synced.is_ok(), "a sync waits behind a peer's read");
+    });
 }
