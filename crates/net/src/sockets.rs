@@ -3,6 +3,7 @@
 //! Linux opens a connection's receive window over several round trips, as data comes. Ours carry
 //! little for a long time and then a bundle or a relay block, so they would always be cold.
 
+use crate::address::Address;
 use std::{
     io,
     net::SocketAddr,
@@ -10,7 +11,7 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::{TcpListener, TcpSocket, TcpStream},
 };
 
 /// A connection's bytes, in both directions.
@@ -59,8 +60,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Tries each address of `host:port` in turn.
 pub async fn connect(name: &str) -> io::Result<TcpStream> {
+    connect_to(Address::new(name.into()).resolve().await?).await
+}
+
+pub(crate) async fn connect_to(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
-    for address in lookup_host(name).await? {
+    for address in addresses {
         match socket(address)?.connect(address).await {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,

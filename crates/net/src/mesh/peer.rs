@@ -10,7 +10,7 @@ use super::{
     handshake::{self, Session},
     outbox::Outbox,
 };
-use crate::Lane;
+use crate::{Lane, address::Address, sockets};
 use bytes::Bytes;
 use futures::task::AtomicWaker;
 use lattice_protocol::{PublicKey, ValidatorIndex};
@@ -19,7 +19,7 @@ use std::{
     convert::Infallible,
     future::poll_fn,
     io,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -41,7 +41,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Peer {
     pub key: PublicKey,
-    address: String,
+    address: Address,
     /// What only it and this validator know. It is worked out when first needed.
     pub greeting_key: OnceLock<Option<[u8; 32]>>,
     /// Present while there is a connection.
@@ -58,7 +58,7 @@ impl Peer {
         let (outbox, arrival) = (Mutex::new(None), Mutex::new(None));
         Self {
             key,
-            address,
+            address: Address::new(address),
             greeting_key: Default::default(),
             outbox,
             waker: Default::default(),
@@ -69,7 +69,7 @@ impl Peer {
 
     /// Its address, unless that is a name.
     pub fn ip(&self) -> Option<IpAddr> {
-        self.address.parse().ok().map(|address: SocketAddr| address.ip())
+        self.address.ip()
     }
 
     pub fn is_connected(&self) -> bool {
@@ -111,7 +111,9 @@ impl Peer {
     }
 
     async fn connect(&self) -> io::Result<TcpStream> {
-        timeout(CONNECT_TIMEOUT, crate::sockets::connect(&self.address)).await?
+        // A slow lookup must not use up the time for connecting.
+        let addresses = self.address.resolve().await?;
+        timeout(CONNECT_TIMEOUT, sockets::connect_to(addresses)).await?
     }
 }
 
@@ -219,4 +221,18 @@ async fn keep_reconnecting(shared: &Shared, index: ValidatorIndex) -> Infallible
             Err(cause) => sleep_until(began + backoff.after(Some(&cause))).await,
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_peer_whose_lookup_outlasts_the_time_for_connecting_is_still_reached() {
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let key = lattice_protocol::SigningKey::new(&lattice_protocol::Seed([1; 32])).public();
+    let (address, answer, _) = Address::scripted();
+    let peer = Peer { address, ..Peer::new(key, String::new()) };
+    let name_server = async {
+        sleep(CONNECT_TIMEOUT + SHORTEST_PAUSE).await;
+        answer.send(port.local_addr().ok()).unwrap();
+    };
+    tokio::join!(peer.connect(), name_server).0.unwrap();
 }
