@@ -87,7 +87,7 @@ impl<'a> Connection<'a> {
             receiving,
             unsent: Vec::new(),
             unopened: Vec::new(),
-            intakes: Lane::ALL.map(Intake::new),
+            intakes: Lane::ALL.map(|lane| Intake::new(lane, shared.room.clone())),
             turns: Default::default(),
             owes_probe: false,
             probes_heard: 0,
@@ -190,8 +190,9 @@ impl<'a> Connection<'a> {
             );
             let Poll::Ready(place) = place else { return };
             *turn = None;
-            if let Some(message) = intake.deliver() {
-                place.deliver((self.index, message));
+            match intake.deliver() {
+                Some(message) => place.deliver((self.index, message)),
+                None => _ = self.shared.metrics.dropped[lane as usize].inc(),
             }
         }
     }

@@ -134,7 +134,7 @@ fn hostile_records(rng: &mut StdRng) -> Vec<Vec<u8>> {
 fn no_frames_make_a_lane_hold_more_than_a_window_and_a_message() {
     let (mut frames_read, mut delivered, mut overdrafts) = (0, 0, 0);
     for mut rng in inputs(3000) {
-        let mut intakes = Lane::ALL.map(Intake::new);
+        let mut intakes = Lane::ALL.map(|lane| Intake::new(lane, Default::default()));
         // What each lane was given and has not passed on, and the longest message begun there.
         let (mut held, mut longest) = ([0; 4], [0; 4]);
         let draining = rng.random_range(0.0..0.5);
@@ -232,6 +232,7 @@ impl Scene {
             identity: key(LIAR),
             peers: members.into_iter().map(|(key, address)| Peer::new(key, address)).collect(),
             lines: Lane::ALL.map(|_| Line::new().0),
+            room: Default::default(),
             metrics: MeshMetrics::new(&context.child("liar")),
         };
         Self { context, victim, honest, address: addresses[2], liar, _liars_port }
