@@ -3,13 +3,15 @@
 mod common;
 
 use common::{Network, Running, eventually};
+use lattice_net::{Urgency, Workers};
 use lattice_node::{Config, Seams, keyfile};
 use lattice_protocol::ValidatorKeys;
 use lattice_validator::Handle;
 use std::{
     env, fs,
     net::TcpListener,
-    process::{Command, Stdio},
+    process::{self, Command, ExitStatus, Stdio},
+    sync::Arc,
 };
 
 #[track_caller]
@@ -82,19 +84,56 @@ impl Seams for Bug {
     }
 }
 
-/// It runs itself a second time, as the validator.
-#[test]
-fn a_panic_in_any_task_ends_the_process() {
+/// `test` runs itself a second time, as the validator. Gives how that ended, and what it said.
+fn end_of(test: &str, seams: impl Seams + 'static) -> (ExitStatus, String) {
     if let Some(config) = env::var_os("BUGGY_VALIDATOR") {
-        return lattice_node::run(Config::load(config.as_ref()).unwrap(), Box::new(Bug)).unwrap();
+        lattice_node::run(Config::load(config.as_ref()).unwrap(), Box::new(seams)).unwrap();
+        process::exit(0);
     }
     let network = Network::found();
     let config = network.dir.path().join("buggy.toml");
     network.configs[0].save(&config).unwrap();
-    let mut test = Command::new(env::current_exe().unwrap());
-    test.arg("a_panic_in_any_task").env("BUGGY_VALIDATOR", config);
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args([test, "--nocapture"]).env("BUGGY_VALIDATOR", config);
     let log = fs::File::create(network.log(0)).unwrap();
-    let mut buggy = Running(test.stdout(Stdio::null()).stderr(log).spawn().unwrap());
-    let code = eventually("it ends", || buggy.0.try_wait().unwrap()).code();
-    assert_eq!(code, Some(70), "{}", fs::read_to_string(network.log(0)).unwrap());
+    let mut buggy = Running(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    let status = eventually("it ends", || buggy.0.try_wait().unwrap());
+    (status, fs::read_to_string(network.log(0)).unwrap())
+}
+
+#[test]
+fn a_panic_in_any_task_ends_the_process() {
+    let (status, said) = end_of("a_panic_in_any_task", Bug);
+    assert_eq!(status.code(), Some(70), "{said}");
+}
+
+/// No module is known that makes the interpreter panic, so this panics in its place, on a worker.
+struct BadModule(&'static str);
+
+const SURVIVED: i32 = 42;
+
+impl Seams for BadModule {
+    fn workers(&mut self, workers: Arc<dyn Workers>) -> Arc<dyn Workers> {
+        let complaint = self.0;
+        let admit = move || {
+            assert!(lattice_executor::guarded(|| panic!("{complaint}")).is_none());
+            assert!(!lattice_executor::is_guarded());
+            process::exit(SURVIVED)
+        };
+        workers.submit(Urgency::Prompt, Box::new(admit));
+        workers
+    }
+}
+
+#[test]
+fn a_panic_over_a_module_does_not_end_the_process() {
+    let (status, said) = end_of("a_panic_over_a_module", BadModule("failed to pin label"));
+    assert!(status.code() == Some(SURVIVED) && said.contains("failed to pin label"), "{said}");
+}
+
+#[test]
+fn a_module_is_never_refused_for_want_of_memory() {
+    let complaint = "failed to alloc func type: ran out of system memory";
+    let (status, said) = end_of("a_module_is_never_refused", BadModule(complaint));
+    assert!(status.code().is_none() && said.contains("memory allocation"), "{status}: {said}");
 }

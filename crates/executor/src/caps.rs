@@ -28,12 +28,19 @@ pub(crate) const ALL_LOCALS: Cap = Cap("locals in all functions", 200_000);
 pub(crate) const OPERANDS: Cap = Cap("operands on a function's stack", 1_000);
 const PARAMETERS: Cap = Cap("parameters of a function", 64);
 /// With these two, a branch or a call moves only values that other instructions have paid for.
+/// Unreachable code is the exception, and [`operands_taken`] is for that.
 const RESULTS: Cap = Cap("results of a function or a block", 1);
 pub(crate) const BLOCK_PARAMETERS: Cap = Cap("parameters of a block", 0);
 const TABLES: Cap = Cap("tables", 4);
 pub(crate) const TABLE_ELEMENTS: Cap = Cap("table elements", 4_096);
 const EXPRESSION_BYTES: Cap = Cap("bytes in a constant expression", 32);
 const ITEMS: u64 = 1_000;
+
+/// Each operand that reachable code takes was made by an instruction of a byte or more, so only
+/// unreachable code can come near this.
+pub(crate) fn operands_taken(function_bytes: usize) -> Cap {
+    Cap("operands taken in a function", 2 * function_bytes as u64 + PARAMETERS.1)
+}
 
 impl Cap {
     pub fn check(self, found: impl TryInto<u64>) -> Result<(), Refused> {

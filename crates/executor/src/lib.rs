@@ -34,6 +34,7 @@ mod caps;
 mod chase;
 pub mod crypto;
 mod growth;
+mod guard;
 mod host;
 mod outcome;
 mod prices;
@@ -44,6 +45,7 @@ pub mod toy;
 
 pub use admit::{Refused, admit, fits, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
+pub use guard::{guarded, is_guarded};
 pub use outcome::{Fault, Invalid, Outcome};
 pub use program::Program;
 pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};

@@ -1,11 +1,10 @@
 //! Prepared rules, and the interpreter's settings.
 
 use std::alloc::{Layout, handle_alloc_error};
-use std::panic::catch_unwind;
 
 use wasmi::{CompilationMode, Config, Engine, Module};
 
-use crate::{Limits, Refused, admit, prices, rewrite};
+use crate::{Limits, Refused, admit, guarded, prices, rewrite};
 
 /// The interpreter counts its own stack, which is on the heap, so it overflows at the same call on
 /// every machine. A local or an operand takes 8 bytes, and a vector 16.
@@ -31,16 +30,18 @@ impl Program {
     /// # Errors
     /// Gives the reason why the module cannot be a chain's rules.
     pub fn prepare(wasm: &[u8], limits: Limits) -> Result<Self, Refused> {
+        let prepared = guarded(|| Self::translate(wasm, limits));
+        prepared.unwrap_or_else(|| Err(Refused::Interpreter("preparing it panics".into())))
+    }
+
+    fn translate(wasm: &[u8], limits: Limits) -> Result<Self, Refused> {
         let chased = admit::survey(wasm)?;
         admit::fits(wasm, limits)?;
         let wasm = rewrite::rewrite(wasm, &chased)?;
-        // Every validator translates what any owner sends, so a bug that one module can reach
-        // must refuse that module, and not stop them all.
-        match catch_unwind(|| Module::new(&engine(), &wasm).map_err(|error| error.to_string())) {
-            Ok(Ok(module)) => Ok(Self { module, limits }),
-            Ok(Err(why)) if why == OUT_OF_MEMORY => handle_alloc_error(Layout::for_value(&*wasm)),
-            Ok(Err(why)) => Err(Refused::Interpreter(why)),
-            Err(_) => Err(Refused::Interpreter("translating it panics".into())),
+        match Module::new(&engine(), &wasm).map_err(|error| error.to_string()) {
+            Ok(module) => Ok(Self { module, limits }),
+            Err(why) if why == OUT_OF_MEMORY => handle_alloc_error(Layout::for_value(&*wasm)),
+            Err(why) => Err(Refused::Interpreter(why)),
         }
     }
 }

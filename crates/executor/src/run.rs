@@ -13,7 +13,7 @@ use wasmi::{
 use crate::growth::Growth;
 use crate::host::{self, Host};
 use crate::rewrite::START_EXPORT;
-use crate::{Fault, Invalid, Outcome, Program};
+use crate::{Fault, Invalid, Outcome, Program, guarded};
 
 /// The fuel in one [`Run::step`]: about 20 ms of ordinary work, but 300 ms of nothing but cache
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
@@ -38,11 +38,14 @@ impl Run {
         let ending = match &mut self.0 {
             State::Ended(ending) => return Some(ending.clone()),
             // The future waits for nothing: it is pending only when its slice is used up.
-            State::Running(run) => match run.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-            {
-                Poll::Pending => return None,
-                Poll::Ready(ending) => ending,
-            },
+            State::Running(run) => {
+                match guarded(|| run.as_mut().poll(&mut Context::from_waker(Waker::noop()))) {
+                    Some(Poll::Pending) => return None,
+                    Some(Poll::Ready(ending)) => ending,
+                    // Nothing shows that every machine would panic, so it is no verdict.
+                    None => Err(Fault::new("the interpreter panicked")),
+                }
+            }
         };
         self.0 = State::Ended(ending.clone());
         Some(ending)
@@ -218,4 +221,11 @@ async fn end_slice() {
         false => Poll::Pending,
     };
     poll_fn(poll).await;
+}
+
+#[cfg(test)]
+#[test]
+fn a_run_that_panics_ends_without_a_verdict() {
+    let mut run = Run(State::Running(Box::pin(async { panic!("a bug in the interpreter") })));
+    assert!(matches!(run.step(), Some(Err(_))) && matches!(run.step(), Some(Err(_))));
 }

@@ -90,8 +90,8 @@ impl Address {
 #[cfg(test)]
 impl Address {
     /// Each lookup waits for its result from the sender. The count is of those that have begun.
-    pub(crate) fn scripted() -> (Self, std::sync::mpsc::Sender<Option<SocketAddr>>, watch::Receiver<usize>)
-    {
+    pub(crate) fn scripted()
+    -> (Self, std::sync::mpsc::Sender<Option<SocketAddr>>, watch::Receiver<usize>) {
         let (answer, answers) = std::sync::mpsc::channel::<Option<SocketAddr>>();
         let (answers, (count, begun)) = (parking_lot::Mutex::new(answers), watch::channel(0));
         let look_up = move |_: &str| {

@@ -4,8 +4,8 @@ use futures::channel::oneshot;
 use std::{
     future::poll_fn,
     io,
-    pin::pin,
     panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
     sync::{Arc, mpsc},
     thread,
 };

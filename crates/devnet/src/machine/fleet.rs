@@ -1,6 +1,6 @@
 //! The validator processes of this machine. None outlives the fleet.
 
-use super::os;
+use super::{last_words::last_words, os};
 use anyhow::{Context, Result};
 use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub struct Fleet {
     pub launches: BTreeMap<ValidatorIndex, Launch>,
     /// `None` once the fleet has stopped, so that a late restart leaves nothing behind.
     running: Mutex<Option<BTreeMap<ValidatorIndex, Process>>>,
+    /// For [`Self::reap`]: exits that a kill or a restart would otherwise have hidden.
+    ended: Mutex<Vec<(ValidatorIndex, String)>>,
     /// Children die with the thread that made them, so one thread that stays makes them all.
     nursery: mpsc::Sender<SpawnRequest>,
 }
@@ -48,12 +50,14 @@ impl Fleet {
                 let _ = reply.send(command.spawn());
             }
         })?;
-        let fleet = Self { launches, running: Mutex::new(Some(BTreeMap::new())), nursery };
+        let (running, ended) = (Mutex::new(Some(BTreeMap::new())), Mutex::default());
+        let fleet = Self { launches, running, ended, nursery };
         fleet.launches.keys().try_for_each(|&validator| fleet.restart(validator))?;
         Ok(fleet)
     }
 
     pub fn restart(&self, validator: ValidatorIndex) -> Result<()> {
+        self.note_if_ended(validator);
         let launch = &self.launches[&validator];
         let log = fs::File::options().create(true).append(true).open(&launch.log)?;
         let mut command = Command::new(&launch.command[0]);
@@ -73,6 +77,7 @@ impl Fleet {
     }
 
     pub fn kill(&self, validator: ValidatorIndex) {
+        self.note_if_ended(validator);
         let process = self.running.lock().as_mut().and_then(|all| all.remove(&validator));
         process.into_iter().for_each(Process::end);
     }
@@ -108,23 +113,21 @@ impl Fleet {
 
     /// The validators that have ended without our doing since the last call, and their last words.
     pub fn reap(&self) -> Vec<(ValidatorIndex, String)> {
-        let mut ended = Vec::new();
-        if let Some(running) = &mut *self.running.lock() {
-            running.retain(|&validator, process| {
-                let status = process.child.try_wait().ok().flatten();
-                ended.extend(status.map(|status| (validator, status)));
-                status.is_none()
-            });
-        }
-        let describe = |(validator, status)| {
-            let log = fs::read_to_string(&self.launches[&validator].log).unwrap_or_default();
-            // An error's backtrace comes after its message, and would hide it.
-            let log = log.rsplit_once("Stack backtrace:").map_or(&*log, |(before, _)| before);
-            let lines: Vec<_> = log.lines().map(str::trim).filter(|l| !l.is_empty()).collect();
-            let last = lines[lines.len().saturating_sub(3)..].join(" | ");
-            (validator, format!("validator {validator} ended ({status}): {last:.600}"))
+        self.launches.keys().for_each(|&validator| self.note_if_ended(validator));
+        std::mem::take(&mut self.ended.lock())
+    }
+
+    fn note_if_ended(&self, validator: ValidatorIndex) {
+        let mut running = self.running.lock();
+        let Some(running) = running.as_mut() else { return };
+        let Some(Ok(Some(status))) = running.get_mut(&validator).map(|it| it.child.try_wait())
+        else {
+            return;
         };
-        ended.into_iter().map(describe).collect()
+        running.remove(&validator);
+        let words = last_words(&self.launches[&validator].log);
+        let description = format!("validator {validator} ended ({status}): {words}");
+        self.ended.lock().push((validator, description));
     }
 
     /// Asks every validator to stop, and kills those that have not after `grace`.
@@ -174,4 +177,21 @@ fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
         copied.or_else(|e| if e.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(e) })?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+#[test]
+fn an_exit_and_its_reason_are_reported_although_a_kill_and_a_restart_follow() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = r"printf '\377\npanicked at here\nthe reason\nstack backtrace:\n'
+                   for frame in $(seq 50); do echo $frame: a_frame; echo at its/place; done; exit 70";
+    let command = ["sh", "-c", script].map(String::from).into();
+    let launch = Launch { command, data: dir.path().into(), log: dir.path().join("log") };
+    let fleet = Fleet::start([(0, launch)].into()).unwrap();
+    fleet.with(0, |process| process.child.wait().unwrap());
+    fleet.kill(0);
+    fleet.restart(0).unwrap();
+    let ended = fleet.reap();
+    let words = &ended.first().expect("the exit is reported").1;
+    assert!(words.contains("70") && words.ends_with("panicked at here | the reason"), "{words}");
 }

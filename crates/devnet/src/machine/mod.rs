@@ -1,6 +1,7 @@
 //! This machine's part in a network: ports, files and processes. Drills use it too.
 
 mod fleet;
+mod last_words;
 mod os;
 mod ports;
 mod site;

@@ -1,6 +1,9 @@
 //! What one peer has sent on one lane that is not in the inbox yet. No I/O.
 
-use super::{frame::{MIN_PIECE_BYTES, Violation, cost, smallest_grant, window}, room::{Long, Room, SHORT_BYTES}};
+use super::{
+    frame::{MIN_PIECE_BYTES, Violation, cost, smallest_grant, window},
+    room::{Long, Room, SHORT_BYTES},
+};
 use crate::{Lane, MAX_MESSAGE_BYTES};
 use bytes::Bytes;
 use std::collections::VecDeque;

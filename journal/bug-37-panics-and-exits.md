@@ -1,0 +1,19 @@
+# Bug 37: The guard against a module's panic did nothing, and exits went unexplained
+
+**Fixed in part.** The guard and the slow admission are fixed. The old exits are still unexplained, and no test can show them, since they have not come again.
+
+**The guard.** Admission caught a panic of the interpreter. But a validator's panic hook ends the process, and a hook runs before any unwinding. Now `executor/src/guard.rs` marks
+the thread, and the hook returns while it is marked. All of preparing is guarded, and so is each slice of a run. A panic refuses the module, or ends the run without a verdict. A panic for
+want of memory still aborts, since one machine must not refuse what the others admit.
+
+No module is known that makes the interpreter panic. So two tests in `cli/tests/validator.rs` panic in its place, inside the guard, on a worker of a real validator process with its real hook.
+One in `executor/src/run.rs` does so for a run. A valid block whose run always panics would stay without a verdict.
+
+**Slow admission.** In unreachable code a call needs no operands, so two bytes made both WebAssembly validators pop 64 values, and admission took three to four times the stated worst.
+A function's instructions may now take twice as many operands as it has bytes, and 64 more. Reachable code takes one for each byte at most. `executor/tests/dead_calls.rs` keeps its comparison of CPU times,
+whose margin is now that of a refusal in the first function, and gains a test of the cap's exact edge that reads no clock.
+
+**Exits.** Honest validators had exited three times with their message lost, and 1,248 restarts did not repeat it. A drill lost an exit if it killed or restarted that validator before it next looked. It also kept only
+three lines, which after a panic are its backtrace's, and none if the log was not UTF-8. Now each exit is noted before a kill or a restart, with 20 lines that are not a backtrace's. The test is in `devnet/src/machine/fleet.rs`.
+
+**The cost.** One more cap on modules, which is part of the protocol.
