@@ -4,6 +4,7 @@
 //! finality proof or with an [`Undelivered`]. Up to a third of the validators may lie,
 //! so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
+mod chain_updates;
 mod chains;
 mod config;
 mod deliver;
@@ -20,6 +21,7 @@ mod survey;
 mod warm;
 mod watch;
 
+pub use chain_updates::Basis;
 pub use config::Config;
 pub use deliver::{Progress, Undelivered, is_saved, machine};
 pub use draft::{Draft, describes};

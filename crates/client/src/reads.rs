@@ -6,8 +6,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_http::only_final;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, Rules, RulingKind,
-    SignedChainUpdate, ValidatorIndex,
+    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, Rules, RulingKind, ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -153,18 +152,5 @@ impl Client {
     /// Waits, through any outage, for [`Client::final_block`].
     pub async fn wait_final_block(&self, chain: &ChainName, number: u64) -> Proof {
         self.watch(|at, wait| self.final_block_at(at, chain, number, wait)).await
-    }
-
-    /// Gives a chain update to enough validators that an honest one sees it onto the relay chain,
-    /// or learns why it is rejected. [`Client::certain_chain`] shows when it has taken effect.
-    pub async fn chain_update(&self, chain_update: &SignedChainUpdate) -> Result<(), Error> {
-        let (enough, post) =
-            (self.certain().min(8), |at| self.post(at, "/v1/orders", chain_update));
-        match self.agreed(enough, post).await {
-            Err(denial) if self.is_doubtful(&denial, enough) => {
-                self.agreed(self.certain(), post).await
-            }
-            answer => answer,
-        }
     }
 }

@@ -121,7 +121,8 @@ pub struct Problem {
     /// `Retry-After`, without the rounding to seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
-    /// In a refusal of a header: how many chain updates the validator has seen its chain get.
+    /// In a refusal of a header or of a chain update: how many chain updates the validator has seen
+    /// its chain get.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain_updates: Option<u64>,
     #[serde(flatten)]

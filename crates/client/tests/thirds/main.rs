@@ -1,5 +1,6 @@
 //! What the library says among 600 validators, of whom 199 lie. Time is paused.
 
+mod chain_updates;
 mod chains;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]

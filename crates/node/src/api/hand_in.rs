@@ -273,7 +273,11 @@ struct ChainUpdateSchema {
     responses((status = 202, description = "It is on its way to the log")))]
 pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
     checked(api, body, MAX_CHAIN_UPDATE_BYTES, |api, chain_update: SignedChainUpdate| {
-        api.validator.submit_chain_update(chain_update).map_err(problems::rejected_chain_update)
+        let state = api.state()?;
+        let verdict = state.check_chain_update(api.validator.validator_set(), &chain_update);
+        verdict.map_err(|why| problems::rejected_chain_update(&state, &chain_update.body, why))?;
+        api.validator.consensus().forward(Entry::ChainUpdate(Box::new(chain_update)));
+        Ok(())
     })
     .await
 }

@@ -1,7 +1,8 @@
 //! The validator's refusals as problem documents.
 
 use lattice_http::{Code, Problem};
-use lattice_relay::{Refusal, Rejection};
+use lattice_protocol::ChainUpdate;
+use lattice_relay::{Refusal, Rejection, State};
 use lattice_validator::{Declined, Limit, Missing};
 
 fn timed(code: Code, detail: impl std::fmt::Display, retry_after_ms: Option<u64>) -> Problem {
@@ -27,13 +28,24 @@ pub fn refusal(refusal: &Refusal) -> Problem {
     timed(code, refusal, refusal.retry_after_ms())
 }
 
-pub fn rejected_chain_update(why: Rejection) -> Problem {
-    match why {
-        Rejection::ChainUpdateDebt { owed, credit } => {
-            Code::Busy.because(why).retry_in(owed - credit)
+/// It names the version of the chain's terms in `state`, unless other chains may have decided it.
+pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rejection) -> Problem {
+    let chain = state.chain(chain_update.chain());
+    let version = chain.map(|chain| chain.sequence.saturating_add(chain.registrar_sequence));
+    let chain_updates = match (&why, chain_update) {
+        (Rejection::ChainUpdateDebt { owed, credit }, _) => {
+            return Code::Busy.because(&why).retry_in(owed - credit);
         }
-        _ => Code::OrderRejected.because(why),
-    }
+        // This very registration may have taken it.
+        (Rejection::NameTaken, _) => return Code::Stale.because(why),
+        // The network's limits are shared by all chains' allowances.
+        (Rejection::Limit { .. }, ChainUpdate::Register(_) | ChainUpdate::SetAllowance { .. }) => {
+            None
+        }
+        (_, ChainUpdate::Register(_)) => Some(0),
+        _ => version,
+    };
+    Problem { chain_updates, ..Code::OrderRejected.because(why) }
 }
 
 pub fn declined(declined: Declined) -> Problem {
@@ -68,4 +80,31 @@ pub fn missing(missing: Missing) -> Problem {
 
 pub fn not_synced() -> Problem {
     Code::NotSynced.because("this validator is catching up, or the network cannot finalize now")
+}
+
+#[cfg(test)]
+#[test]
+fn a_rejection_names_the_terms_that_it_went_by_unless_it_may_rest_on_more() {
+    use lattice_protocol::Registration;
+    use lattice_relay::testing::{Net, chain, rules};
+    let mut net = Net::new(4, 1);
+    let suspend = ChainUpdate::SetSuspended { chain: chain(0), sequence: 0, suspended: true };
+    net.step(&[net.chain_update(&net.registrar, suspend.clone())]);
+    let said = |chain_update, why| {
+        let problem = rejected_chain_update(&net.state, chain_update, why);
+        (problem.code, problem.chain_updates)
+    };
+    let register =
+        ChainUpdate::Register(Registration::new(chain(1), net.producer.public(), rules(0)));
+    let full = Rejection::Limit { name: "room", limit: 1, found: 2 };
+    assert_eq!(
+        said(&suspend, Rejection::WrongSequence { expected: 1 }),
+        (Code::OrderRejected, Some(1))
+    );
+    assert_eq!(
+        said(&register, Rejection::Unauthorised("registrar")),
+        (Code::OrderRejected, Some(0))
+    );
+    assert_eq!(said(&register, full), (Code::OrderRejected, None));
+    assert_eq!(said(&register, Rejection::NameTaken), (Code::Stale, None));
 }

@@ -3,6 +3,7 @@
 use super::Producer;
 use crate::{plan::Turn, play::blocking};
 use futures::future::join_all;
+use lattice_client::Basis;
 use lattice_protocol::{ChainUpdate, SignedChainUpdate};
 use std::time::Duration;
 
@@ -30,21 +31,16 @@ impl Producer {
         let rules =
             blocking(move || super::rules::slow_to_prepare(&toy, limits, turn.due_ms + 1)).await;
         let state = || net.ledger.lock().state().clone();
-        let Some(sequence) = state().chain(&name).map(|chain| chain.sequence) else { return };
+        let turns = state().chain(&name).map(|chain| (chain.sequence, chain.registrar_sequence));
+        let Some((sequence, registrars)) = turns else { return };
         self.rules = rules.hash();
         self.stage.upgrades.lock().push(rules.clone());
         let from_number = self.tip().number + 1;
         let chain_update =
             ChainUpdate::Upgrade { chain: name.clone(), sequence, rules, from_number };
         // If the chain update is refused, the blocks are too, and the next turn tries again.
-        let _ = self
-            .client
-            .chain_update(&SignedChainUpdate::new(
-                &net.validator_set,
-                &self.toy().key,
-                chain_update,
-            ))
-            .await;
+        let signed = SignedChainUpdate::new(&net.validator_set, &self.toy().key, chain_update);
+        let _ = self.client.chain_update(&signed, Basis::new(sequence + registrars)).await;
         while state().chain(&name).is_some_and(|chain| chain.sequence == sequence) {
             tokio::time::sleep(LOOK_EVERY).await;
         }

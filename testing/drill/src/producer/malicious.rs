@@ -5,7 +5,7 @@ use super::Producer;
 use crate::{plan::Turn, record::Flaw, scenario::Producer as Kind};
 use futures::future::join_all;
 use lattice_adversary::{Behaviour, owner, producer as forge};
-use lattice_client::Draft;
+use lattice_client::{Basis, Draft};
 use lattice_protocol::{ChainUpdate, SignedChainUpdate, Tip, ValidatorIndex};
 use lattice_relay::Chain;
 use rand::seq::SliceRandom;
@@ -194,13 +194,15 @@ impl Producer {
         let press = async {
             loop {
                 let state = self.stage.net.ledger.lock().state().clone();
-                let Some(chain_update) = state.chain(&self.toy().name).map(next) else { return };
+                let Some(chain) = state.chain(&self.toy().name) else { return };
+                let (chain_update, basis) =
+                    (next(chain), Basis::new(chain.sequence + chain.registrar_sequence));
                 let chain_update = SignedChainUpdate::new(
                     &self.stage.net.validator_set,
                     &self.toy().key,
                     chain_update,
                 );
-                let _ = self.client.chain_update(&chain_update).await;
+                let _ = self.client.chain_update(&chain_update, basis).await;
                 sleep(Duration::from_millis(100)).await;
             }
         };

@@ -54,7 +54,7 @@ impl SetLimits {
                     from_number,
                 }
             };
-            show(&carry_out(client, &key, chain_update).await?, output)
+            show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)
         })
     }
 }
@@ -73,9 +73,10 @@ impl Suspension {
     pub fn run(self, suspended: bool) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
-            let sequence = client.certain_chain(&self.name).await?.registrar_sequence;
+            let now = client.certain_chain(&self.name).await?;
+            let sequence = now.registrar_sequence;
             let chain_update = ChainUpdate::SetSuspended { chain: self.name, sequence, suspended };
-            show(&carry_out(client, &key, chain_update).await?, output)
+            show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)
         })
     }
 }

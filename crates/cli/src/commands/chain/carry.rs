@@ -1,8 +1,8 @@
 //! Seeing chain updates onto the relay chain.
 
 use crate::output::waiting;
-use anyhow::{Context, anyhow, ensure};
-use lattice_client::{Client, wire::ChainInfo};
+use anyhow::{Context, anyhow, bail, ensure};
+use lattice_client::{Basis, Client, wire::ChainInfo};
 use lattice_protocol::{
     ChainUpdate, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey,
 };
@@ -30,7 +30,7 @@ pub async fn upgrade(
         for part in Part::split(&rules).filter(|part| part.offset >= received) {
             let chain_update =
                 ChainUpdate::Upload { chain: chain.clone(), sequence: now.sequence, part };
-            now = carry_out(client, key, chain_update).await?;
+            now = carry_out(client, key, chain_update, now.chain_updates()).await?;
         }
     }
     let (sequence, from_number) = (now.sequence, from.unwrap_or(now.included.number + 1));
@@ -39,39 +39,33 @@ pub async fn upgrade(
     } else {
         ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number }
     };
-    carry_out(client, key, chain_update).await
+    carry_out(client, key, chain_update, now.chain_updates()).await
 }
 
-/// Returns once the chain update has taken effect.
+/// Returns once the chain update has taken effect. It was built from this `version` of the terms.
 pub async fn carry_out(
     client: &Client,
     key: &SigningKey,
     chain_update: ChainUpdate,
+    version: u64,
 ) -> anyhow::Result<ChainInfo> {
     let signed = SignedChainUpdate::new(client.validator_set(), key, chain_update);
-    let mut delay = None;
+    let (mut basis, mut delay) = (Basis::new(version), None);
     let effort = async {
         loop {
-            // A chain update that has just taken effect is rejected too, so look before believing
-            // that.
-            let error = client.chain_update(&signed).await.err();
-            delay = error.as_ref().map(ToString::to_string);
-            let rejected = error.filter(|error| error.code().is_some_and(|c| !c.is_passing()));
-            for _ in 0..if rejected.is_some() { 1 } else { LOOKS } {
-                tokio::time::sleep(LOOK_EVERY).await;
-                if let Ok(chain) = client.certain_chain(signed.body.chain()).await
-                    && is_decided(&signed.body, &chain)
-                {
-                    ensure!(
-                        is_obeyed(&signed.body, &chain),
-                        "the order had no effect: another reached the log first, or the chain's \
-                         module is refused under these limits, which `lattice chain check` explains"
-                    );
-                    return Ok(chain);
+            match client.chain_update(&signed, basis).await {
+                Err(error) if error.is_lasting() => {
+                    return Err(error).context("the order is rejected");
                 }
+                sent => delay = sent.err().map(|error| error.to_string()),
             }
-            if let Some(error) = rejected {
-                return Err(error).context("the order is rejected");
+            for _ in 0..LOOKS {
+                tokio::time::sleep(LOOK_EVERY).await;
+                let Ok(chain) = client.certain_chain(signed.body.chain()).await else { continue };
+                if is_decided(&signed.body, &chain) {
+                    return outcome(&signed.body, basis.chain_updates, chain);
+                }
+                basis.chain_updates = basis.chain_updates.max(chain.chain_updates());
             }
         }
     };
@@ -85,6 +79,26 @@ pub async fn carry_out(
     ended
         .map_err(|elapsed| anyhow!(delay.unwrap_or(elapsed.to_string())))
         .context("the log has not taken the order yet; `lattice chain show` tells if it does")?
+}
+
+/// What became of a chain update whose place was free in this `version`, and is taken in `chain`.
+fn outcome(
+    chain_update: &ChainUpdate,
+    version: u64,
+    chain: ChainInfo,
+) -> anyhow::Result<ChainInfo> {
+    if is_obeyed(chain_update, &chain) {
+        return Ok(chain);
+    }
+    let own = u64::from(chain_update.sequence().is_some());
+    ensure!(
+        chain.chain_updates() <= version + own,
+        "the order is not in force, but it may have been: the chain has had other orders since"
+    );
+    bail!(
+        "the order had no effect: another reached the log first, or the chain's module is refused \
+         under these limits, which `lattice chain check` explains"
+    )
 }
 
 pub fn is_registered(new: &Registration, chain: &ChainInfo) -> bool {

@@ -78,7 +78,7 @@ impl Register {
                 Ok(chain) if bytes > PART_BYTES && is_registered(&registration, &chain) => chain,
                 Ok(_) => bail!("a chain named {} is registered already", self.name),
                 Err(error) if error.code() == Some(Code::UnknownChain) => {
-                    carry_out(client, &key, ChainUpdate::Register(registration)).await?
+                    carry_out(client, &key, ChainUpdate::Register(registration), 0).await?
                 }
                 Err(error) => return Err(error.into()),
             };
@@ -108,10 +108,11 @@ impl Producers {
     pub fn run(self) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
-            let sequence = client.certain_chain(&self.name).await?.sequence;
+            let now = client.certain_chain(&self.name).await?;
+            let sequence = now.sequence;
             let chain_update =
                 ChainUpdate::SetProducers { chain: self.name, sequence, producers: self.producers };
-            show(&carry_out(client, &key, chain_update).await?, output)
+            show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)
         })
     }
 }

@@ -1,0 +1,70 @@
+//! Sending a chain update, and deciding which rejections of it to believe.
+//!
+//! A validator that lags truly rejects what the others take, and so does one that has seen this very
+//! update take effect. With the liars, either makes a third and one.
+
+use crate::{Client, Code, Error, Problem};
+use lattice_protocol::SignedChainUpdate;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Validators that a chain update is given to at a time.
+const FORWARDERS: usize = 8;
+
+/// What the sender of a chain update knows of the chain.
+#[derive(Clone, Copy, Debug)]
+pub struct Basis {
+    /// The newest version of the chain's terms in which the update has not taken effect. It is zero
+    /// for a registration.
+    pub chain_updates: u64,
+    since: Instant,
+}
+
+impl Basis {
+    /// Make it when the update is signed, and keep it for each sending.
+    pub fn new(chain_updates: u64) -> Self {
+        Self { chain_updates, since: Instant::now() }
+    }
+
+    /// A rejection without a version rests on other chains too. It is current only once no synced
+    /// validator can still go by a state from before the update was signed.
+    fn is_current(&self, rejection: &Problem, longest_lag: Duration) -> bool {
+        match rejection.chain_updates {
+            _ if rejection.code == Code::Stale => false,
+            Some(version) => version == self.chain_updates,
+            None => self.since.elapsed() > longest_lag,
+        }
+    }
+}
+
+impl Client {
+    /// Gives a chain update to a few validators. `Ok` claims nothing: repeat it until
+    /// [`Client::certain_chain`] shows the effect. A lasting error is a rejection by a third and one,
+    /// under the terms of `basis`.
+    pub async fn chain_update(
+        &self,
+        signed: &SignedChainUpdate,
+        basis: Basis,
+    ) -> Result<(), Error> {
+        let longest_lag = Duration::from_millis(self.validator_set().params().stall_ms());
+        let post = |at| async move {
+            match self.post(at, "/v1/orders", signed).await {
+                Err(Error::Problem(no))
+                    if !no.code.is_passing() && !basis.is_current(&no, longest_lag) =>
+                {
+                    Err(Code::Unavailable
+                        .because(format!("under other terms, perhaps: {no}"))
+                        .into())
+                }
+                answer => answer,
+            }
+        };
+        let enough = self.certain().min(FORWARDERS);
+        match self.agreed(enough, post).await {
+            Err(denial) if self.is_doubtful(&denial, enough) => {
+                self.agreed(self.certain(), post).await
+            }
+            answer => answer,
+        }
+    }
+}
