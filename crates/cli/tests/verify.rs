@@ -37,6 +37,7 @@ impl Papers {
         command.args(["verify", "--genesis", "genesis", "file"]).args(options);
         let output = command.current_dir(&self.folder).output().unwrap();
         assert!(output.status.success() || output.stdout.is_empty(), "{output:?}");
+        assert!(!output.stderr.contains(&0x1b), "{output:?}");
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
     }
 }
@@ -48,7 +49,7 @@ fn spoiled(value: &Value) -> Vec<String> {
     let (mut copies, inner): (_, Vec<_>) = match value {
         Value::Object(members) => {
             let repeats = members.iter().map(|(name, value)| format!("{}:{value}", json!(name)));
-            let extra = repeats.chain([r#""note":"final""#.into()]);
+            let extra = repeats.chain([r#""\u001b[2Knote":"final""#.into()]);
             (
                 extra.map(|extra| format!("{{{extra},{}", &text[1..])).collect(),
                 members.values().collect(),

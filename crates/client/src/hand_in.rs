@@ -100,7 +100,7 @@ impl Client {
                     // The id leaves out the signer, so a liar could sign with a key that the relay
                     // chain refuses.
                     HandInStep::Saved(saved) => Ok(Candidate { header: header.clone(), ..*saved }),
-                    HandInStep::Declined(problem) => Err(problem.into()),
+                    HandInStep::Declined(problem) => Err(Error::said(problem)),
                 };
                 // Only a connection that was read to its end can be used again.
                 tokio::spawn(timeout(self.0.config.request_time, read(response, 0)));

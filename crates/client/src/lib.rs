@@ -17,6 +17,7 @@ mod reads;
 mod remote;
 mod rules;
 mod stages;
+mod status;
 mod survey;
 mod warm;
 mod watch;
@@ -26,7 +27,7 @@ pub use config::Config;
 pub use deliver::{Progress, Undelivered, is_saved, machine};
 pub use draft::{Draft, describes};
 pub use lattice_http::{Code, Problem, wire};
-pub use remote::Error;
+pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};

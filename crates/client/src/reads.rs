@@ -1,8 +1,6 @@
-//! Reads of the network as a whole. Each says how far its answer is verified.
+//! Reads whose answers a hash or a proof verifies.
 
-use crate::{
-    Client, Code, Error, blocking, draft::describes, quorum_query::Denials, wire::NodeStatus,
-};
+use crate::{Client, Code, Error, blocking, draft::describes};
 use bytes::Bytes;
 use lattice_http::only_final;
 use lattice_protocol::{
@@ -15,36 +13,6 @@ const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
 
 impl Client {
-    /// The network's state as the middle one of a few validators has it. It proves nothing.
-    pub async fn network_status(&self) -> Result<NodeStatus, Error> {
-        let wanted = self.witnesses() + 1;
-        let (mut all, mut denials) = (Vec::new(), Denials::new(usize::MAX));
-        let judge = |answer: Result<NodeStatus, Error>| {
-            match answer {
-                Ok(status) => all.push(status),
-                Err(error) => drop(denials.add(error)),
-            }
-            (all.iter().filter(|status| status.synced).count() >= wanted).then_some(())
-        };
-        self.quorum_query(
-            (wanted, self.some(wanted * 4)),
-            self.silence(),
-            |at| self.status(at),
-            judge,
-        )
-        .await;
-        let synced = all.iter().filter(|status| status.synced).count() >= self.witnesses();
-        all.retain(|status| status.synced || !synced);
-        all.sort_by_key(|status| status.height);
-        let middle = all.get(all.len() / 2).ok_or_else(|| denials.undecided())?;
-        // A liar can choose to have the middle height, so the wait has a median of its own.
-        let mut waits: Vec<_> = all.iter().map(|status| status.waiting_s).collect();
-        waits.sort_by(f64::total_cmp);
-        let waiting_s = waits[(waits.len() - 1) / 2];
-        let lag_s = middle.relay_age_s.max(waiting_s);
-        Ok(NodeStatus { synced, lag_s, waiting_s, validator: None, ..middle.clone() })
-    }
-
     /// The rules with this hash, which a block of the chain may still name.
     pub async fn rules(
         &self,

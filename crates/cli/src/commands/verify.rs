@@ -5,8 +5,8 @@ use crate::{
     network::{self, Network},
     output::Output,
 };
-use anyhow::{Context, ensure};
-use lattice_client::wire::BlockStatus;
+use anyhow::{Context, anyhow, ensure};
+use lattice_client::{printable, wire::BlockStatus};
 use lattice_protocol::{BlockId, Proof, ValidatorSet, format};
 use lattice_relay::Offence;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -52,7 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// an added or repeated member, at any depth, for one that was verified.
 fn exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     // From the bytes, since a `Value` keeps only the last of a repeated member.
-    let parsed: T = serde_json::from_slice(bytes)?;
+    let parsed: T = serde_json::from_slice(bytes).map_err(|why| anyhow!(printable(why)))?;
     let is_all = serde_json::to_value(&parsed)? == serde_json::from_slice::<Value>(bytes)?;
     ensure!(is_all, "it has a member that does not belong, or one in another form");
     Ok(parsed)

@@ -19,7 +19,7 @@ fn is_true(truth: &Validators, proof: &Proof) {
 async fn ask(client: &Client, truth: &Validators, question: usize) -> Result<(), Error> {
     let (draft, id, header) = (&truth.draft, truth.draft.id(), &truth.draft.header.body);
     match question {
-        0 => drop(client.network_status().await?),
+        0 => drop(client.network_status(&[client.status(0).await?, client.status(1).await?])),
         1 => {
             let info = client.chain_at(0, &header.chain).await?;
             assert!(info.name == header.chain && info.backers.iter().all(|&backer| backer < 4));

@@ -6,6 +6,7 @@ mod chains;
 #[path = "../deliveries/network.rs"]
 mod network;
 mod stages;
+mod words;
 
 use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, future::BoxFuture};
