@@ -51,6 +51,9 @@ impl Gateway {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
                 }
+                Progress::Delayed(why) => {
+                    tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
+                }
                 Progress::Saved(_) => self.reach(header, Stage::Saved),
                 Progress::Included => self.reach(header, Stage::Included),
             });

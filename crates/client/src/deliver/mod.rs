@@ -22,6 +22,8 @@ pub enum Progress {
     /// When a backer that did not turn it down later first agreed to take it. That is only known
     /// once the block is saved, so it is reported just before.
     Accepted(Instant),
+    /// Why it is not saved yet, every few seconds. Backers may lie, so this ends nothing.
+    Delayed(String),
     /// Verified: the bundle can be rebuilt whatever happens to a third of the validators.
     Saved(Candidate),
     /// A third and one have said so. Nobody is asked only for this, so in a large network it is
