@@ -42,7 +42,7 @@ async fn saved_only(world: &mut World) -> Arc<Truth> {
 }
 
 fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
-    let bytes = encode(&Message::Inventory { before: None, blocks, next }).into();
+    let bytes = encode(&Message::Inventory { before: None, blocks, next, length: 0 }).into();
     world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
 }
 
@@ -224,6 +224,7 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
                     before: None,
                     blocks: Vec::new(),
                     next: Some(u64::MAX),
+                    length: 0,
                 })
             }
             _ => Forgery::None,
@@ -281,9 +282,12 @@ fn a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk()
         let truth = saved_only(world).await;
         let send = forge(world, |from, to, message| match (from, to, message) {
             (VICTIM, 14.., Message::AskInventory { .. }) => Forgery::Loss,
-            (VICTIM, _, Message::AskInventory { before }) => {
-                Forgery::Reply(Message::Inventory { before, blocks: Vec::new(), next: None })
-            }
+            (VICTIM, _, Message::AskInventory { before }) => Forgery::Reply(Message::Inventory {
+                before,
+                blocks: Vec::new(),
+                next: None,
+                length: 0,
+            }),
             _ => Forgery::None,
         });
         world.machine(VICTIM).crash();
@@ -314,7 +318,7 @@ fn outlasts_an_endless_inventory(invented: usize) {
                     header.id()
                 };
                 let blocks = (0..invented).map(invent).collect();
-                Forgery::Reply(Message::Inventory { before, blocks, next: Some(1) })
+                Forgery::Reply(Message::Inventory { before, blocks, next: Some(1), length: 0 })
             }
             (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block) }) => {
                 let record = headers.get(&block).map(|header| {

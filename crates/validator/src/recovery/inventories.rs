@@ -24,7 +24,8 @@ use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub const INVENTORY_PAGE: usize = 512;
-/// Enough for a day at several times the full load. It stops a liar's endless inventory.
+/// Enough for a day at several times the full load. Then the reading pauses, since a liar's inventory
+/// may be endless, and later goes on from where it was.
 const MOST_PAGES: u32 = 8192;
 const MOST_SPOT_PAGES: u32 = 4;
 
@@ -69,6 +70,8 @@ enum Page {
     Due,
     AskedUntil(u64),
     Last,
+    /// There are more, for a later sweep.
+    Paused,
     Abandoned,
 }
 
@@ -79,6 +82,8 @@ struct Sweep {
     page: Page,
     before: Option<u64>,
     pages: u32,
+    /// How many blocks the peer says that it holds.
+    length: u64,
     tries: u32,
     /// The tries at its blocks that found too few holders.
     wasted: u32,
@@ -91,6 +96,8 @@ pub struct Inventories {
     planned: BTreeMap<(ValidatorIndex, Depth), u64>,
     sweeps: BTreeMap<ValidatorIndex, Sweep>,
     rereads: BTreeMap<ValidatorIndex, u32>,
+    /// Where each paused reading goes on, and whether it has left a doubt so far.
+    bookmarks: BTreeMap<ValidatorIndex, (Option<u64>, bool)>,
     /// The peers whose whole inventory has been dealt with.
     read: BTreeSet<ValidatorIndex>,
     /// Those whose whole inventory named only blocks that are now here, or proven not to be owed.
@@ -108,6 +115,22 @@ impl Inventories {
     /// How many "done" still waits for.
     pub fn unread(&self, ctx: &Context) -> usize {
         self.awaited().max(usize::from(!self.read_enough(ctx)))
+    }
+
+    /// About how many more chunks than this validator its peers hold, while their lists are being
+    /// read. Only a few pages of each are known at a time. It takes the median, as some may lie.
+    pub fn backlog(&self, ctx: &Context) -> u64 {
+        let thorough =
+            self.sweeps.values().filter(|it| it.depth == Depth::Thorough && it.pages > 0);
+        let mut lengths = Vec::from_iter(thorough.map(|sweep| sweep.length));
+        lengths.sort_unstable();
+        let median = lengths.get(lengths.len().saturating_sub(1) / 2);
+        median.map_or(0, |length| length.saturating_sub(ctx.chunks.count() as u64))
+    }
+
+    pub fn on_length(&mut self, from: ValidatorIndex, length: u64) {
+        // The bound keeps sums from overflowing.
+        self.each(&[from], |sweep| sweep.length = length.min(u32::MAX.into()));
     }
 
     /// How many more must be settled to prove that no saved block is missing. This validator counts
@@ -211,8 +234,12 @@ impl Inventories {
         sweep.pages += 1;
         sweep.tries = 0;
         let most = if sweep.depth == Depth::Spot { MOST_SPOT_PAGES } else { MOST_PAGES };
-        let more = next.is_some() && (sweep.depth.is_whole() || any_missing) && sweep.pages < most;
-        sweep.page = if more { Page::Due } else { Page::Last };
+        let more = next.is_some() && (sweep.depth.is_whole() || any_missing);
+        sweep.page = match (more, sweep.pages < most) {
+            (true, true) => Page::Due,
+            (true, false) => Page::Paused,
+            (false, _) => Page::Last,
+        };
     }
 
     /// How much the best of these peers' lists has wasted. The others' blocks go first.
@@ -256,7 +283,10 @@ impl Inventories {
         self.planned.retain(|&(peer, depth), due_at| {
             let waits = ctx.now < *due_at || self.sweeps.contains_key(&peer);
             if !waits {
-                self.sweeps.insert(peer, Sweep::new(depth, ctx.now));
+                let bookmark = depth.is_whole().then(|| self.bookmarks.remove(&peer)).flatten();
+                let (before, left_a_doubt) = bookmark.unwrap_or_default();
+                let sweep = Sweep { before, left_a_doubt, ..Sweep::new(depth, ctx.now) };
+                self.sweeps.insert(peer, sweep);
             }
             waits
         });
@@ -271,11 +301,14 @@ impl Inventories {
     }
 
     fn close(&mut self, ctx: &Context, peer: ValidatorIndex, sweep: &Sweep) {
-        if sweep.depth == Depth::Thorough && sweep.page == Page::Last {
-            self.read.insert(peer);
+        match sweep.page {
+            _ if !sweep.depth.is_whole() => {}
+            Page::Last => _ = self.read.insert(peer),
+            Page::Paused => _ = self.bookmarks.insert(peer, (sweep.before, sweep.left_a_doubt)),
+            _ => {}
         }
         let rereads = self.rereads.entry(peer).or_default();
-        let unsettled = sweep.left_a_doubt || sweep.page == Page::Abandoned;
+        let unsettled = sweep.left_a_doubt || sweep.page != Page::Last;
         if sweep.depth.is_whole() && !unsettled {
             self.settled.insert(peer);
         }
@@ -296,6 +329,7 @@ impl Sweep {
             page,
             before: None,
             pages: 0,
+            length: 0,
             tries: 0,
             wasted: 0,
             left_a_doubt: false,
@@ -314,6 +348,6 @@ impl Sweep {
             let timeout_ms = if ctx.peers.connected(peer) { ctx.policy.resend_ms } else { 0 };
             self.page = Page::AskedUntil(ctx.now + timeout_ms);
         }
-        gaps > 0 || !matches!(self.page, Page::Last | Page::Abandoned)
+        gaps > 0 || !matches!(self.page, Page::Last | Page::Paused | Page::Abandoned)
     }
 }

@@ -1,0 +1,21 @@
+# Bug 9: repair's "done" and its count could be false
+
+**Fixed in part.** "Done" and the count are true, and the guide gives the true time. Repair is no faster: at full load it still restores only
+the newest 28% before the rest expire. The one run that was four times slower has not been explained or repeated.
+
+**How it showed.** In unit tests of `recovery/repair.rs`:
+
+- After 8,192 pages a reading was cut off, and the list counted as settled. An honest list is that long at 47 blocks a second.
+- Once liars' empty lists had made up the sample, blocks from the other lists were not counted. The status then said that repair had done all it
+  could, with 200 blocks under way.
+- At full load `chunks_missing` was 883, with 861,806 missing, since only two pages of each list are known at a time.
+
+**The fix.** A reading that reaches its limit settles nothing. It pauses, like one that left a doubt, and then goes on from its cursor. While the
+disk is not whole, every block that is still being tried counts. Each page of an inventory carries the list's length, and the count is at least the median
+length less the chunks that are here. That figure is only shown, and decides nothing. `docs/operating.md` has the time that repair takes.
+
+**The tests.** `an_inventory_that_was_not_read_to_its_end_proves_nothing`, `blocks_that_are_still_being_restored_count_as_missing` and
+`at_full_load_the_status_shows_how_much_is_missing`, which all failed before, and `the_reading_of_a_very_long_inventory_goes_on_to_its_end`.
+The third now has its peers send their lengths, one of them falsely, and allows an error of ten blocks where it allowed one half.
+
+**The cost.** Eight more bytes in each page. Liars whose lists outlast the honest ones can raise the count for the half minute that "done" waits for them.
