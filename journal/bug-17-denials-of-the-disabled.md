@@ -25,6 +25,8 @@ and `with_nobody_to_ask_a_disk_is_whole_once_all_that_it_lost_would_have_expired
 **Old tests replaced.** `a_disabled_validator_counts_as_one_denial_whether_or_not_it_answers` asserted the bug. In its place,
 `a_disabled_validator_counts_as_a_denial_only_if_it_sent_one` pins both sides of the same threshold. Three forged denials in
 `sim/tests/repair.rs` and `early_expiry.rs` now set the flag that makes them denials, or they would have become harmless.
+`clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair` expected "unknown" from a wiped validator on its own word, before its repair. It now
+holds the lookups that were served to the same range, and requires "unknown" of the last thousand.
 
 **The cost.** One more kind of message. Disabled validators that stay silent can again delay "done" and "unknown", as any silent liar can.
 While a third are silent or not whole, a block that was never saved gets "try again".

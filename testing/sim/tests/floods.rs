@@ -151,7 +151,11 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
             answers.extend(ended.map(Result::err).collect::<Vec<_>>().await);
         }
         let count = |missing| answers.iter().filter(|one| **one == Some(missing)).count();
-        assert!((3000..5600).contains(&count(Missing::Unknown)), "{}", count(Missing::Unknown));
+        // It denies nothing until it is repaired, and the silent peer makes its word needed.
+        let served = count(Missing::Unavailable) + count(Missing::Unknown);
+        assert!((3000..5600).contains(&served), "{served}");
+        let newest = answers.iter().rev().filter(|one| **one != Some(Missing::Busy)).take(1000);
+        assert!(newest.into_iter().all(|one| *one == Some(Missing::Unknown)));
         assert!(count(Missing::Busy) > 3000);
         assert_eq!(handle.status().repair.missing, 0);
         assert!(world.checker().saved().iter().all(|truth| world.holds(VICTIM, truth)));
