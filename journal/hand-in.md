@@ -71,4 +71,5 @@ could not prove them. The queue is one synced file for each block, not a databas
 
 A gateway that starts with an empty disk asks `faulty + 1` validators for the tip, twice, four relay
 blocks apart. It cannot see a block that its lost self had got saved but not yet included. If that
-one wins, the new block is refused as its sibling, and the producer is told so.
+one wins, the new block is refused as its sibling, and the producer is told so. It has since learned to
+[ask the holders](bug-13-gateway-lost-disk.md).

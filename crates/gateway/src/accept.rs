@@ -49,6 +49,11 @@ impl Gateway {
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
+        self.enqueue(draft).await
+    }
+
+    /// Writes a block down, and begins its delivery. The caller holds `writing`.
+    pub(super) async fn enqueue(self: &Arc<Self>, draft: Draft) -> Result<BlockStatus, Problem> {
         let written = draft.clone();
         self.on_disk(move |disk| disk.accept(&written)).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");

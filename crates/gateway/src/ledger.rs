@@ -5,7 +5,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, Tip, WINDOW};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Instant,
@@ -40,6 +40,8 @@ pub(super) struct Counts {
 pub(super) struct Ledger {
     /// By number. With one block to a number, the gateway cannot fork its own chain.
     pub alive: BTreeMap<u64, Alive>,
+    /// Blocks whose chunks validators held at the start, and that are not alive here.
+    pub held: Vec<SignedHeader>,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
     /// The newest verified final block of each chain that was asked about. They never go back.
@@ -60,6 +62,7 @@ impl Ledger {
     pub fn resume(found: Found) -> Self {
         let mut ledger = Self {
             alive: BTreeMap::new(),
+            held: Vec::new(),
             dead: found.dead.into(),
             proofs: VecDeque::new(),
             tips: BTreeMap::new(),
@@ -77,6 +80,7 @@ impl Ledger {
     pub fn add(&mut self, header: Header) {
         let id = header.id();
         self.dead.retain(|dead| dead.id != id);
+        self.held.retain(|held| held.body != header);
         self.alive.insert(header.number, Alive { header, id, stage: Stage::Received, task: None });
     }
 
@@ -116,6 +120,9 @@ impl Ledger {
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
+        if !self.held_children().is_empty() {
+            return Err(Code::NotSynced.because("the gateway is rebuilding a block that it lacks"));
+        }
         match self.moving_until {
             Some(end) if Instant::now() < end => Ok(terms),
             _ => Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000)),
@@ -146,6 +153,27 @@ impl Ledger {
         (!rival && !astray).then(|| last.filter(|last| last.number > base.number).unwrap_or(base))
     }
 
+    /// The held blocks that the next block signed here would be a sibling of, and that the chain's
+    /// terms allow.
+    pub fn held_children(&self) -> Vec<SignedHeader> {
+        let Ok(terms) = &self.terms else { return Vec::new() };
+        let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
+            return Vec::new();
+        };
+        let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
+            body.extends(&tip)
+                && terms.producers.contains(key)
+                && body.rules == terms.rules_at(body.number).hash
+        };
+        self.held.iter().filter(is_child).cloned().collect()
+    }
+
+    pub fn catch_up(&mut self, terms: ChainInfo, mut held: Vec<SignedHeader>) {
+        held.retain(|header| self.is_foreign(header.body.id()));
+        self.held = held;
+        self.adopt(terms);
+    }
+
     /// Whether `info` says anything that the gateway would act on, and does not know.
     pub fn is_news(&self, info: &ChainInfo) -> bool {
         let Ok(terms) = &self.terms else { return true };
@@ -165,6 +193,7 @@ impl Ledger {
     }
 
     pub fn raise(&mut self, tip: Tip) {
+        self.held.retain(|held| held.body.number > tip.number);
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 

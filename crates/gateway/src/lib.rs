@@ -1,7 +1,8 @@
 //! The producers' library behind plain HTTP, run by a chain's team beside its own node.
 //!
 //! `accept` takes a bundle and writes it down, `carry` sees it to its end, `follow` keeps up with
-//! the network, and `reads` passes on what it has verified. `ledger` is what they share.
+//! the network, and `reads` passes on what it has verified. `recover` finds the saved blocks
+//! that an old or empty disk lacks. `ledger` is what they share.
 
 mod accept;
 mod carry;
@@ -11,6 +12,7 @@ mod ledger;
 mod proofs;
 mod pulse;
 mod reads;
+mod recover;
 mod routes;
 
 pub use disk::DiskError;
@@ -99,6 +101,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
     tokio::select! {
         never = server::serve(listener, routes::router(&gateway, token)) => match never {},
         never = gateway.follow() => match never {},
+        never = gateway.recover() => match never {},
     }
 }
 

@@ -31,6 +31,7 @@ impl Gateway {
                 ["status"] => {
                     Json(NodeStatus { synced: true, ..Default::default() }).into_response()
                 }
+                ["chains", _, "held"] => Json([(); 0]).into_response(),
                 ["chains", _] => Json(info).into_response(),
                 ["chains", _, "final", at]
                     if at.parse::<u64>().unwrap() <= info.finalized.number =>

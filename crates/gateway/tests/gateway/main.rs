@@ -2,4 +2,5 @@
 
 mod answers;
 mod disks;
+mod lost_disks;
 mod stand_in;

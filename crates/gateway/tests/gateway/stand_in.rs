@@ -84,6 +84,7 @@ impl Validators {
             ["status"] => {
                 Json(NodeStatus { height: 5, synced: true, ..Default::default() }).into_response()
             }
+            ["chains", _, "held"] => Json([(); 0]).into_response(),
             ["chains", _] => Json(info).into_response(),
             ["chains", _, "final", at] if at.parse::<u64>().unwrap() > info.finalized.number => {
                 Code::NotFinal.because("not yet").into_response()

@@ -52,6 +52,7 @@ struct Api {
         hand_in::candidate,
         hand_in::order,
         records::chains,
+        records::held,
         records::validators,
         records::disputes,
         records::offences,
@@ -85,6 +86,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/candidates", post(hand_in::candidate))
         .route("/v1/orders", post(hand_in::order))
         .route("/v1/chains", get(records::chains))
+        .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))

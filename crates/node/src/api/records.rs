@@ -40,6 +40,25 @@ pub async fn chains(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     large(&api, json(&all))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct After {
+    /// Only blocks with a higher number.
+    after: Option<u64>,
+}
+
+/// The chain's newest signed headers whose chunks this validator took, included or not.
+#[utoipa::path(get, path = "/v1/chains/{name}/held", params(("name" = ChainName, Path), After),
+    responses((status = 200, description = "At most 64", body = Vec<Object>)))]
+pub async fn held(
+    State(api): State<Arc<Api>>,
+    Path(name): Path<ChainName>,
+    Query(After { after }): Query<After>,
+) -> Result<Response, Problem> {
+    api.state()?;
+    large(&api, json(&api.validator.held(&name, after.unwrap_or(0)).await))
+}
+
 /// Every validator, as this one sees it.
 #[utoipa::path(get, path = "/v1/validators",
     responses((status = 200, description = "By index", body = Vec<ValidatorInfo>)))]

@@ -1,0 +1,77 @@
+//! A gateway that has lost its disk, while a block of its own is saved and not included.
+
+use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no};
+use axum::{Json, response::IntoResponse};
+use lattice_client::{
+    Code, Draft, Runner,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{Head, SigningKey, Tip};
+use lattice_relay::testing::{chain, rules};
+
+fn draft(validators: &Validators, parent: Tip, bytes: usize) -> Draft {
+    let (key, bundle) = (SigningKey::new(&PRODUCER), bytes::Bytes::from(vec![0; bytes]));
+    let head = Runner::default().run(&rules(0), parent.head, bundle.clone()).unwrap().head;
+    Draft::new(&validators.set, &key, chain(0), parent, rules(0).hash(), head, bundle)
+}
+
+/// Validators from `first_holder` on list `drafts`. A rebuild gives `failure`, or else the bundle.
+async fn wiped(
+    validators: &Validators,
+    drafts: Vec<Draft>,
+    first_holder: u16,
+    failure: Option<Code>,
+) -> Gateway {
+    validators.script(move |at, path| {
+        let find = |id: &str| drafts.iter().find(|draft| draft.id().to_string() == id);
+        Some(match path {
+            ["chains", _, "held"] if at >= first_holder => {
+                Json(Vec::from_iter(drafts.iter().map(|draft| &draft.header))).into_response()
+            }
+            ["blocks", id] => {
+                Json(BlockStatus::new(&find(id)?.header.body, Stage::Received)).into_response()
+            }
+            ["blocks", _, "bundle"] if failure.is_some() => no(failure?)?,
+            ["blocks", id, "bundle"] => find(id)?.bundle.clone().into_response(),
+            _ => return None,
+        })
+    });
+    validators.gateway().await
+}
+
+/// The 199 liars who signed for the blocks deny them, and 200 honest validators never got a chunk.
+#[tokio::test]
+async fn a_wiped_gateway_carries_on_from_its_saved_blocks() {
+    let validators = Validators::start(600).await;
+    let origin = validators.chain.lock().included;
+    let first = draft(&validators, origin, 8);
+    let second = draft(&validators, first.tip(), 8);
+    // A lying backer has had this one stored too. It can never be final.
+    let key = SigningKey::new(&PRODUCER);
+    let (hash, bundle) = (rules(0).hash(), first.bundle.clone());
+    let invalid = Draft::new(&validators.set, &key, chain(0), origin, hash, Head([1; 32]), bundle);
+    let gateway = wiped(&validators, vec![invalid, second.clone(), first], 399, None).await;
+    let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
+    assert_eq!(status, 409, "{body}");
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], second.id().to_string());
+}
+
+#[tokio::test]
+async fn a_block_that_was_never_saved_does_not_hold_a_gateway_up() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let drafts = vec![draft(&validators, origin, 8)];
+    let gateway = wiped(&validators, drafts, 0, Some(Code::UnknownBlock)).await;
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
+}
+
+/// It looks the same as a block that was never saved, among liars who keep silent.
+#[tokio::test]
+#[should_panic(expected = "it signed a sibling")] // Open bug 13.
+async fn a_wiped_gateway_signs_no_sibling_of_a_saved_block_whose_holders_are_out_of_reach() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let drafts = vec![draft(&validators, origin, 8)];
+    let gateway = wiped(&validators, drafts, 0, Some(Code::Unavailable)).await;
+    assert_ne!(gateway.patiently("", "next").await.1["parent"], ZEROS, "it signed a sibling");
+}
