@@ -19,6 +19,15 @@ fn fixed_seeds_keep_every_promise() {
     assert!(finalized > 50 && invalid_included > 0 && upheld > 0 && disabled > 0, "{tally:?}");
 }
 
+/// One of the ways in which the seeds are milder than a real network.
+#[test]
+#[should_panic(expected = "no seed has the default block time")] // Open bug 49.
+fn some_seeds_play_the_default_block_time() {
+    let default_ms = lattice_protocol::Params::default().block_time_ms;
+    let is_played = (0..200).any(|seed| Plan::new(seed).setup.block_time_ms == default_ms);
+    assert!(is_played, "no seed has the default block time");
+}
+
 #[test]
 fn a_large_seed_keeps_every_promise() {
     let plans = (0..).map(|seed| Plan::at(Scale::Large, seed));

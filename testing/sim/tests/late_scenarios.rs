@@ -1,0 +1,46 @@
+//! Scenarios whose waits are too long on real processes, played where the result repeats exactly.
+
+use lattice_sim::{
+    Hosts, Setup,
+    measure::{Script, measure},
+};
+
+/// `six-hundred-overloaded` in small, with dearer checks to make up for the fewer validators.
+const TOO_LITTLE_CPU: &str = "name = 'too-little-cpu'\nseed = 5\nduration_s = 60\nvalidators = 31
+    overloaded = true
+    [[chains]]\ncount = 60\ninterval_ms = 6000\nphase = 'aligned'
+    bundle_bytes = [2000, 100000]\ncost_ms = [10, 40]
+    [expect]\naccepted_max_s = 30\n";
+
+fn keeps_its_limits(mut script: Script, change: impl FnOnce(&mut Script), equip: fn(&mut Setup)) {
+    change(&mut script);
+    let mut plan = script.plan(100, 3).unwrap();
+    plan.setup.quick = true;
+    equip(&mut plan.setup);
+    let figures = measure(&plan).unwrap();
+    let misses = figures.misses(&script.scenario);
+    assert!(misses.is_empty(), "{figures}\nit misses its limits: {misses:?}");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it misses its limits")] // Open bug 38.
+fn thin_links_keeps_its_limits() {
+    let script = Script::parse(include_str!("../../../scenarios/thin-links.toml")).unwrap();
+    let slow_start =
+        |it: &mut Script| it.scenario.network.get_or_insert_default().slow_start = true;
+    keeps_its_limits(script, slow_start, |setup| {
+        setup.drill_clock = true;
+        setup.scale_bundles(12);
+    });
+}
+
+/// Blocks may be refused in this state, but those that were accepted must end in time.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it misses its limits")] // Open bug 45.
+fn accepted_blocks_end_in_time_with_too_little_cpu() {
+    const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
+    let script = Script::parse(TOO_LITTLE_CPU).unwrap();
+    keeps_its_limits(script, |_| {}, |setup| setup.hosts = Some(HOST));
+}
