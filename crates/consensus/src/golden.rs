@@ -69,9 +69,10 @@ fn segments_records_and_messages_are_as_pinned() {
         archive.put_snapshot(&tip.state, tip.to_snapshot().unwrap()).await.unwrap();
 
         disk.crash();
-        for store in ["log-record", "log-blocks", "log-snapshots"] {
+        for store in ["log-record", "log-record-copy", "log-blocks", "log-snapshots"] {
             let any = BlobVersion::new(0)..=BlobVersion::new(u16::MAX);
-            let (file, len, _) = disk.open_versioned(store, &[0; 5], any).await.unwrap();
+            let name = disk.scan(store).await.unwrap().remove(0);
+            let (file, len, _) = disk.open_versioned(store, &name, any).await.unwrap();
             let bytes = file.read_at(0, len as usize, ReadOptions::default()).await.unwrap();
             assert!(len > 0);
             golden.bytes(&format!("{store}: first segment"), bytes.coalesce().as_ref());

@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 /// A shorter segment gets no index file. It is read, and so checked, at every opening.
 pub const INDEXED_FROM_BYTES: u32 = 1 << 20;
 
-/// The version of the marks, headers and index files.
-const LAYOUT_VERSION: u8 = 1;
+/// The version of the marks, headers and index files, and of a register's files.
+const LAYOUT_VERSION: u8 = 2;
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(10);
 const REOPEN_TRIES: u32 = 500;

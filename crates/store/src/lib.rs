@@ -15,7 +15,7 @@ mod record;
 mod recover;
 mod register;
 mod store;
-mod tail;
+mod twins;
 mod writer;
 
 pub use register::Register;

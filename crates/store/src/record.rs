@@ -24,7 +24,7 @@ impl Position {
         u64::from(self.segment) << 32 | u64::from(self.offset)
     }
 
-    fn checksum(self, bytes: &[u8]) -> u32 {
+    pub fn checksum(self, bytes: &[u8]) -> u32 {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&self.pack().to_le_bytes());
         hasher.update(bytes);
@@ -81,7 +81,7 @@ impl Header {
         })
     }
 
-    pub fn decode_exactly(bytes: &[u8; HEADER_BYTES], at: Position) -> Option<Self> {
+    fn decode_exactly(bytes: &[u8; HEADER_BYTES], at: Position) -> Option<Self> {
         let (mut body, checksum) = bytes.split_at(HEADER_BYTES - 4);
         if at.checksum(body).to_le_bytes() != checksum {
             return None;

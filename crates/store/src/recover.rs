@@ -1,14 +1,12 @@
-//! Opening a segment store: rebuilding the index, and telling damage from a torn tail (R11, R12).
+//! Opening a segment store: rebuilding the index, and telling damage from a torn tail.
 //!
 //! Damage is left where it lies, so a crash straight after opening cannot hide it.
 
 use crate::{
-    Key,
     bounds::BoundsFile,
     files::{File, Files, Source, Unreadable},
     index::Index,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
-    tail,
     writer::OpenSegment,
 };
 use bytes::Bytes;
@@ -17,8 +15,6 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
-/// Two copies that differ in more bytes than this were torn.
-const MOST_ROTTEN_BYTES: usize = 10;
 
 pub struct Recovered<B> {
     pub index: Index,
@@ -84,10 +80,7 @@ impl Replay {
     }
 }
 
-pub async fn recover<E: Storage + Clock>(
-    files: &Files<E>,
-    only_key: Option<Key>,
-) -> Result<Recovered<E::Blob>, Error> {
+pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E::Blob>, Error> {
     let (mut numbers, mut indexed) = (Vec::new(), BTreeSet::new());
     for file in files.list().await? {
         match file {
@@ -124,7 +117,7 @@ pub async fn recover<E: Storage + Clock>(
         replay.index.add_segment(number, blob);
         replay.apply(&contents);
     }
-    let open = recover_last(files, last, owed.contains(&last), only_key, &mut replay).await?;
+    let open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
     let Replay { mut index, holes } = replay;
     let damage = holes + index.lost().len() as u64;
     index.is_marked_whole = bounds.get().is_whole && damage == 0;
@@ -136,7 +129,6 @@ async fn recover_last<E: Storage + Clock>(
     files: &Files<E>,
     number: u32,
     had_a_record: bool,
-    only_key: Option<Key>,
     replay: &mut Replay,
 ) -> Result<OpenSegment<E::Blob>, Error> {
     let Some((blob, len)) = files.open_segment(number).await? else {
@@ -152,19 +144,6 @@ async fn recover_last<E: Storage + Clock>(
         return begin_segment(files, number + 1, replay).await;
     }
     contents.synced = contents.synced.max(FIRST_OFFSET + u32::from(had_a_record));
-    if let [.., first, second] = &contents.records[..]
-        && first.offset >= contents.synced
-        && are_rotten_twins(&*blob, first, second).await?
-    {
-        contents.synced = contents.end;
-    }
-    let bad = contents.first_torn().map_or(contents.end, |nth| contents.records[nth].offset);
-    if let Some(key) = only_key.filter(|_| bad < len) {
-        let at = Position { segment: number, offset: bad };
-        if tail::is_damage(&blob.read(bad, len - bad).await?, at, &key) {
-            contents.synced = contents.synced.max(len);
-        }
-    }
     if let Some(torn) = contents.first_torn() {
         contents.end = contents.records[torn].offset;
         contents.records.truncate(torn);
@@ -196,33 +175,6 @@ async fn begin_segment<E: Storage + Clock>(
     let (blob, _) = files.open(File::Segment(number)).await?;
     replay.index.add_segment(number, blob.clone());
     Ok(OpenSegment::new(number, blob, []))
-}
-
-/// Whether these are two bad copies of one value, each with a few other bits flipped. Both were
-/// then written whole, and may have been confirmed, so they are damage and not a torn tail.
-async fn are_rotten_twins(
-    source: &dyn Source,
-    a: &RecoveredRecord,
-    b: &RecoveredRecord,
-) -> Result<bool, Error> {
-    let what = |RecoveredRecord { header, .. }: &RecoveredRecord| {
-        (header.key, header.value_bytes, header.value_checksum)
-    };
-    if a.is_sound || b.is_sound || what(a) != what(b) {
-        return Ok(false);
-    }
-    let read =
-        |r: &RecoveredRecord| source.read(r.offset + HEADER_BYTES as u32, r.header.value_bytes);
-    let (one, other) = (read(a).await?, read(b).await?);
-    let differing = (0..one.len()).filter(|&at| one[at] != other[at]).take(MOST_ROTTEN_BYTES + 1);
-    let differing: Vec<_> = differing.collect();
-    let is_whole = |choice: usize| {
-        let mut mixed = one.to_vec();
-        let taken = differing.iter().enumerate().filter(|(nth, _)| choice >> nth & 1 == 1);
-        taken.for_each(|(_, &at)| mixed[at] = other[at]);
-        a.header.matches(&mixed)
-    };
-    Ok(differing.len() <= MOST_ROTTEN_BYTES && (0..1 << differing.len()).any(is_whole))
 }
 
 /// A sealed segment's records, if its index file accounts for every byte of it.

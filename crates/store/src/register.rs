@@ -1,75 +1,184 @@
 //! One value that must never quietly go back to an older one: the record of votes (R10, R12).
 //!
-//! Damage that zeroes or cuts off a file's last write leaves exactly what a power cut during that
-//! write leaves, so no reading of one file can tell them apart. The value is therefore written to
-//! two files at once, and the newer one counts. The two syncs overlap, so a write takes no longer.
+//! The value is appended to two files at once, whose syncs overlap. [`twins`](crate::twins) has their
+//! bytes, and says how damage is told from a torn write. A pair of files is a *generation*. When it is
+//! full, and at every opening, the next one is written whole, and then the old one is removed.
 
-use crate::{Config, Error, Key, SegmentStore};
+use crate::{
+    Config, Error, MAX_VALUE_BYTES,
+    files::{File, Files, Source},
+    twins::{self, Contents},
+    writer::Reply,
+};
 use bytes::Bytes;
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
-use futures::future::try_join_all;
+use commonware_runtime::{
+    Blob, Clock, Error as DiskError, Metrics, Spawner, Storage, WriteOptions,
+};
+use futures::future::try_join;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
 
-const KEY: Key = [0; 32];
-/// Old versions are cleared away after this many writes.
-const PRUNE_EVERY: u64 = 512;
-
-/// A durable value, kept in the partition [`Config::name`] and in another with `-copy` added.
+/// A durable value, kept in the partition [`Config::name`] and in another with `-copy` added. The
+/// sizes of its files follow from the value's, and not from the [`Config`].
 #[derive(Clone)]
-pub struct Register([SegmentStore; 2]);
-
-/// A record's deadline counts the writes, so pruning can only ever remove older versions.
-fn version(store: &SegmentStore) -> u64 {
-    store.kept_until(KEY).unwrap_or(0)
+pub struct Register {
+    value: Arc<Mutex<Option<Bytes>>>,
+    is_damaged: bool,
+    writes: mpsc::Sender<(Bytes, Reply<()>)>,
 }
 
 impl Register {
-    /// Opens or creates both files. Unless one is damaged, both then hold the newest value.
+    /// Opens it. Unless it is damaged, both files then hold the newest value, and are sound.
+    ///
+    /// Its writer is spawned on `context`, so the task that made `context` must outlive it.
     pub async fn open<E: Storage + Spawner + Clock + Metrics>(
         context: E,
         config: Config,
     ) -> Result<Self, Error> {
-        let copy = Config { name: format!("{}-copy", config.name), ..config.clone() };
-        let first = SegmentStore::open_for_one(context.child("first"), config, KEY).await?;
-        let register =
-            Self([first, SegmentStore::open_for_one(context.child("copy"), copy, KEY).await?]);
-        let newest = version(register.newest());
-        // A write to a damaged file would hide its damage from the next opening.
-        if !register.is_damaged()
-            && let Some(behind) = register.0.iter().find(|store| version(store) < newest)
-            && let Some(value) = register.read().await?
-        {
-            behind.put_twice(KEY, value, newest).await?;
-        }
-        Ok(register)
+        let Config { name, version, .. } = config;
+        let folders = [name.clone(), format!("{name}-copy")].map(|partition| Files {
+            context: context.child("files"),
+            partition,
+            version,
+        });
+        let mut writer = Writer { folders, generation: 0, open: None };
+        let (value, is_damaged) =
+            writer.recover().await.map_err(|cause| Error::disk(&name, &cause))?;
+        let (value, (writes, queue)) = (Arc::new(Mutex::new(value)), mpsc::channel(1));
+        let newest = value.clone();
+        context.child("register").spawn(|_| writer.run(queue, newest));
+        Ok(Self { value, is_damaged, writes })
     }
 
-    fn newest(&self) -> &SegmentStore {
-        let [first, copy] = &self.0;
-        if version(copy) > version(first) { copy } else { first }
-    }
-
-    /// Whether opening found that a synced write may be lost.
+    /// Whether opening found that a synced write may be lost. Every opening does, until a write.
     pub fn is_damaged(&self) -> bool {
-        self.0.iter().any(|store| store.damage_at_open() > 0)
+        self.is_damaged
     }
 
     /// Whether it holds no value.
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(SegmentStore::is_empty)
+        self.value.lock().is_none()
     }
 
     /// The newest value.
     pub async fn read(&self) -> Result<Option<Bytes>, Error> {
-        self.newest().get(KEY).await
+        Ok(self.value.lock().clone())
     }
 
-    /// Resolves once `value` is synced to both files. One write at a time.
+    /// Resolves once `value` is synced to both files. After a failure, every later write fails.
     pub async fn write(&self, value: Bytes) -> Result<(), Error> {
-        let version = version(self.newest()) + 1;
-        try_join_all(self.0.iter().map(|store| store.put_twice(KEY, value.clone(), version)))
-            .await?;
-        if version.is_multiple_of(PRUNE_EVERY) {
-            try_join_all(self.0.iter().map(|store| store.prune(version))).await?;
+        if value.len() > MAX_VALUE_BYTES / 4 {
+            return Err(Error::TooLarge(value.len()));
+        }
+        let (reply, answer) = oneshot::channel();
+        self.writes.send((value, reply)).await.map_err(|_| Error::Closed)?;
+        answer.await.map_err(|_| Error::Closed)?
+    }
+}
+
+struct Pair<B> {
+    blobs: [Arc<B>; 2],
+    /// Where the blank part begins.
+    end: usize,
+    len: usize,
+}
+
+impl<B: Blob> Pair<B> {
+    async fn append(&self, bytes: Vec<u8>) -> Result<(), DiskError> {
+        let ([first, copy], twin) = (&self.blobs, twins::scramble(self.end, &bytes));
+        let (at, options) = (self.end as u64, WriteOptions::SYNC);
+        try_join(first.write_at(at, bytes, options), copy.write_at(at, twin, options)).await?;
+        Ok(())
+    }
+}
+
+struct Writer<E: Storage> {
+    folders: [Files<E>; 2],
+    generation: u32,
+    open: Option<Pair<E::Blob>>,
+}
+
+impl<E: Storage + Clock> Writer<E> {
+    async fn run(
+        mut self,
+        mut writes: mpsc::Receiver<(Bytes, Reply<()>)>,
+        newest: Arc<Mutex<Option<Bytes>>>,
+    ) {
+        let (name, mut result) = (self.folders[0].partition.clone(), Ok(()));
+        while let Some((value, reply)) = writes.recv().await {
+            // A failed sync may have lost pages that a second one would report as written.
+            if result.is_ok() {
+                result = self.write(&value).await.map_err(|cause| Error::disk(&name, &cause));
+            }
+            if result.is_ok() {
+                *newest.lock() = Some(value);
+            }
+            _ = reply.send(result.clone());
+        }
+    }
+
+    /// The newest value, and whether a newer one may be lost.
+    async fn recover(&mut self) -> Result<(Option<Bytes>, bool), DiskError> {
+        let lists = [self.folders[0].list().await?, self.folders[1].list().await?];
+        // A generation counts once the one before it is gone from either folder.
+        let Some(file @ File::Segment(generation)) =
+            lists.iter().filter_map(|list| list.first().copied()).max()
+        else {
+            return Ok((None, false));
+        };
+        self.generation = generation;
+        let mut copies = [Bytes::new(), Bytes::new()];
+        for ((folder, list), copy) in self.folders.iter().zip(&lists).zip(&mut copies) {
+            if list.contains(&file)
+                && let Some((blob, len)) = folder.open_segment(generation).await?
+            {
+                *copy = blob.read_if_sound(0, len).await?.unwrap_or_default();
+            }
+        }
+        let Contents { value, is_damaged } = twins::read(generation, &copies[0], &copies[1]);
+        // What was read may be unsynced, torn, or in one file only. Damage is left where it lies,
+        // so that a crash straight after opening cannot hide it.
+        if let Some(value) = value.as_ref().filter(|_| !is_damaged) {
+            self.renew(value).await?;
+        }
+        Ok((value, is_damaged))
+    }
+
+    async fn write(&mut self, value: &[u8]) -> Result<(), DiskError> {
+        if let Some(pair) = &mut self.open {
+            let record = twins::record(self.generation, pair.end, pair.len, value);
+            let end = pair.end + record.len();
+            if end <= pair.len {
+                pair.append(record).await?;
+                pair.end = end;
+                return Ok(());
+            }
+        }
+        self.renew(value).await
+    }
+
+    /// Begins the next generation with `value`.
+    async fn renew(&mut self, value: &[u8]) -> Result<(), DiskError> {
+        self.open = None;
+        self.keep_only(self.generation).await?;
+        self.generation += 1;
+        let (bytes, end) = twins::file(self.generation, value);
+        let (len, file) = (bytes.len(), File::Segment(self.generation));
+        let blobs = [self.folders[0].open(file).await?.0, self.folders[1].open(file).await?.0];
+        let pair = Pair { blobs, end: 0, len };
+        pair.append(bytes).await?;
+        self.open = Some(Pair { end, ..pair });
+        self.keep_only(self.generation).await
+    }
+
+    async fn keep_only(&self, generation: u32) -> Result<(), DiskError> {
+        for folder in &self.folders {
+            for file in folder.list().await? {
+                if file != File::Segment(generation) {
+                    folder.remove(file).await?;
+                }
+            }
         }
         Ok(())
     }

@@ -65,24 +65,6 @@ impl SegmentStore {
         context: E,
         config: Config,
     ) -> Result<Self, Error> {
-        Self::start(context, config, None).await
-    }
-
-    /// Opens a segment store that only ever gets [`put_twice`](Self::put_twice) for `key`, one at a
-    /// time. Knowing that, it tells far more kinds of damage from a torn write.
-    pub async fn open_for_one<E: Storage + Spawner + Clock + Metrics>(
-        context: E,
-        config: Config,
-        key: Key,
-    ) -> Result<Self, Error> {
-        Self::start(context, config, Some(key)).await
-    }
-
-    async fn start<E: Storage + Spawner + Clock + Metrics>(
-        context: E,
-        config: Config,
-        only_key: Option<Key>,
-    ) -> Result<Self, Error> {
         let name = config.name.clone();
         let context = context.child("shelf").with_attribute("shelf", &name);
         let files = Files {
@@ -91,7 +73,7 @@ impl SegmentStore {
             version: config.version,
         };
         let Recovered { index, open, indexed, bounds, damage } =
-            recover(&files, only_key).await.map_err(|cause| Error::disk(&name, &cause))?;
+            recover(&files).await.map_err(|cause| Error::disk(&name, &cause))?;
         let metrics = StoreMetrics {
             syncs: context.counter("syncs", "Group commits"),
             damaged: context.counter("damaged", "Records lost to damage"),
@@ -111,14 +93,6 @@ impl SegmentStore {
     /// Sets a key's value and deadline, and returns once that is synced.
     pub async fn put(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
         self.write(key, value, keep_until_ms, true).await
-    }
-
-    /// Like [`put`](Self::put), for a value that must never quietly go back to an older one.
-    /// After a power cut, a flipped bit in the last record looks like a torn write. So it writes
-    /// two copies, with one sync, and either will do.
-    pub async fn put_twice(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
-        let first = self.put_unsynced(key, value.clone(), keep_until_ms);
-        futures::future::try_join(first, self.put(key, value, keep_until_ms)).await.map(drop)
     }
 
     /// Like [`put`](Self::put), but durable only after the next `put` or [`sync`](Self::sync).

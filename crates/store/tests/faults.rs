@@ -198,33 +198,6 @@ fn any_flipped_bit_costs_at_most_one_record_and_is_reported_at_every_opening() {
 }
 
 #[test]
-fn a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put() {
-    simulate(async |context| {
-        let disk = SimDisk::new(0);
-        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-        for version in [1, 2] {
-            store.put_twice(key(0), value(version, 20), version).await.unwrap();
-        }
-        // All that is synced, and so not the mark that vouches for the last batch.
-        let image = disk.copy();
-        disk.restore(&image);
-        for bit in 0..8 * disk.used_bytes() {
-            disk.restore(&image);
-            disk.flip_bit_at(bit);
-            let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-            assert_eq!(store.get(key(0)).await.unwrap(), Some(value(2, 20)), "bit {bit}");
-        }
-        // A bit in each copy's value, whose headers take 57 bytes.
-        disk.restore(&image);
-        for bytes_from_end in [3, 20 + 57 + 5] {
-            disk.flip_bit_at(8 * (disk.used_bytes() - bytes_from_end));
-        }
-        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
-        assert_eq!((store.damage_at_open(), store.contains(key(0))), (1, false));
-    });
-}
-
-#[test]
 fn rot_in_an_indexed_segment_is_found_on_reading_and_mended_by_a_put() {
     simulate(|context| async move {
         let disk = SimDisk::new(0);

@@ -1,55 +1,222 @@
-//! R12: damage that looks like a torn write does not undo a write that was confirmed.
+//! R12: after a power cut, damage to the record of votes is mended or reported. A torn write is not
+//! reported.
 
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod common;
 
 use bytes::Bytes;
 use common::{config, simulate};
-use commonware_runtime::{Blob, Storage, Supervisor, WriteOptions, deterministic::Context};
+use commonware_runtime::{Blob, Clock, Storage, Supervisor, WriteOptions, deterministic::Context};
+use futures::future::select;
 use lattice_store::{
-    Config, Register,
+    Config, Error, Register,
     disk::{SimDisk, WithDisk},
 };
+use std::{ops::Range, pin::pin, time::Duration};
 
-/// Two records, each with a header.
-const WRITE_BYTES: u64 = 2 * (57 + 100);
+const FOLDERS: [&str; 2] = ["votes", "votes-copy"];
+/// With its header.
+const RECORD: u64 = 12 + 100;
+const LAST_WRITE: Range<u64> = 2 * RECORD..3 * RECORD;
 
-async fn open(context: &Context, disk: &SimDisk) -> Register {
-    let config = Config { name: "votes".into(), segment_ms: u64::MAX, ..config(1 << 20) };
-    Register::open(WithDisk::new(context.child("node"), disk.clone()), config).await.unwrap()
+#[derive(Clone, Debug)]
+enum Harm {
+    Fill(Range<u64>, u8),
+    /// One bit in each byte.
+    Flip(Range<u64>),
+    Cut(u64),
+    BadSector,
+    Remove,
 }
 
-/// Cuts the power, and then zeroes or cuts off the last write in one partition.
-async fn spoil(context: &Context, disk: &SimDisk, partition: &str, is_cut: bool) {
-    // All that is synced, and so none of the marks that say so.
-    disk.restore(&disk.copy());
-    let storage = WithDisk::new(context.child("damage"), disk.clone());
-    let Some(name) = storage.scan(partition).await.unwrap_or_default().pop() else { return };
-    let (blob, len) = storage.open(partition, &name).await.unwrap();
-    if is_cut {
-        blob.resize(len - WRITE_BYTES).await.unwrap();
-    } else {
-        let zeros = vec![0; WRITE_BYTES as usize];
-        blob.write_at(len - WRITE_BYTES, zeros, WriteOptions::default()).await.unwrap();
+async fn try_open(context: &Context, disk: &SimDisk) -> Result<Register, Error> {
+    let config = Config { name: "votes".into(), ..config(0) };
+    Register::open(WithDisk::new(context.child("node"), disk.clone()), config).await
+}
+
+async fn open(context: &Context, disk: &SimDisk) -> Register {
+    try_open(context, disk).await.unwrap()
+}
+
+fn value(version: u64, len: u64) -> Bytes {
+    (0..len).map(|nth| (nth * version % 251) as u8).collect()
+}
+
+/// Three writes, and then a power cut.
+async fn written(context: &Context) -> SimDisk {
+    let disk = SimDisk::new(0);
+    let register = open(context, &disk).await;
+    for version in 1..=3 {
+        register.write(value(version, 100)).await.unwrap();
     }
-    blob.sync().await.unwrap();
+    disk.restore(&disk.copy());
+    disk
+}
+
+async fn spoil(disk: &SimDisk, folder: &str, harm: &Harm) {
     disk.crash();
+    let name = disk.scan(folder).await.unwrap().pop().unwrap();
+    let (file, _) = disk.open(folder, &name).await.unwrap();
+    let write = |at, bytes: Vec<u8>| file.write_at(at, bytes, WriteOptions::default());
+    match harm.clone() {
+        Harm::Fill(at, byte) => write(at.start, at.map(|_| byte).collect()).await.unwrap(),
+        Harm::Flip(at) => {
+            let old = file.read_at(at.start, at.clone().count(), Default::default()).await;
+            let old = old.unwrap().coalesce();
+            let bit = |at: u64| 1 << (at % 8);
+            let new = at.clone().zip(old.as_ref()).map(|(at, byte)| byte ^ bit(at));
+            write(at.start, new.collect()).await.unwrap();
+        }
+        Harm::Cut(len) => file.resize(len).await.unwrap(),
+        Harm::BadSector => assert!(disk.spoil_sector_at(folder, 0)),
+        Harm::Remove => disk.remove(folder, None).await.unwrap(),
+    }
+    file.sync().await.unwrap();
+    disk.crash();
+}
+
+/// Whether every opening reports it, until a write.
+fn is_reported(harms: [&Harm; 2]) -> bool {
+    simulate(async |context| {
+        let disk = written(&context).await;
+        for (folder, harm) in FOLDERS.into_iter().zip(harms) {
+            spoil(&disk, folder, harm).await;
+        }
+        let first = open(&context, &disk).await.is_damaged();
+        disk.crash();
+        let second = open(&context, &disk).await;
+        second.write(value(4, 100)).await.unwrap();
+        disk.crash();
+        let third = open(&context, &disk).await;
+        assert_eq!((third.read().await, third.is_damaged()), (Ok(Some(value(4, 100))), false));
+        first && second.is_damaged()
+    })
+}
+
+fn harms_to_the_last_write() -> [Harm; 7] {
+    [
+        Harm::Fill(LAST_WRITE, 0),
+        Harm::Fill(LAST_WRITE, 0xff),
+        Harm::Flip(LAST_WRITE),
+        Harm::Flip(LAST_WRITE.start + 30..LAST_WRITE.start + 70),
+        Harm::Cut(LAST_WRITE.start),
+        Harm::Cut(0),
+        Harm::BadSector,
+    ]
 }
 
 #[test]
 fn the_last_write_survives_its_loss_from_each_file_in_turn() {
-    for is_cut in [false, true] {
+    let whole_file = [Harm::Fill(0..3 * RECORD, 0), Harm::Cut(50), Harm::Remove];
+    for harm in harms_to_the_last_write().iter().chain(&whole_file) {
         simulate(async |context| {
-            let disk = SimDisk::new(0);
-            let register = open(&context, &disk).await;
-            for version in 1..=3 {
-                register.write(Bytes::from(vec![version; 100])).await.unwrap();
-            }
-            for partition in ["votes", "votes-copy", "votes"] {
-                spoil(&context, &disk, partition, is_cut).await;
+            let disk = written(&context).await;
+            for folder in ["votes", "votes-copy", "votes"] {
+                spoil(&disk, folder, harm).await;
                 let register = open(&context, &disk).await;
-                assert_eq!(register.read().await.unwrap().unwrap(), vec![3; 100], "{partition}");
+                let found = (register.read().await, register.is_damaged());
+                assert_eq!(found, (Ok(Some(value(3, 100))), false), "{harm:?} in {folder}");
+                // So that the last write is the third again.
+                for _ in 0..2 {
+                    register.write(value(3, 100)).await.unwrap();
+                }
             }
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_and_a_flipped_bit_undo_nothing() {
+    simulate(async |context| {
+        let disk = written(&context).await;
+        let (image, file_bits) = (disk.copy(), 4 * disk.used_bytes());
+        for bit in (0..8 * 4 * RECORD).flat_map(|bit| [bit, file_bits + bit]) {
+            disk.restore(&image);
+            disk.flip_bit_at(bit);
+            let register = open(&context, &disk).await;
+            let found = (register.read().await, register.is_damaged());
+            assert_eq!(found, (Ok(Some(value(3, 100))), false), "bit {bit}");
+        }
+    });
+}
+
+#[test]
+fn any_two_harms_to_the_last_write_of_both_files_are_reported() {
+    for one in &harms_to_the_last_write() {
+        for other in harms_to_the_last_write().iter().chain(&[Harm::Remove]) {
+            assert!(is_reported([one, other]), "{one:?} and {other:?}");
+        }
+    }
+}
+
+#[test]
+fn zeros_a_cut_or_bad_bytes_from_any_byte_on_in_both_files_are_reported() {
+    for at in 0..LAST_WRITE.end - 1 {
+        let zeros = Harm::Fill(at..LAST_WRITE.end, 0);
+        for harm in [&zeros, &Harm::Cut(at), &Harm::Flip(at..at + 2)] {
+            assert!(is_reported([harm, harm]), "{harm:?}");
+        }
+    }
+}
+
+#[test]
+fn no_torn_write_is_reported() {
+    let mut undone = 0;
+    for seed in 0..2000 {
+        undone += simulate(async |context| {
+            let disk = SimDisk::new(seed);
+            let register = open(&context, &disk).await;
+            register.write(value(1, 100)).await.unwrap();
+            disk.set_sync_latency(std::future::pending);
+            let write = register.write(value(2, 100));
+            select(pin!(write), pin!(context.sleep(Duration::from_millis(10)))).await;
+            disk.crash();
+            disk.set_sync_latency(|| async {});
+            let register = open(&context, &disk).await;
+            assert!(!register.is_damaged(), "seed {seed}");
+            let found = register.read().await.unwrap().unwrap();
+            assert!([value(1, 100), value(2, 100)].contains(&found), "seed {seed}");
+            u32::from(found == value(1, 100))
+        });
+    }
+    assert!((500..1500).contains(&undone), "{undone} writes were undone");
+}
+
+/// The values are large, so that generations end, and each opening is interrupted too.
+#[test]
+fn no_fault_at_any_operation_is_reported_or_undoes_a_value_that_was_confirmed_or_read() {
+    let faults: [fn(&SimDisk, u64); 3] =
+        [SimDisk::crash_at, SimDisk::fail_sync, SimDisk::fail_write];
+    for case in 0..3 * 2 * 40 {
+        let (arm, is_cut, step) = (faults[case % 3], case / 3 % 2 == 0, case as u64 / 6 + 1);
+        simulate(async |context| {
+            let (disk, large) = (SimDisk::new(case as u64), |version| value(version, 20_000));
+            let register = open(&context, &disk).await;
+            register.write(large(1)).await.unwrap();
+            arm(&disk, step);
+            let mut confirmed = 1;
+            while register.write(large(confirmed + 1)).await.is_ok() {
+                confirmed += 1;
+            }
+            assert!(disk.used_bytes() < 400_000);
+            let found = 'opened: {
+                for step in 1.. {
+                    if is_cut {
+                        disk.crash()
+                    } else {
+                        disk.kill()
+                    }
+                    disk.crash_at(step);
+                    if let Ok(register) = try_open(&context, &disk).await {
+                        assert!(!register.is_damaged(), "case {case}");
+                        break 'opened register.read().await.unwrap().unwrap();
+                    }
+                }
+                unreachable!()
+            };
+            assert!([large(confirmed), large(confirmed + 1)].contains(&found), "case {case}");
+            disk.crash();
+            assert_eq!(open(&context, &disk).await.read().await, Ok(Some(found)), "case {case}");
         });
     }
 }

@@ -122,7 +122,7 @@ fn a_store_of_another_version_is_refused_and_left_as_it_is() {
     let newer = || Config { version: 2, ..config(1000) };
     on_disk(dir.path(), newer(), async |store| store?.put(key(0), value(0, 9), 1).await).unwrap();
     let error = on_disk(dir.path(), config(1000), async |store| store.err()).unwrap().to_string();
-    assert!(error.contains("version 1.2") && error.contains("only version 1.1"), "{error}");
+    assert!(error.contains("version 2.2") && error.contains("only version 2.1"), "{error}");
     let kept = on_disk(dir.path(), newer(), async |store| store?.get(key(0)).await);
     assert_eq!(kept, Ok(Some(value(0, 9))));
 }

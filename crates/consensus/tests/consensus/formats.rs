@@ -3,18 +3,23 @@
 use crate::net::{Net, run};
 use commonware_runtime::Supervisor;
 use lattice_protocol::format::{self, Format};
-use lattice_store::{Config, SegmentStore, disk::WithDisk};
+use lattice_store::{Config, Register, SegmentStore, disk::WithDisk};
 
-/// Restarts validator 0 with one more byte in the only value of a segment store. Returns why it
-/// stopped.
+/// Restarts validator 0 with one more byte in the only value of a store. Returns why it stopped.
 async fn restart_with_longer(net: &mut Net, store: &str, format: Format) -> Option<String> {
     net.crash(0);
     let (name, version) = (store.into(), format.version);
     let config = Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
     let context = WithDisk::new(net.context.child("edit"), net.disks[0].clone());
-    let store = SegmentStore::open(context, config).await.unwrap();
-    let longer = [&store.get([0; 32]).await.unwrap().unwrap()[..], &[0]].concat();
-    store.put_twice([0; 32], longer.into(), store.kept_until([0; 32]).unwrap()).await.unwrap();
+    let longer = |value: Option<bytes::Bytes>| [&value.unwrap()[..], &[0]].concat().into();
+    if store == "log-record" {
+        let register = Register::open(context, config).await.unwrap();
+        register.write(longer(register.read().await.unwrap())).await.unwrap();
+    } else {
+        let store = SegmentStore::open(context, config).await.unwrap();
+        let value = longer(store.get([0; 32]).await.unwrap());
+        store.put([0; 32], value, store.kept_until([0; 32]).unwrap()).await.unwrap();
+    }
     net.disks[0].crash();
     net.start(0);
     net.sleep(5000).await;

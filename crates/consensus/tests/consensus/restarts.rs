@@ -198,15 +198,20 @@ fn a_liar_cannot_fence_an_honest_validator() {
 fn a_damaged_record_never_stops_a_validator_for_good() {
     run(4, 17, async |net| {
         net.advance(1, 3000).await;
-        let mut fenced = 0;
-        for _ in 0..6 {
+        for round in 0..12 {
             net.crash(2);
             (0..40).for_each(|_| assert!(net.disks[2].flip_bit_in("log-record")));
+            // Scattered flips are mostly mended from the other file. These are not.
+            let hits_both = round % 2 == 1;
+            if hits_both {
+                for folder in ["log-record", "log-record-copy"] {
+                    assert!(net.disks[2].spoil_sector_at(folder, 0));
+                }
+            }
             net.start(2);
             net.advance(2, 8000).await;
-            fenced += usize::from(was_fenced(net, 2));
+            assert!(was_fenced(net, 2) || !hits_both);
         }
-        assert!(fenced > 0);
     });
 }
 

@@ -160,7 +160,8 @@ impl SimDisk {
         self.state.lock().is_down
     }
 
-    /// Limits the total length of all files, or lifts the limit.
+    /// Limits the total length of all files, or lifts the limit. While they are over it, even an
+    /// overwrite fails.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state.lock().capacity_bytes = bytes;
     }

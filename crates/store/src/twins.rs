@@ -1,0 +1,89 @@
+//! The bytes of a register's two files, and telling damage from a torn write (R12).
+//!
+//! A file that grows cannot tell them apart: a power cut leaves zeros or nothing at its end, and so
+//! does damage. So each file is made at its full length, filled with [`BLANK`], and synced. Records
+//! then overwrite the blanks in turn. The second file is the first with each byte scrambled, so that the
+//! same damage means something else in each.
+//!
+//! A torn write leaves each byte as written or blank. So where neither file is blank, the two agree.
+//! Zeros in both never agree, and a byte that is cut off or unreadable counts as zero. Damage to one
+//! file does no harm, since a confirmed record is whole in the other.
+
+use crate::record::Position;
+use bytes::{Buf, BufMut, Bytes};
+
+const BLANK: u8 = 0xa5;
+/// With these, a zero in the second file stands neither for a zero nor for a blank.
+const MASKS: [u8; 2] = [0xff, 0x33];
+/// A checksum of the rest, the length of the file, and that of the value.
+const HEADER_BYTES: usize = 12;
+const LEAST_FILE_BYTES: usize = 64 << 10;
+/// A file has room for at least this many records like its first.
+const LEAST_RECORDS: usize = 4;
+
+pub struct Contents {
+    /// The last one that is legible.
+    pub value: Option<Bytes>,
+    /// A later one may have been confirmed.
+    pub is_damaged: bool,
+}
+
+/// What the second file holds where the first has `bytes`, from `offset` on.
+pub fn scramble(offset: usize, bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().zip(offset..).map(|(byte, at)| byte.rotate_left(1) ^ MASKS[at % 2]).collect()
+}
+
+fn unscramble(at: usize, byte: u8) -> u8 {
+    (byte ^ MASKS[at % 2]).rotate_right(1)
+}
+
+fn checksum(generation: u32, offset: usize, bytes: &[u8]) -> u32 {
+    Position { segment: generation, offset: offset as u32 }.checksum(bytes)
+}
+
+pub fn record(generation: u32, offset: usize, file_bytes: usize, value: &[u8]) -> Vec<u8> {
+    let mut record = vec![0; 4];
+    record.put_u32_le(file_bytes as u32);
+    record.put_u32_le(value.len() as u32);
+    record.put_slice(value);
+    let checksum = checksum(generation, offset, &record[4..]);
+    record[..4].copy_from_slice(&checksum.to_le_bytes());
+    record
+}
+
+/// A new first file, and where its one record ends.
+pub fn file(generation: u32, value: &[u8]) -> (Vec<u8>, usize) {
+    let end = HEADER_BYTES + value.len();
+    let file_bytes = LEAST_FILE_BYTES.max(LEAST_RECORDS * end);
+    let mut bytes = record(generation, 0, file_bytes, value);
+    bytes.resize(file_bytes, BLANK);
+    (bytes, end)
+}
+
+/// The value of the record at `offset`, and the length that it gives for the file.
+fn decode(generation: u32, offset: usize, file: &[u8]) -> Option<(&[u8], usize)> {
+    let mut header = file.get(offset..offset + HEADER_BYTES)?;
+    let (sum, file_bytes, len) = (header.get_u32_le(), header.get_u32_le(), header.get_u32_le());
+    let record = file[offset..].get(..HEADER_BYTES + len as usize)?;
+    (checksum(generation, offset, &record[4..]) == sum)
+        .then_some((&record[HEADER_BYTES..], file_bytes as usize))
+}
+
+/// Judges two files as they are on the disk. One that is missing is given as empty.
+pub fn read(generation: u32, first: &[u8], second: &[u8]) -> Contents {
+    let second: Vec<_> = second.iter().zip(0..).map(|(byte, at)| unscramble(at, *byte)).collect();
+    let at = |offset| [first, &second].into_iter().find_map(|f| decode(generation, offset, f));
+    let (mut last, mut end) = (None, 0);
+    while let Some((value, file_bytes)) = at(end) {
+        (last, end) = (Some((value, file_bytes)), end + HEADER_BYTES + value.len());
+    }
+    // The first record is synced before its generation counts.
+    let Some((value, file_bytes)) = last else { return Contents { value: None, is_damaged: true } };
+    let could_be_torn = |at: usize| {
+        let one = first.get(at).copied().unwrap_or(0);
+        let other = second.get(at).copied().unwrap_or(unscramble(at, 0));
+        one == other || one == BLANK || other == BLANK
+    };
+    let is_damaged = !(end..file_bytes).all(could_be_torn);
+    Contents { value: Some(Bytes::copy_from_slice(value)), is_damaged }
+}

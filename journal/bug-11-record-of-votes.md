@@ -1,0 +1,48 @@
+# Bug 11: damage to the last write of both files made a validator sign two blocks in one view
+
+**Fixed.**
+
+## How it showed
+
+A leader proposed, the power failed everywhere, and the end of both files of its record was zeroed or cut off. It started unfenced and proposed another block.
+
+## The cause
+
+The record was appended to a growing file. A power cut during such a write leaves zeros or a short file, and so does the damage. No reading can tell them apart,
+and calling both damage would fence a whole network after a power cut.
+
+## The fix
+
+The register no longer uses the segment store (`store/src/register.rs`, `twins.rs`). Each of its two files is made at its full length, filled with a blank
+byte that is not zero, and synced. Records overwrite the blanks in turn, and each states the file's length. The second file holds the same bytes scrambled.
+
+A torn write leaves each byte as written or blank, so the files agree wherever neither is blank. Zeros in both never agree, and bytes that are cut off or unreadable
+count as zeros. This needs no promise that a sector is written whole, and the simulated disk still tears at any byte. Damage to one file is now mended, and does not fence.
+
+When the files are full, and at each start, a new pair is written and the old one removed. That also cures the disk's half of bug 33: old copies went after 512 writes, whatever
+their size, and took 307 MiB after three hours of skipped views. Now a file has 64 KiB, or four times the record if that is more.
+
+`put_twice`, `open_for_one` and their guesses about a bad tail are gone.
+
+## Tests
+
+`sim/durability votes::`, `store/register`, and `consensus skipped::` (long). These old tests knew the old layout, and were replaced:
+
+- `store/one_key` (four tests), `store/faults a_power_cut_and_a_flipped_bit_never_quietly_undo_a_double_put` and the one test of `store/register`. Each case is now in `store/register`, against
+  the register itself, with more harms: from every byte on, and every pair of seven kinds.
+- `sim/durability votes::` finds the start of the record by its new header. The damage and the checks are the same.
+- `consensus/restarts a_damaged_record_never_stops_a_validator_for_good` needed 40 random flips to fence at least once in six rounds, and they are now mended. It keeps them, and has six more
+  rounds with a bad sector in both files, each of which must fence.
+- `consensus/formats` lengthens the record through `Register`. `store/store` expects layout 2.
+
+## What it cost
+
+The format changed (layout 2). A vote still takes one sync's time. About every 60 writes two files are made and two removed, which costs some syncs of their folders.
+
+## What failed on the way, and what is left
+
+Writing the two files one after the other is simpler, and proves more. It was not built, because it doubles the syncs in a row of every view, which
+`a_block_is_synced_while_its_votes_travel` forbids.
+
+With one sync, damage to both files that happens to leave them agreeing still passes for a torn write: for one random flipped bit in each copy of the same record, about once in
+several thousand times. A disk that puts the old blanks back in both files is an old disk, which is bug 12. A power cut during the very first write, in `lattice init`, reads as damage.
