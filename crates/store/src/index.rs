@@ -16,6 +16,9 @@ use std::{
 /// The open segment is not retired for less waste than this while anything in it is alive.
 const WORTH_MOVING_BYTES: u64 = 64 << 10;
 
+/// Cursors from here up are places among the puts. Those below are places among the copies.
+const PUTS: u64 = 1 << 63;
+
 struct Entry {
     key: Key,
     deadline_ms: u64,
@@ -28,6 +31,8 @@ struct Segment {
     number: u32,
     source: Arc<dyn Source>,
     entries: Vec<Entry>,
+    /// The offsets of the entries that pruning copied here, in order.
+    copies: Vec<u32>,
     bytes: u64,
     live_bytes: u64,
     /// No live entry has an earlier deadline.
@@ -138,6 +143,7 @@ impl Index {
             number,
             source,
             entries: Vec::new(),
+            copies: Vec::new(),
             bytes: 0,
             live_bytes: 0,
             earliest_ms: u64::MAX,
@@ -162,6 +168,7 @@ impl Index {
         let segment = self.segments.back_mut().expect("records follow their segment");
         let slot = Slot { segment: segment.number, entry: segment.entries.len() as u32 };
         segment.entries.push(Entry { key, deadline_ms, offset, bytes });
+        segment.copies.extend((header.kind == Kind::Copy).then_some(offset));
         segment.live_bytes += u64::from(bytes);
         segment.earliest_ms = segment.earliest_ms.min(deadline_ms);
         let rehash = |slot: &Slot| self.hasher.hash_one(entry(&self.segments, *slot).key);
@@ -234,17 +241,28 @@ impl Index {
         oldest.bytes
     }
 
+    /// The puts from newest to oldest, and then the copies from oldest to newest. So a record that
+    /// is copied lands ahead of every cursor. Cursors fall all the way.
     pub fn list(&self, before: Option<Cursor>, limit: usize) -> (Vec<Key>, Option<Cursor>) {
         let before = before.map_or(u64::MAX, |cursor| cursor.0);
-        let mut older = self.segments.iter().rev().flat_map(|segment| {
-            let place = |e: &Entry| Position { segment: segment.number, offset: e.offset }.pack();
+        let puts = self.segments.iter().rev().flat_map(|segment| {
+            let place = |entry: &Entry| PUTS | segment.position(entry.offset);
             let end = segment.entries.partition_point(|entry| place(entry) < before);
-            let live = segment.entries[..end].iter().rev().filter(|entry| entry.bytes > 0);
-            live.map(move |entry| (entry.key, place(entry)))
+            let is_put = |entry: &&Entry| segment.copies.binary_search(&entry.offset).is_err();
+            segment.entries[..end].iter().rev().filter(is_put).map(move |e| (e, place(e)))
         });
+        let copies = self.segments.iter().flat_map(|segment| {
+            let place = |offset: u32| !(PUTS | segment.position(offset));
+            let start = segment.copies.partition_point(|offset| place(*offset) >= before);
+            segment.copies[start..].iter().map(move |&offset| {
+                let nth = segment.entries.partition_point(|entry| entry.offset < offset);
+                (&segment.entries[nth], place(offset))
+            })
+        });
+        let mut older = puts.chain(copies).filter(|(entry, _)| entry.bytes > 0);
         let (mut keys, mut last) = (Vec::new(), before);
-        for (key, place) in older.by_ref().take(limit) {
-            keys.push(key);
+        for (entry, place) in older.by_ref().take(limit) {
+            keys.push(entry.key);
             last = place;
         }
         (keys, older.next().map(|_| Cursor(last)))
@@ -252,6 +270,10 @@ impl Index {
 }
 
 impl Segment {
+    fn position(&self, offset: u32) -> u64 {
+        Position { segment: self.number, offset }.pack()
+    }
+
     fn live(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter().filter(|entry| entry.bytes > 0)
     }

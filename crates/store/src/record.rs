@@ -38,6 +38,8 @@ pub enum Kind {
     Put = 1,
     /// Moves a key's deadline later. It has no value.
     Extend = 2,
+    /// A put by which pruning copied a record forward.
+    Copy = 3,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +91,7 @@ impl Header {
         let kind = match body.get_u8() {
             1 => Kind::Put,
             2 => Kind::Extend,
+            3 => Kind::Copy,
             _ => return None,
         };
         let mut key = Key::default();

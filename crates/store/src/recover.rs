@@ -50,7 +50,9 @@ impl Contents {
     fn is_torn(&self, nth: usize) -> bool {
         let record = &self.records[nth];
         let is_replaced = self.records.get(nth + 1).is_some_and(|next| {
-            next.is_sound && (next.header.kind, next.header.key) == (Kind::Put, record.header.key)
+            next.is_sound
+                && next.header.kind != Kind::Extend
+                && next.header.key == record.header.key
         });
         !record.is_sound && record.offset >= self.synced && !is_replaced
     }

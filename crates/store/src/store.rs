@@ -172,8 +172,9 @@ impl SegmentStore {
         Ok(freed)
     }
 
-    /// Up to `limit` keys, last written first, and where to go on if there are more. A record that
-    /// [`prune`](Self::prune) copied forward counts as written then.
+    /// Up to `limit` keys, last put first, and where to go on if there are more. The records that
+    /// [`prune`](Self::prune) has copied forward come last, so a listing names every key that is
+    /// there throughout and is not put again. It may name one twice.
     pub async fn list(
         &self,
         before: Option<Cursor>,
