@@ -70,8 +70,8 @@ These are resources that [the table](../docs/resources.md) does not yet share fa
 
 - Arriving bundles share 256 MiB at a backer. Over 50 hostile chains at one backer that renew their uploads every
   10 s can [keep out bundles that are larger than an equal share](tenants.md#arriving-bundles). This is a calculation.
-- Chains that each need all the memory that a chain may have take turns at backing, and evict each other's approvals.
-  Quick chains are spared, but a slow and honest chain waits up to 12 s of work for each slow and hostile one.
+- Slow chains that each need all the memory that a chain may have take turns in [their pool](bug-29-evicted-for-ever.md).
+  A slow and honest chain may wait for one run of each hostile chain whose checks are about as long as its own.
 - Each chain that looked quick until now can take 500 ms of one worker before an honest check.
 - With two lying backers, an owner can hide what its checks cost, and two such chains on an idle network can still
   raise `waiting_s`. One lying backer can keep a chain's wait out of that figure.

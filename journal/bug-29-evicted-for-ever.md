@@ -1,0 +1,47 @@
+# Bug 29: a slow check was evicted for ever
+
+**Fixed.**
+
+## How it showed
+
+With some hostile chains and two lying backers, none of five honest blocks of 1 s became final in 300 s. A dispute on one stayed
+open, and 4,762 checks were evicted. In the same way an invalid block of 2 s stayed pending, and nobody accused it.
+
+## Causes
+
+A run reserves its memory, and one that is evicted begins again from nothing.
+
+- Any quick check could evict any slow run but the one that had come furthest. Nothing counted how often a block had lost.
+- A slow check had no claim to memory at all. It could evict only runs twice as long as its own, never a backing, and it
+  kept no later check from starting. So it got memory only if it happened to be first when some fell free.
+- An eviction counted as a failure of the check, which then fetched after all others, with growing pauses.
+
+## The fix
+
+The memory for runs has four pools (`scheduler/pools.rs`), for runs of up to 0.5 s, 2.5 s, 12.5 s and any length. Each has room for a run of the
+largest size. A run with a place in its pool is never evicted. In a slow pool the chains take turns, one place each, so a check waits for at most one
+run of each other chain, and only for runs of about its own length. A run that outgrows its pool queues for a later one, and meanwhile goes on in spare
+memory. If it is evicted from there, the block is remembered, and begins again only with a place. So a block loses three runs at most,
+at each validator. An eviction is no longer a failure. The rules on the furthest run, on half the length and on sparing backings are gone.
+
+We did not take the simpler rule that a run is evicted once and then queues for memory that it keeps. With one such queue, a check of 1 s waits
+behind runs of 104 s, which the default cap on fuel allows. Once headers declare their fuel and the cap is lower (bug 41), a block's pool is known from the start,
+and the last pool and eviction itself can go. Until then the *sum* of hostile work has no bound, and a block of over 12.5 s waits for others like it.
+
+## Tests
+
+| test | before | after |
+|---|---|---|
+| `costly_neighbours quick_checks`: the honest wait | over 299 s | 3.2 s |
+| `evictions`: a slow honest block | 94 s | 3.5 s |
+| `evictions`: an invalid block is pending for | the whole run | 10.4 s |
+
+The scheduler's unit tests cover the bound on lost runs, the turns, and the lent turn. `a_check_that_was_evicted_keeps_its_turn` covers the third cause.
+
+One old test was replaced. `the_run_that_has_come_furthest_is_not_evicted_although_it_is_the_largest` tested a rule that is gone. In its place,
+`a_run_with_a_place_is_not_evicted_although_it_is_the_largest_and_has_done_least` names the one victim just as exactly.
+
+## Cost
+
+The budget grows by two runs of the largest size: 648 MiB with the default caps, from 972 MiB to 1.6 GiB for two checkers. It is used only while slow checks run.
+Quick checks have one such run less, so with two checkers those of 256 MiB go one at a time.
