@@ -16,3 +16,9 @@ At the limit the oldest message is dropped, and its connection goes on, so no vo
 **What is left.** Each lane's inbox holds 64 messages of any length, which matters only while its reader stands still.
 
 **Not chosen.** Ending the connection of the peer that holds most: liars can each stay just below an honest snapshot's piece, and would then have honest peers cut off. A time limit alone: liars begin again.
+
+## Whole bundles of another length
+
+A checker took any length from a backer that it had asked for a whole bundle, but counted only the header's. The bytes stayed until the check's first slice, which for a slow chain
+can be minutes away: 64 MiB for each chain with lying backers. Now another length is refused when it arrives, its sender is asked last from then on, and the fetch turns to the next source.
+`a_whole_bundle_of_another_length_than_its_headers_is_not_kept` shows it. Without the fix 67,107,264 bytes were kept, and 16,000 counted. The fix costs nothing.
