@@ -317,6 +317,10 @@ fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
     let ctx = checker(0, bounds(0).0).ctx;
     let mut duties = crate::duties::Duties::new(ctx, crate::recovery::Recovery::new(0));
     duties.settle();
+    // The wait for backers does not count, so both say at once that they lack the bundle.
+    let pending = duties.ctx.state.pending().next().unwrap().clone();
+    let lack = lattice_protocol::encode(&Message::Lack { block: pending.id, whole: true }).into();
+    pending.backers.repeat(2).into_iter().for_each(|backer| duties.on_bytes(backer, &lack));
     let is_overloaded = [2000, 1].map(|ms| {
         duties.on_time(ms);
         duties.on_tick();
