@@ -30,3 +30,14 @@ hostile leader gave it, and may later be the one who has the real block.
 ## Cost
 
 Two blocks whose pieces come from the same senders are rebuilt one after the other.
+
+## Backings and certificates at a backer
+
+Each peer may send 500 backings a second. Each was verified, and one that named a block without its second backing made the backer draw two groups for every peer that had ever sent one.
+At 600 validators, what a third may send in a second took 71 s. False saved certificates, at a millisecond each, were as dear.
+
+Backings are now kept unverified, in room of their sender's own (`backing/backings.rs`). One is verified only for a block that is under way, and once for each member of its group.
+A certificate is taken only from a member, and a false one costs its sender a second of its budget. A backing from a validator that has only just joined the group counts up to a tick later.
+
+`a_flood_of_backings_and_false_certificates_costs_few_signature_checks` counts the verifications. `the_backings_that_a_third_may_send_in_a_second_take_less_than_a_second`
+is the first case. It reads the clock, so it runs only with `--ignored`.

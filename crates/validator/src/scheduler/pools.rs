@@ -104,7 +104,8 @@ impl Scheduler {
             return Err(if is_own { Wait::OwnRuns } else { Wait::QuickRuns });
         }
         if place.is_none() {
-            let is_slow = |other: &Slot| other.has_slow_place() || other.started && !is_quick(other);
+            let is_slow =
+                |other: &Slot| other.has_slow_place() || other.started && !is_quick(other);
             let has_lost = self.lost.contains(&slot.task.block);
             if has_lost || self.runs_bytes(is_slow) + own_bytes > self.budget.slow_bytes() {
                 return Err(Wait::Place);
