@@ -15,6 +15,7 @@ mod peers;
 mod quorum_query;
 mod reads;
 mod remote;
+mod resolver;
 mod rules;
 mod stages;
 mod status;
@@ -109,6 +110,7 @@ impl Client {
 fn http() -> reqwest::Client {
     reqwest::Client::builder()
         .no_proxy()
+        .dns_resolver(resolver::Resolver)
         .redirect(reqwest::redirect::Policy::none())
         .tcp_nodelay(true)
         .pool_max_idle_per_host(IDLE_CONNECTIONS)

@@ -3,7 +3,6 @@
 //! These are the validator's seams. The same validator runs on real sockets and under the seeded
 //! simulator, and drills make it lie or stall by wrapping them.
 
-mod address;
 mod links;
 pub mod mesh;
 mod monotonic;

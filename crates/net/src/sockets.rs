@@ -3,7 +3,7 @@
 //! Linux opens a connection's receive window over several round trips, as data comes. Ours carry
 //! little for a long time and then a bundle or a relay block, so they would always be cold.
 
-use crate::address::Address;
+use lattice_names::Address;
 use std::{
     io,
     net::SocketAddr,

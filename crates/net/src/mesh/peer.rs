@@ -10,9 +10,10 @@ use super::{
     handshake::{self, Session},
     outbox::Outbox,
 };
-use crate::{Lane, address::Address, sockets};
+use crate::{Lane, sockets};
 use bytes::Bytes;
 use futures::task::AtomicWaker;
+use lattice_names::Address;
 use lattice_protocol::{PublicKey, ValidatorIndex};
 use parking_lot::Mutex;
 use std::{
@@ -228,11 +229,11 @@ async fn keep_reconnecting(shared: &Shared, index: ValidatorIndex) -> Infallible
 async fn a_peer_whose_lookup_outlasts_the_time_for_connecting_is_still_reached() {
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let key = lattice_protocol::SigningKey::new(&lattice_protocol::Seed([1; 32])).public();
-    let (address, answer, _) = Address::scripted();
-    let peer = Peer { address, ..Peer::new(key, String::new()) };
-    let name_server = async {
-        sleep(CONNECT_TIMEOUT + SHORTEST_PAUSE).await;
-        answer.send(port.local_addr().ok()).unwrap();
+    let found = port.local_addr().unwrap();
+    let slowly = move |_: &str| {
+        std::thread::sleep(CONNECT_TIMEOUT + SHORTEST_PAUSE);
+        Ok(vec![found])
     };
-    tokio::join!(peer.connect(), name_server).0.unwrap();
+    let address = Address::with("peer.invalid:1".into(), Arc::new(slowly));
+    Peer { address, ..Peer::new(key, String::new()) }.connect().await.unwrap();
 }

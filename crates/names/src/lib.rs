@@ -16,7 +16,7 @@ use tokio::{sync::watch, time::timeout};
 /// How long a lookup is waited for if an earlier one has found something.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-type LookUp = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
+pub type LookUp = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
 
 #[derive(Default)]
 struct Found {
@@ -37,7 +37,8 @@ impl Address {
         Self::with(name, Arc::new(|name| name.to_socket_addrs().map(Vec::from_iter)))
     }
 
-    fn with(name: String, look_up: LookUp) -> Self {
+    /// With another way to look names up, as for a test.
+    pub fn with(name: String, look_up: LookUp) -> Self {
         Self { name, look_up, found: Default::default() }
     }
 
@@ -90,8 +91,7 @@ impl Address {
 #[cfg(test)]
 impl Address {
     /// Each lookup waits for its result from the sender. The count is of those that have begun.
-    pub(crate) fn scripted()
-    -> (Self, std::sync::mpsc::Sender<Option<SocketAddr>>, watch::Receiver<usize>) {
+    fn scripted() -> (Self, std::sync::mpsc::Sender<Option<SocketAddr>>, watch::Receiver<usize>) {
         let (answer, answers) = std::sync::mpsc::channel::<Option<SocketAddr>>();
         let (answers, (count, begun)) = (parking_lot::Mutex::new(answers), watch::channel(0));
         let look_up = move |_: &str| {
