@@ -16,7 +16,8 @@ enough for reads, since old blocks that are fed slowly come as often as new ones
 - A quorum said so within 12 s. The validator asks everybody, with a nonce, for the highest block that they have voted to finalize, and
   has reached the heights that a quorum named. Any quorum that finalized more shares an honest member with that one.
 
-It asks once the doubt has reached 6 s, so a sound validator stays ready. A read that takes time must find it ready before and after.
+A validator that has restarted does not know what it voted for, so it answers only after its next vote.
+A validator asks once the doubt has reached 6 s, so a sound validator stays ready. A read that takes time must find it ready before and after.
 
 **Tests.** `sim/tests/freshness.rs` has the cut, the slow feed and the forward step. `freshness/tests.rs` has 199 liars among 600, answers that are held back,
 a jump of relay time and a suspended machine. On real processes the validator that is cut off now answers 503 to both requests, and a block
@@ -25,9 +26,6 @@ that is due 1.5 s after a forward step is final 1.6 s after it, in place of 62 s
 **The cost.** Two new messages, `AskHeight` and `Height`. While the clocks are in doubt, each validator sends and gets one for each peer every
 6 s, or every 3 s while no quorum answers. With right clocks none is sent, except after a slow start or long views. After a stall of over 12 s or a step of the clock,
 reads wait a round trip and up to one more relay block. In doubt, reads need a quorum that answers, as the relay chain needs one that votes.
-
-**What is left.** A validator forgets at a restart which blocks it has voted for. If it is the only honest member that two quorums share, and was not shown
-the finalization at its start either, its answer can be a few heights low until its next vote.
 
 **Not chosen.** Asking all the time costs 240,000 messages a second in a network of 600. Our own signature in a certificate proves nothing about its age,
 since a liar can add a late vote to an old sum.

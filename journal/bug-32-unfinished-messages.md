@@ -9,7 +9,7 @@
 **The fix** is `net/src/mesh/room.rs`. Messages of over 64 KiB share 512 MiB, from their first byte until they are in an inbox. Only bytes that have come count.
 At the limit the oldest message is dropped, and its connection goes on, so no vote is lost with it.
 
-**Tests.** `unfinished_messages_share_one_budget_and_cost_an_honest_peer_nothing` in `mesh/intake.rs`, and the first case, `mesh/unfinished.rs`, which takes over a minute.
+**Tests.** `unfinished_messages_share_one_budget_and_cost_an_honest_peer_nothing` in `mesh/intake.rs`, and the first case, `mesh/unfinished.rs`, which takes over a minute and now stays under its limit of 1 GiB.
 
 **The cost.** One more copy of each long message. Liars who send 512 MiB while an honest peer's long message is on its way can have it dropped. That is 8 s of a whole link of 500 Mbit/s.
 

@@ -195,14 +195,13 @@ impl Freshness {
         let nonce = now.monotonic_ms.rotate_left(32) ^ now.wall_ms;
         if ctx.synced() && self.evidence.lock().ask(nonce, now) {
             ctx.send(To::Others, &Message::AskHeight { nonce });
-            self.on_height(ctx.me, nonce, self.height(ctx));
+            self.height(ctx).into_iter().for_each(|own| self.on_height(ctx.me, nonce, own));
         }
     }
 
-    /// A validator that may not sign does not know what it has voted for.
     pub fn on_ask(&self, ctx: &mut Context, from: ValidatorIndex, nonce: u64) {
-        if ctx.may_sign() {
-            ctx.send(To::One(from), &Message::Height { nonce, height: self.height(ctx) });
+        if let Some(height) = self.height(ctx) {
+            ctx.send(To::One(from), &Message::Height { nonce, height });
         }
     }
 
@@ -211,8 +210,10 @@ impl Freshness {
     }
 
     /// Our final height would not do: we may have helped to finalize a block, and not been told.
-    fn height(&self, ctx: &Context) -> u64 {
-        ctx.state.height().max(self.consensus.certified_height())
+    /// After a start it is unknown until the next such vote, whose block is on top of the earlier.
+    fn height(&self, ctx: &Context) -> Option<u64> {
+        let certified = self.consensus.certified_height();
+        (ctx.may_sign() && certified > 0).then(|| certified.max(ctx.state.height()))
     }
 }
 

@@ -1,7 +1,13 @@
 //! A validator answers from its state only while that is current, whatever its clock says.
 
 use lattice_net::Lane;
-use lattice_sim::{Fate, Setup, World, fuzz::Server, simulate};
+use lattice_protocol::{decode, encode};
+use lattice_sim::{Fate, Packet, Setup, World, fuzz::Server, simulate};
+use lattice_validator::wire::Message;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
     let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
@@ -88,6 +94,37 @@ fn a_forward_step_of_all_clocks_stops_no_hand_in_and_reads_only_for_a_moment() {
             assert!(answer.is_ok(), "{answer:?}");
             world.run_for(3000).await;
             expect_current_throughout(world, 20_000).await;
+        }
+    })
+    .unwrap();
+}
+
+/// It may have helped to finalize a block that it no longer knows of.
+#[test]
+fn a_validator_names_no_height_between_its_restart_and_its_next_vote() {
+    simulate(&Setup::new(4, 4), async |world| {
+        world.run_heights(3).await;
+        let (named, heights) = std::sync::mpsc::channel();
+        let is_stalled = Arc::new(AtomicBool::new(true));
+        let stalled = is_stalled.clone();
+        world.net().surrender(move |packet| match (packet.lane, decode(&packet.bytes)) {
+            (Lane::Duty, Ok(Message::Height { height, .. })) if packet.from == 0 => {
+                named.send(height).unwrap();
+                Fate::Deliver
+            }
+            (Lane::Log, _) if stalled.load(Relaxed) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        world.run_for(5000).await;
+        world.machine(0).crash();
+        world.machine(0).start();
+        for is_answered in [false, true] {
+            world.run_for(10_000).await;
+            let bytes = encode(&Message::AskHeight { nonce: 1 }).into();
+            assert!(world.net().inject(Packet { from: 1, to: 0, lane: Lane::Duty, bytes }));
+            world.run_for(100).await;
+            assert_eq!(heights.try_iter().count() > 0, is_answered);
+            is_stalled.store(false, Relaxed);
         }
     })
     .unwrap();
