@@ -70,6 +70,7 @@ impl<E: Runtime> Importer<E> {
         self.applied_view = self.applied_view.max(view);
         self.stuck_ms = (self.final_view > self.applied_view).then_some(now_ms);
         self.catch_up.known = self.catch_up.known.max(tip.height());
+        self.relay_clock.note_final(tip.state.time_ms(), now_ms);
         self.entries.prune(&self.ctx, &tip.state);
         if self.ctx.shared.schedule.lock().follow(&tip.state) {
             self.ctx.shared.counters.reshuffles.inc();

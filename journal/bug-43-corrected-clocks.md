@@ -1,0 +1,34 @@
+# Bug 43: a corrected or slow clock stalled the network
+
+**Fixed.**
+
+## How it showed in the relay chain
+
+With a bare quorum, one validator's clock was behind for five seconds and was then put right. Nothing was final for 61 s.
+One clock that stayed 3 s slow stalled a bare quorum for 26 s after a short outage, and one 15 s slow for 273 s.
+
+## Cause
+
+A validator whose clock is behind voted only for a block that was no further past its parent than the *present view* had
+lasted. After any skipped view, honest blocks are further. And a step back was believed at once, while the step that
+corrected it was doubted for a minute.
+
+## The fix
+
+- A validator also reckons relay time from its last four final blocks and its monotonic clock (`import/relay_clock.rs`), and votes
+  for any block up to that time. A block is final only after its time was accepted, so this cannot make relay time outrun the clocks.
+- A machine that was suspended, or that started with its clock behind, has nothing to reckon from. So once nothing has been
+  final for 10 s, a doubted jump counts for votes. It still does not count for the validator's own proposals.
+
+We did not believe at once a return to an earlier offset. Unless that memory expires, every later jump forward that is smaller is believed too.
+
+## Tests
+
+All three in `tests/consensus/corrected_clock.rs` fail without the fix. `one_slow_clock_does_not_stop_a_bare_quorum` is the review's test
+that had been left out of the tree, with its limit of 10 s.
+
+## Cost
+
+- If most clocks jump ahead *and* nothing is final for 10 s, a hostile leader can take relay time along before the minute is over.
+- When relay time is ahead of the clocks, a hostile leader can take back what the clocks gained in the last four blocks.
+- A validator that *starts* with its clock behind, during a stall, still refuses honest blocks until its clock is put right.
