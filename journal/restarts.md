@@ -49,7 +49,7 @@ nobody, and costs it a few signature checks.
   a rollback that nobody saw cannot contradict itself in a view that is over.
 - Peers keep certificates on disk, and single votes only in memory. If a validator is rolled back
   *and* all who hold its last vote restart or are silent, and no certificate names it, nobody sees
-  it. That is the case that R12 counts among `faulty`.
+  it. That is the case that R12 counts among `faulty`. [Bug 12](bug-12-old-disks.md) has since closed most of it.
 
 Everybody asks everybody: 720,000 messages when 600 start at once, which at the mesh's 70 µs each
 is an estimated 50 CPU-seconds, once.

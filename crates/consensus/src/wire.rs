@@ -37,7 +37,7 @@ pub enum EngineMessage {
     Shown(Shown),
 }
 
-/// The newest signatures of a starting validator that a peer holds.
+/// The newest signatures of a starting validator that a peer holds, and how far the peer has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
     /// At most one of each [`Kind`].
@@ -46,6 +46,10 @@ pub struct Shown {
     pub certificates: Vec<Bytes>,
     /// The peer's newest finalization, whoever signed it, as an [`EngineCertificate`].
     pub newest: Option<Bytes>,
+    /// The peer's newest notarization and nullification, whoever signed them.
+    pub unfinalized: Vec<Bytes>,
+    /// The peer has lost its own record, so it may have seen later certificates than these.
+    pub fenced: bool,
 }
 
 /// A message on [`Lane::Log`](lattice_net::Lane::Log).

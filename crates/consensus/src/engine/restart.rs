@@ -1,4 +1,7 @@
 //! R11: a starting validator asks a quorum what it has signed, and every peer can tell it.
+//!
+//! Its disk may be old, and its last votes known to no peer. So the answers also say how far the
+//! relay chain has got, which bounds the views in which it can have voted.
 
 use super::{record::VoteRecord, scheme::Voice};
 use crate::wire::{self, About, Kind, Shown};
@@ -8,7 +11,7 @@ use commonware_consensus::simplex::types::{Attributable, Certificate, Vote};
 use commonware_parallel::Sequential;
 use lattice_protocol::{EngineDigest, Signers, Thresholds, ValidatorIndex, ValidatorSet};
 use rand_core::CryptoRng;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A vote is about a hundred bytes. Nothing longer is kept or checked.
 const MAX_VOTE_BYTES: usize = 160;
@@ -21,6 +24,11 @@ const ASK_AGAIN_MS: u64 = 250;
 const ASK_AGAIN_MS_PER_PEER: u64 = 4;
 const ASK_AGAIN_MOST_MS: u64 = 4000;
 
+/// How far a forgotten vote can be above every certificate that a quorum shows. A vote in view v
+/// follows a certificate of v - 1. Each of its signers had recorded one of v - 2, and one of
+/// those signers is in any quorum.
+const UNSEEN_VIEWS: u64 = 2;
+
 /// A vote or a certificate, and its view.
 type Seen = Arc<(u64, Bytes)>;
 
@@ -28,11 +36,14 @@ type Seen = Arc<(u64, Bytes)>;
 pub struct Sightings {
     votes: Vec<[Option<Seen>; 3]>,
     certificates: Vec<[Option<Seen>; 3]>,
+    /// The newest certificates, whoever signed them.
+    newest: [Option<Seen>; 3],
 }
 
 impl Sightings {
     pub fn new(size: usize) -> Self {
-        Self { votes: vec![Default::default(); size], certificates: vec![Default::default(); size] }
+        let none = vec![Default::default(); size];
+        Self { votes: none.clone(), certificates: none, newest: Default::default() }
     }
 
     /// The vote is unchecked. Whoever uses it checks it.
@@ -57,23 +68,46 @@ impl Sightings {
     ) {
         let Some(parsed) = wire::certificate(validator_set, certificate) else { return };
         let seen = Arc::new((about.view, certificate.clone()));
+        keep_newer(&mut self.newest[about.kind as usize], &seen);
         for signer in wire::signers(&parsed) {
             keep_newer(&mut self.certificates[usize::from(signer)][about.kind as usize], &seen);
         }
     }
 
-    pub fn show(&self, peer: ValidatorIndex, newest: Option<Bytes>) -> Shown {
+    pub fn show(&self, peer: ValidatorIndex, fenced: bool) -> Shown {
         let of = |all: &[[Option<Seen>; 3]]| {
             all[usize::from(peer)].iter().flatten().map(|seen| seen.1.clone()).collect()
         };
-        Shown { votes: of(&self.votes), certificates: of(&self.certificates), newest }
+        let newest = |kind: Kind| self.newest[kind as usize].as_ref().map(|seen| seen.1.clone());
+        Shown {
+            votes: of(&self.votes),
+            certificates: of(&self.certificates),
+            newest: newest(Kind::Finalize),
+            unfinalized: [Kind::Notarize, Kind::Nullify].into_iter().filter_map(newest).collect(),
+            fenced,
+        }
     }
+}
+
+fn read(certificate: Bytes) -> Option<(About, Bytes)> {
+    let about = About::read(&certificate).filter(|_| certificate.len() <= MAX_CERTIFICATE_BYTES)?;
+    Some((about, certificate))
 }
 
 fn keep_newer(slot: &mut Option<Seen>, seen: &Seen) {
     if slot.as_ref().is_none_or(|old| old.0 < seen.0) {
         *slot = Some(seen.clone());
     }
+}
+
+/// Where a validator may resume, even if its record is old.
+pub struct Opening {
+    /// The newest genuine certificate of each kind that is known, a finalization first.
+    pub certificates: Vec<(About, Bytes)>,
+    /// Earlier views are over, and need no vote.
+    pub skips_from: u64,
+    /// In earlier views it may have voted and forgotten it, so there it votes only to skip.
+    pub endorses_from: u64,
 }
 
 /// The starting validator's side.
@@ -84,11 +118,13 @@ pub struct Handshake {
     /// The record as it was found on disk.
     found: VoteRecord,
     answered: Signers,
+    /// Those who have answered while they were fenced. They are asked again.
+    fenced: Signers,
     /// When each peer is next asked, and the wait after that.
     asks: Vec<(u64, u64)>,
     quorum_ms: Option<u64>,
-    /// Finalizations that peers claim, unchecked.
-    claimed: Vec<(u64, Bytes)>,
+    /// The newest certificates that peers claim, unchecked.
+    claimed: BTreeSet<(About, Bytes)>,
 }
 
 impl Handshake {
@@ -100,7 +136,9 @@ impl Handshake {
     ) -> Self {
         let wait_ms = ASK_AGAIN_MS + ASK_AGAIN_MS_PER_PEER * thresholds.size() as u64;
         let (answered, asks) = (Signers::from_iter([me]), vec![(0, wait_ms); thresholds.size()]);
-        Self { thresholds, me, voice, found, answered, asks, quorum_ms: None, claimed: Vec::new() }
+        let (fenced, claimed) =
+            (Signers::default(), found.certificates().into_iter().filter_map(read).collect());
+        Self { thresholds, me, voice, found, answered, fenced, asks, quorum_ms: None, claimed }
     }
 
     /// The peers to ask now.
@@ -115,22 +153,20 @@ impl Handshake {
         due
     }
 
-    /// Takes a peer's first answer. True if it proves that our record is out of date.
+    /// Takes a peer's first answer, and its first after a fence. True if it proves that our record
+    /// is out of date.
     pub fn shows_rollback(
         &mut self,
         rng: &mut impl CryptoRng,
         from: ValidatorIndex,
         shown: Shown,
     ) -> bool {
-        if !self.answered.insert(from) {
+        let heard = if shown.fenced { &mut self.fenced } else { &mut self.answered };
+        if !heard.insert(from) {
             return false;
         }
-        let short = |bytes: &Bytes| bytes.len() <= MAX_CERTIFICATE_BYTES;
-        let newest =
-            shown.newest.filter(short).and_then(|bytes| Some((About::read(&bytes)?, bytes)));
-        if let Some((About { view, kind: Kind::Finalize, .. }, bytes)) = newest {
-            self.claimed.push((view, bytes));
-        }
+        let newest = shown.newest.into_iter().chain(shown.unfinalized.into_iter().take(2));
+        self.claimed.extend(newest.filter_map(read));
         // Only news is checked, and news is believed only with our own signature on it.
         let news = |bytes: &&Bytes| About::read(bytes).is_some_and(|a| !self.found.covers(a));
         shown.votes.iter().take(3).filter(news).any(|vote| self.is_my_vote(rng, vote))
@@ -147,21 +183,29 @@ impl Handshake {
             return false;
         }
         let quorum_ms = *self.quorum_ms.get_or_insert(now_ms);
+        let is_heard = |peer| self.answered.contains(peer) || self.fenced.contains(peer);
         now_ms.abs_diff(quorum_ms) >= GRACE_MS
-            || self
-                .thresholds
-                .indices()
-                .all(|peer| self.answered.contains(peer) || !connected(peer))
+            || self.thresholds.indices().all(|peer| is_heard(peer) || !connected(peer))
     }
 
-    /// The newest genuine finalization that any peer showed, if it is above our floor.
-    pub fn newest(mut self, rng: &mut impl CryptoRng) -> Option<Bytes> {
-        let mut claimed = std::mem::take(&mut self.claimed);
-        claimed.retain(|(view, _)| *view > self.found.floor);
-        claimed.sort();
-        claimed.dedup();
-        let mut newest_first = claimed.into_iter().rev().map(|(_, bytes)| bytes);
-        newest_first.find(|bytes| self.genuine(rng, bytes).is_some())
+    /// It is worked out once, from genuine certificates, so liars cannot keep a validator out.
+    pub fn opening(self, rng: &mut impl CryptoRng) -> Opening {
+        let (mut certificates, mut final_view) = (Vec::new(), self.found.floor);
+        for kind in [Kind::Finalize, Kind::Notarize, Kind::Nullify] {
+            let unfinalized = self.claimed.iter().rev().take_while(|it| it.0.view > final_view);
+            let mut of_kind = unfinalized.filter(|(about, _)| about.kind == kind);
+            let newest = of_kind.find(|(_, bytes)| self.genuine(rng, bytes).is_some());
+            if let Some((About { view, kind: Kind::Finalize, .. }, _)) = newest {
+                final_view = *view;
+            }
+            certificates.extend(newest.cloned());
+        }
+        let abouts = || certificates.iter().map(|(about, _)| about);
+        // A notarized view must still be skipped if a power cut has lost its block everywhere.
+        let open = abouts().map(|about| about.view + u64::from(about.kind != Kind::Notarize));
+        let skips_from = open.fold(final_view + 1, u64::max);
+        let highest = abouts().map(|about| about.view).fold(final_view, u64::max);
+        Opening { certificates, skips_from, endorses_from: highest + UNSEEN_VIEWS + 1 }
     }
 
     fn is_my_vote(&self, rng: &mut impl CryptoRng, encoded: &Bytes) -> bool {

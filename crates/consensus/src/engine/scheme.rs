@@ -35,6 +35,8 @@ struct Inner {
     validator_set: Arc<ValidatorSet>,
     keys: ValidatorKeys,
     signs_from: AtomicU64,
+    /// Before this view it votes only to skip.
+    endorses_from: AtomicU64,
 }
 
 /// Clones share the keys and the permission to sign. The engine makes one for every view.
@@ -53,7 +55,9 @@ impl Voice {
         let mine = multisig.signer_index()?.get() == u32::from(me);
         let (validator_set, keys, signs_from) =
             (validator_set.clone(), keys.clone(), AtomicU64::new(u64::MAX));
-        mine.then(|| Self(Arc::new(Inner { multisig, validator_set, keys, signs_from })))
+        let endorses_from = AtomicU64::new(0);
+        let inner = Inner { multisig, validator_set, keys, signs_from, endorses_from };
+        mine.then(|| Self(Arc::new(inner)))
     }
 
     /// Lets it sign in `view` and later (R11, R12). The check is here, and not at the network,
@@ -65,6 +69,21 @@ impl Voice {
     /// Stops it from signing before `view`, and opens nothing.
     pub fn close_before(&self, view: u64) {
         self.0.signs_from.fetch_max(view, Ordering::SeqCst);
+    }
+
+    /// Stops it from voting to notarize or to finalize before `view` (R11).
+    pub fn only_skip_before(&self, view: u64) {
+        self.0.endorses_from.fetch_max(view, Ordering::SeqCst);
+    }
+
+    fn may_sign<D: Digest>(&self, subject: Subject<D>) -> bool {
+        match subject {
+            Subject::Nullify { round } => self.signs_in(round.view().get()),
+            Subject::Notarize { proposal } | Subject::Finalize { proposal } => {
+                let view = proposal.round.view().get();
+                self.signs_in(view) && view >= self.0.endorses_from.load(Ordering::SeqCst)
+            }
+        }
     }
 
     pub fn signs_in(&self, view: u64) -> bool {
@@ -174,12 +193,7 @@ impl Scheme for Voice {
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let round = match subject {
-            Subject::Notarize { proposal } | Subject::Finalize { proposal } => proposal.round,
-            Subject::Nullify { round } => round,
-        };
-        let signer =
-            self.0.multisig.signer_index().filter(|_| self.signs_in(round.view().get()))?;
+        let signer = self.0.multisig.signer_index().filter(|_| self.may_sign(subject))?;
         let vote = BlsSignature::vote(&self.0.validator_set, &self.0.keys, &self.message(subject));
         Some(Attestation { signer, signature: theirs(vote)? })
     }

@@ -133,5 +133,7 @@ fn it_learns_the_newest_genuine_finalization_from_the_answers() {
         let shown = Shown { newest: Some(newest.into()), ..Shown::default() };
         handshake.shows_rollback(&mut rng, from, shown);
     }
-    assert_eq!(handshake.newest(&mut rng), Some(new.into()));
+    let opening = handshake.opening(&mut rng);
+    assert_eq!(Vec::from_iter(opening.certificates.into_iter().map(|it| it.1)), [new]);
+    assert_eq!((opening.skips_from, opening.endorses_from), (7, 9));
 }

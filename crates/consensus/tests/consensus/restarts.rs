@@ -176,9 +176,11 @@ fn a_liar_cannot_fence_an_honest_validator() {
                     let votes = vec![others, renamed.into(), moved.into()];
                     let mut future = honest.newest.clone().unwrap().to_vec();
                     future[2] += 50;
-                    let certificates = vec![honest.newest.unwrap(), future.clone().into()];
+                    let certificates: Vec<Bytes> =
+                        vec![honest.newest.unwrap(), future.clone().into()];
                     *lies.lock() += 1;
-                    let shown = Shown { votes, certificates, newest: Some(future.into()) };
+                    let (unfinalized, newest) = (certificates.clone(), Some(future.into()));
+                    let shown = Shown { votes, certificates, newest, unfinalized, fenced: false };
                     return Some(EngineMessage::Shown(shown).encode());
                 }
                 _ => {}

@@ -1,0 +1,58 @@
+# Bug 12: a validator on an old disk could contradict its own vote
+
+**Fixed in part.** Two cases are left. Each has a test that is expected to fail, and the reasons are below.
+
+## How it showed, and why
+
+It was found by reading. A restored validator was fenced only if a peer could show it a vote that it had
+forgotten. Peers keep single votes in memory, and a vote may have reached nobody. The validator then
+proposed a second block, or voted both to skip and to finalize one view. No random seed could notice,
+since the simulator's checker forgot all of a validator's votes at a rollback.
+
+## The fix
+
+A vote in view v follows a certificate of v − 1, and each signer of that had recorded a certificate of v − 2.
+One such signer is in any quorum. So if a quorum shows no certificate above V, the last vote was in V + 2 at the latest.
+
+- The answers at a start now carry each peer's newest certificate of every kind (`engine/restart.rs`). V is
+  fixed once, from genuine ones, so liars cannot keep a validator out.
+- A fenced peer says so. Its answer does not count, and it is asked again.
+- Up to V + 2 the validator neither proposes nor votes to notarize or finalize. It votes to skip only in views
+  that are not known to be over. It does so at every start, since no disk shows that it is the newest.
+- The checker remembers every vote across a rollback, and excuses only the first case below.
+
+## What is left
+
+**1. A forgotten vote to finalize, in a view that no answer shows to be over.** Take four validators: a leader that falls silent,
+one that votes for its block, one that times out and votes to skip, and the victim. In one history the victim votes for the block too, alone sees the
+notarization, votes to finalize, and is restored from before all this. In another it lost power before it heard anything. Its disk and all
+answers are the same in both. In the second, the view can end only if the victim votes to skip it. So it must, and in the first history
+that is a contradiction. A fork would also need a
+full third of liars, since a finalization and a nullification share a third and one of their signers.
+
+This holds while a vote to finalize leaves in its own view. **One fix is left to try:** hold it back until there is a
+certificate two views later, which puts its view below V. That adds two views to the finality of every relay block.
+
+**2. More than `faulty` are lying or on old disks together.** The victim, a third that lies and an honest third go on, while the
+other honest third is cut off. The victim is restored, and hears only from the liars, who deny everything, and from those who
+were cut off. That looks exactly like an honest network with a third down, in which its votes are needed. No rule can serve both.
+So a validator on an old disk still counts among `faulty` until it has passed the views that it forgot.
+
+## Tests
+
+`tests/consensus/old_disks.rs` has four tests that failed before the fix, three of them with a contradiction, and the two open cases.
+`it_learns_the_newest_genuine_finalization_from_the_answers` now also asserts the two first views.
+
+## Cost
+
+- After any start, a validator helps with no block for two views. If it is needed for a quorum, that costs up to two deadlines.
+  When all start together, as at founding, the leaders give up those views at once.
+- While a third or more are fenced or down, a starting validator stays `starting`.
+- `Shown` has two more fields, and up to two more certificates.
+
+## What the seeds found on the way
+
+Seed 157 halted for good, through an older fault. A power cut had kept a finalization in one validator's archive
+and in nobody's record. Only the engine spreads finalizations, so the others never learned of it, nor of the new
+seed of leaders in its block. The two sides then disagreed on every leader. The importer now hands such a finalization to the engine.
+`a_finalization_that_survives_only_in_one_archive_reaches_everybody` fails without that.
