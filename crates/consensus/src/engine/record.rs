@@ -192,3 +192,20 @@ fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
     assert_eq!((record.forget_old_views(), record.signs_from), (86, None));
     assert_eq!(record.views.len(), NOTARIZED_VIEWS);
 }
+
+/// A proposal needs the nullification of every view since its parent, so somebody must keep them.
+/// They belong in a file that is appended to.
+#[cfg(test)]
+#[test]
+#[should_panic(expected = "each vote rewrites")] // Open bug 33.
+fn a_record_stays_short_through_a_day_of_skipped_views() {
+    let (mut record, signed) = (VoteRecord::first(), Bytes::from_static(&[0; 60]));
+    for view in 1..=8640 {
+        let about = About { view, kind: Kind::Nullify, payload: None };
+        record.add_vote(about, &signed);
+        record.add_certificate(about, &signed);
+        record.forget_old_views();
+    }
+    let bytes = encode(&record).len();
+    assert!(bytes < 64 << 10, "each vote rewrites {bytes} bytes");
+}

@@ -121,7 +121,7 @@ fn views_that_only_repeat_a_block_pass_no_faster_than_idle_ones() {
 }
 
 /// How often validators' engines have been started, by the numbers in their metrics.
-fn engine_starts(net: &Net) -> u64 {
+pub fn engine_starts(net: &Net) -> u64 {
     let metrics = commonware_runtime::Metrics::encode(&net.context);
     let numbers = metrics.split("instance=\"").skip(1).map(|rest| rest.split('"').next().unwrap());
     numbers.map(|number| number.parse().unwrap()).max().unwrap()
