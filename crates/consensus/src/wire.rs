@@ -180,3 +180,8 @@ pub fn signers(certificate: &EngineCertificate) -> impl Iterator<Item = Validato
 pub(crate) fn finalization(certificate: &Bytes) -> Finalization {
     Finalization(certificate.slice(1..))
 }
+
+/// The reverse of [`finalization`].
+pub(crate) fn tagged(finalization: &Finalization) -> Bytes {
+    [&[Kind::Finalize as u8][..], &finalization.0].concat().into()
+}

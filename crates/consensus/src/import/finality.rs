@@ -76,6 +76,13 @@ impl<E: Runtime> Importer<E> {
             self.ctx.shared.counters.reshuffles.inc();
         }
         self.again = true;
+        // A power cut can keep a finalization in the archive and not in the record. Only the engine
+        // spreads it, and peers that lack it may disagree with us on every leader.
+        if let Some(certificate) = &tip.finality_certificate
+            && tip.view() > self.final_view
+        {
+            self.engine.finalized(&certificate.finalization);
+        }
         // R12. Only the certificate's view is sure not to have been skipped before the nonce
         // existed. The header's may be earlier, if the block was proposed again.
         let certificate = tip.finality_certificate.as_ref().filter(|_| self.nonce.is_some());

@@ -4,7 +4,7 @@ use crate::net::{Net, run};
 use bytes::Bytes;
 use lattice_consensus::{
     Mode,
-    wire::{EngineMessage, Shown},
+    wire::{About, EngineMessage, Kind, Shown},
 };
 use lattice_net::Lane;
 use lattice_store::disk::WithDisk;
@@ -271,5 +271,63 @@ fn replayed_nonces_do_not_keep_a_validator_fenced() {
             net.sleep(20).await;
             assert_eq!(net.state(6).unwrap().nonce(6), nonce);
         }
+    });
+}
+
+/// A finalization reaches the record only with the next vote. If those who lack it lack a new seed
+/// of the rotation too, they disagree on every leader, and no later view can make up for it.
+#[test]
+fn a_finalization_that_survives_only_in_one_archive_reaches_everybody() {
+    assert!((0..24).filter(|&seed| archive_outlives_record(seed)).count() > 0);
+}
+
+/// Says whether the power cut happened to keep the finalization, which was not synced.
+fn archive_outlives_record(seed: u64) -> bool {
+    let mut is_kept = false;
+    run(4, seed, async |net| {
+        net.advance(2, 3000).await;
+        net.sleep(100).await;
+        let kind = |lane, message: &Bytes| match EngineMessage::decode(message)? {
+            EngineMessage::Vote { vote, .. } if lane == Lane::Engine => {
+                Some(About::read(&vote)?.kind)
+            }
+            _ => None,
+        };
+        net.meddle(move |from, to, lane, message| {
+            let passes = match kind(lane, &message) {
+                Some(Kind::Finalize) => to == 0,
+                Some(_) => true,
+                None => from != 0 || lane != Lane::Engine,
+            };
+            passes.then_some(message)
+        });
+        let height = net.top() + 1;
+        net.until("one has it", 3000, |net| net.height(0) == height).await;
+        net.sleep(50).await;
+        (0..4).for_each(|validator| net.crash(validator));
+        net.meddle(move |_, _, lane, message| {
+            kind(lane, &message).is_none_or(|kind| kind == Kind::Nullify).then_some(message)
+        });
+        (0..4).for_each(|validator| net.start(validator));
+        net.sleep(500).await;
+        is_kept = net.height(0) == height;
+        let agree = |net: &Net| (1..4).all(|one| net.height(one) == net.height(0));
+        net.until("all have it", 20_000, agree).await;
+    });
+    is_kept
+}
+
+/// No nonce can become final. `journal/bug-36-a-third-fenced.md` says why they cannot just go on.
+#[test]
+#[should_panic(expected = "not in time: all advance")] // Open bug 36.
+fn the_relay_chain_goes_on_after_two_of_four_have_lost_their_disks_at_once() {
+    run(4, 21, async |net| {
+        net.until("it starts", 5000, |net| net.top() >= 2).await;
+        for validator in [1, 2] {
+            net.crash(validator);
+            net.disks[usize::from(validator)].wipe();
+            net.start(validator);
+        }
+        net.advance(2, 120_000).await;
     });
 }
