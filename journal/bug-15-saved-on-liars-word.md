@@ -14,7 +14,7 @@ The same held for `Client::chain` (terms and included tip from four validators),
 - `block` (`client/src/stages.rs`) gives the stage that a third and one have seen reached, once a third and one have also seen no more than that. So liars move
   a block neither forward nor back. `approved` and `disputed` do not follow from each other, and are counted apart. A timeline or a `waiting_for` is passed on only if a third and one give it alike.
 - `Client::chain` is gone. `certain_chain` is the only way to a tip ([bug 30](bug-30-busy-chains-terms.md) made it work on a busy chain).
-- A delivery still grows patient on two claims of inclusion, but reports none on fewer than a third and one.
+- A delivery still grows patient on two claims of inclusion, but no longer reports one. `Client::wait_included` asks a third and one, and a gateway uses that.
 
 **Tests.** The first cases are in `client/tests/crowds.rs` (`no_honest`, `builds_on`) and `cli/tests/one_liar.rs` (`submit`). `client/tests/thirds/stages.rs` has 199 liars
 among 600, who answer first, for every pair of a true and a false stage.
@@ -23,4 +23,4 @@ among 600, who answer first, for every pair of a true and a false stage.
 whatever `hand_in` returns is verified. Tests that called `Client::chain` call `certain_chain`.
 
 **Cost.** At 600 validators, a status or a chain read through the library or a gateway takes 201 requests or more, where it took four: about five round trips. A hasty read of a block that has
-ended is as cheap as before, and has no timeline there. A status from the library has no `saved_ms`, which was one validator's clock.
+ended is as cheap as before, and has no timeline there. A gateway spends as much on each of its blocks, to learn that it is included. The drills' producers do not, so their figures leave that out. A status from the library has no `saved_ms`, which was one validator's clock.

@@ -6,9 +6,10 @@ use crate::{
     quorum_query::Denials,
     wire::{BlockStatus, Stage},
 };
+use lattice_policy::Backoff;
 use lattice_protocol::{BlockId, Header, Timeline, ValidatorIndex};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The stages before an end, the furthest first.
 const OPEN: [Stage; 6] = [
@@ -136,6 +137,25 @@ impl Client {
         // Honest validators who are between two stages settle neither, but both are true of it.
         let is_informed = claims.is_no_further(Stage::Disputed);
         claims.status().filter(|_| is_informed).ok_or_else(|| denials.undecided())
+    }
+
+    /// Waits, through any outage, until a third and one have seen a block included.
+    pub async fn wait_included(&self, id: BlockId) {
+        let ask = |at, wait| async move {
+            let said = self.claimed_status(at, id, Some((Stage::Included, wait))).await?;
+            let early = || Error::from(Code::NotFinal.because("not included yet"));
+            (said.stage >= Stage::Included).then_some(()).ok_or_else(early)
+        };
+        // Hundreds are asked only once somebody claims it. That may be a liar, so the pauses grow.
+        let config = &self.0.config;
+        let pauses = Backoff::new(config.first_pause_ms, config.hand_in_again_ms);
+        for tries in 0.. {
+            self.watch(ask).await;
+            if self.agreed(self.certain(), |at| ask(at, self.silence())).await.is_ok() {
+                return;
+            }
+            sleep(Duration::from_millis(pauses.pause_ms(tries))).await;
+        }
     }
 
     /// The timeline of a block that has ended, which is no part of its proof.

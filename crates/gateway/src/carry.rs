@@ -47,6 +47,7 @@ impl Gateway {
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
+            let saved = tokio::sync::Notify::new();
             let ending = self.client.deliver(draft, |progress| match progress {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
@@ -54,10 +55,21 @@ impl Gateway {
                 Progress::Delayed(why) => {
                     tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
                 }
-                Progress::Saved(_) => self.reach(header, Stage::Saved),
-                Progress::Included => self.reach(header, Stage::Included),
+                Progress::Saved(_) => {
+                    self.reach(header, Stage::Saved);
+                    saved.notify_one();
+                }
             });
-            let ending = ending.await;
+            let inclusion = async {
+                saved.notified().await;
+                self.client.wait_included(header.id()).await;
+                self.reach(header, Stage::Included);
+                std::future::pending().await
+            };
+            let ending = tokio::select! {
+                ending = ending => ending,
+                never = inclusion => never,
+            };
             if !matches!(ending, Err(Undelivered::Undetermined(_))) {
                 return ending;
             }

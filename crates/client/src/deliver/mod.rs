@@ -16,6 +16,7 @@ use lattice_protocol::{BlockId, Candidate, Proof, ValidatorSet};
 use lineage::{Fate, Own};
 use tokio::time::Instant;
 
+/// Inclusion is not reported, since only a third and one can tell it: see [`Client::wait_included`].
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Progress {
@@ -26,9 +27,6 @@ pub enum Progress {
     Delayed(String),
     /// Verified: the bundle can be rebuilt whatever happens to a third of the validators.
     Saved(Candidate),
-    /// A third and one have said so. Nobody is asked only for this, so in a large network it is
-    /// seldom reported: [`Client::block`] does ask. Nor is it for a block that was not seen saved.
-    Included,
 }
 
 /// Why a delivery ended without a finality proof. `docs/answers.md` has the fact behind each.

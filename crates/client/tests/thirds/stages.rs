@@ -6,11 +6,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_client::{
-    Code, Draft, Error, Progress,
+    Code, Draft, Error,
     wire::{BlockStatus, HandInStep, Stage},
 };
 use lattice_protocol::{Candidate, Entry, Timeline};
-use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -90,26 +89,13 @@ async fn a_hand_in_returns_no_certificate_that_only_liars_signed() {
     assert!(matches!(answer, Err(Error::Lie(_))), "{answer:?}");
 }
 
-/// The block is truly saved, and the relay chain never takes it.
 #[tokio::test(start_paused = true)]
-async fn a_delivery_reports_no_inclusion_on_the_word_of_liars() {
-    let draft = draft();
-    let candidate = NETWORK.net.candidate(draft.header.body.clone());
-    let telling = |stage| {
-        let (candidate, status) = (candidate.clone(), BlockStatus::new(&draft.header.body, stage));
-        move |_, path: &[&str]| match path {
-            ["hand-in"] => saved(&candidate),
-            ["chains", _] => Json(&NETWORK.info).into_response(),
-            ["blocks", _] => Json(&status).into_response(),
-            ["candidates"] if stage == Stage::Included => {
-                Code::AlreadyIncluded.because("a lie").into_response()
-            }
-            _ => Code::NotFinal.because("not yet").into_response(),
-        }
-    };
-    let (client, told) =
-        (among_liars(telling(Stage::Included), telling(Stage::Saved)), Mutex::new(Vec::new()));
-    let delivery = client.deliver(&draft, |progress| told.lock().push(progress));
-    assert!(timeout(Duration::from_secs(60), delivery).await.is_err());
-    assert!(matches!(told.lock()[..], [Progress::Accepted(_), Progress::Saved(_)]));
+async fn only_a_third_and_one_end_the_wait_for_an_inclusion() {
+    let header = draft().header.body;
+    let status = |stage| saying(Some(BlockStatus::new(&header, stage)));
+    for (lie, truth) in [(Stage::Included, Stage::Saved), (Stage::Saved, Stage::Included)] {
+        let client = among_liars(status(lie), status(truth));
+        let waited = timeout(Duration::from_secs(60), client.wait_included(header.id())).await;
+        assert_eq!(waited.is_ok(), truth == Stage::Included);
+    }
 }
