@@ -192,6 +192,15 @@ fn a_child_leaves_scarce_room_to_its_parent() {
 }
 
 #[test]
+fn a_child_that_was_overdue_behind_its_parent_brings_others_in_at_once() {
+    let mut play = Play::new();
+    play.view.parent = State::HandingIn;
+    assert_eq!(play.until(9000), [(0, vec![10, 11, 12])]);
+    play.view.parent = State::Saved;
+    assert_eq!(play.until(9900), [(9000, vec![13, 14])]);
+}
+
+#[test]
 fn a_saved_block_is_offered_to_others_again_and_again() {
     let mut play = Play::saved();
     assert_eq!(play.until(12_000), []);

@@ -3,6 +3,7 @@
 mod expiry;
 mod network;
 mod polls;
+mod queues;
 mod refusals;
 mod uploads;
 mod warmth;
