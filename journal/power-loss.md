@@ -36,3 +36,14 @@ disks had lost power too, resumed 73 blocks, and a new block was final 2 s after
 
 Syncs on these machines take under a millisecond, so the window between writing and syncing is
 narrow here. The simulator widens it to 30 ms.
+
+## Again, after the record of votes got files of a fixed length
+
+No virtual machines were at hand, so [`torn.py`](../experiments/power-loss/README.md#on-one-machine) logs the writes of four real
+validators, kills them all, and tears what was not synced, by sectors of 512 bytes.
+
+Ten cuts lost none of 52 confirmed blocks, and nobody was fenced or reported damage. The cuts changed 112 files, 7 of them the record's
+and 7 the chunks'. In the control, where no sync counts, the network did not vote again.
+
+The script's first run failed with "no new block is saved". Its client gave each post only 2 s, and left it in the gateway's queue. The run above
+is the second, with 60 s for a post. That this was the cause is an inference: the first run's logs were not kept.
