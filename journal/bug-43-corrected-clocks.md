@@ -32,3 +32,12 @@ that had been left out of the tree, with its limit of 10 s.
 - If most clocks jump ahead *and* nothing is final for 10 s, a hostile leader can take relay time along before the minute is over.
 - When relay time is ahead of the clocks, a hostile leader can take back what the clocks gained in the last four blocks.
 - A validator that *starts* with its clock behind, during a stall, still refuses honest blocks until its clock is put right.
+
+## A forward step made every validator call itself stale
+
+All clocks were 20 s slow, and were stepped to the right time. The relay chain went on, but for 62 s every validator refused blocks. The relay chain
+doubts a jump for a minute, while the age of its newest block was judged by the raw clock.
+
+Hand-ins now go by the monotonic time since the last new final block, and reads by [a quorum's word](bug-19-stale-and-ready.md) while the clocks disagree. So a step
+stops no hand-in, and stops reads for a round trip and up to one relay block. A test in `sim/tests/freshness.rs` takes three steps in a row, and fails without the fix.
+On real processes, a block that is due 1.5 s after the step is final 1.6 s after it.
