@@ -32,6 +32,7 @@ impl RelayFollower {
             match update {
                 Update::State(state) => {
                     self.stages.send_modify(|newest| newest.state = state.clone());
+                    self.handle.0.archive.coverage.follow(state.clone());
                     self.handle.0.newest.lock().state = state.clone();
                     self.handle.0.freshness.on_state(&state);
                 }
@@ -62,6 +63,7 @@ impl RelayFollower {
         let is_replayed = shared.ages.has_noted(state.height());
         let has_passed_a_milestone = shared.ages.note(state);
         shared.archive.file(&shared.validator_set, &finalized).await?;
+        shared.archive.coverage.follow(state.clone());
         shared.newest.lock().state = state.clone();
         shared.freshness.on_state(state);
         let _ = shared.finalized.send(finalized.clone());

@@ -51,7 +51,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
             .await
             .unwrap();
         Verdicts::new(verdicts).record(block, Verdict::Valid, 9).await.unwrap();
-        Archive::new(archive, ages).put(record).await.unwrap();
+        Archive::open(archive, ages).await.put(record).await.unwrap();
 
         for (name, store) in stores {
             let (mut keys, _) = store.list(None, 10).await.unwrap();

@@ -29,6 +29,8 @@ const LEAST_PRICE_US: u64 = 1000;
 /// A whole bundle comes from us alone, so its bytes cost more.
 const WHOLE_BYTES_PER_US: usize = 10;
 const INVENTORY_PRICE_US: u64 = 20_000;
+/// An honest peer asks every few seconds, and the answer names every chain.
+const EXPIRED_PRICE_US: u64 = 500_000;
 
 /// Disk reads under way, by the peer that caused them.
 #[derive(Default)]
@@ -192,6 +194,14 @@ impl PeerServer {
     ) {
         let is_paid = ctx.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, ctx.now);
         self.read(ctx, from, is_paid, Job::ReadInventory(from, before));
+    }
+
+    pub fn on_ask_expired(ctx: &mut Context, from: ValidatorIndex) {
+        if ctx.peers.spend(from, Budget::Lookups, EXPIRED_PRICE_US, ctx.now) {
+            ctx.send(To::One(from), &Message::Expired(ctx.proofs.last_over()));
+        } else {
+            ctx.meters.dropped("peer_over_budget");
+        }
     }
 
     fn read(&mut self, ctx: &mut Context, from: ValidatorIndex, is_paid: bool, job: Job) {

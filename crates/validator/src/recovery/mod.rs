@@ -6,17 +6,19 @@
 pub mod fetch;
 pub mod inventories;
 pub mod lookups;
+pub mod proofs;
 pub mod rebuilds;
 pub mod repair;
 pub mod unruled;
 pub mod whole;
 
 use crate::{
-    BlockRecord, Known, Stage,
+    BlockRecord, Known, Progress, Stage,
     absence::{Failure, Nonce, Retention},
     context::{Context, Job},
     recovery::{
         lookups::Lookups,
+        proofs::Proofs,
         rebuilds::Rebuilds,
         repair::{Outcome, Repair},
         unruled::Allowances,
@@ -31,6 +33,7 @@ pub struct Recovery {
     pub lookups: Lookups,
     pub rebuilds: Rebuilds,
     pub repair: Repair,
+    pub proofs: Proofs,
     /// The blocks that are being rebuilt for repair.
     rebuilding: BTreeMap<BlockId, Known>,
     allowances: Allowances,
@@ -53,6 +56,7 @@ impl Recovery {
             lookups: Lookups::default(),
             rebuilds: Rebuilds::default(),
             repair: Repair::default(),
+            proofs: Proofs::default(),
             rebuilding: BTreeMap::new(),
             allowances: Allowances::default(),
             nonce,
@@ -85,6 +89,15 @@ impl Recovery {
         self.rebuilds.on_tick(ctx);
         self.advance(ctx);
         self.repair.on_tick(ctx);
+        for query in self.proofs.on_tick(ctx) {
+            let (nonce, waiter) = (self.next_nonce(), lookups::Waiter::ProofRepair(query.clone()));
+            self.lookups.start(ctx, nonce, query, None, waiter);
+        }
+    }
+
+    pub fn progress(&self, ctx: &Context) -> Progress {
+        let chunks = self.repair.progress(ctx);
+        Progress { missing: chunks.missing + self.proofs.missing(ctx), ..chunks }
     }
 
     /// `record` is what the archive has on a block that repair wants.
@@ -112,6 +125,9 @@ impl Recovery {
                 Err(Failure::NotOwed) => self.repair.on_outcome(ctx, block, Outcome::Invented),
                 Err(failure) => self.repair.on_outcome(ctx, block, Outcome::Failed(failure)),
             }
+        }
+        for (query, record) in std::mem::take(&mut self.lookups.for_proof_repair) {
+            self.proofs.on_found(ctx, query, record);
         }
         for (block, result) in std::mem::take(&mut self.rebuilds.for_repair) {
             self.on_rebuilt(ctx, block, result);
