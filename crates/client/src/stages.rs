@@ -112,18 +112,18 @@ impl Client {
         let (certain, few) = (self.certain(), self.denials().enough);
         let mut denials = Denials::new(if self.is_content_with(few) { few } else { certain });
         let mut claims = Claims { certain, said: Vec::new(), strangers: 0 };
+        let is_stranger =
+            |error: &Error| matches!(error.code(), Some(Code::UnknownBlock | Code::NoRecord));
         let judge = |answer: Result<BlockStatus, Error>| {
             match answer {
                 Ok(status) if status.stage.is_end() => return Some(Some(Ok(status))),
                 Ok(status) => claims.said.push(status),
                 // One validator may hold a block that others have not heard of.
-                Err(error)
-                    if error.code() == Some(Code::UnknownBlock) && !claims.said.is_empty() =>
-                {
+                Err(error) if is_stranger(&error) && !claims.said.is_empty() => {
                     claims.strangers += 1;
                 }
                 Err(error) => {
-                    claims.strangers += usize::from(error.code() == Some(Code::UnknownBlock));
+                    claims.strangers += usize::from(is_stranger(&error));
                     if let Some(denial) = denials.add(error) {
                         return Some(Some(Err(denial)));
                     }

@@ -11,7 +11,7 @@ mod milestones;
 
 pub use milestones::{CERTIFICATE_PERIODS, Milestones};
 
-use lattice_protocol::{ChainName, Params, Proof};
+use lattice_protocol::{Params, Proof};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -84,12 +84,7 @@ impl Ages {
         let now_ms = self.now_ms();
         milestones.forget_before(now_ms.saturating_sub(proof_life_ms(params)));
         let step_ms = (slack_ms(params) / 2).max(1);
-        let is_new = milestones.note(now_ms, step_ms, state.height(), state.period());
-        if is_new {
-            let tips = state.chains().map(|chain| (chain.name.clone(), chain.finalized.number));
-            milestones.note_tips(now_ms, self.promised_ms(), tips.collect());
-        }
-        is_new
+        milestones.note(now_ms, step_ms, state.height(), state.period())
     }
 
     pub fn has_noted(&self, height: u64) -> bool {
@@ -136,12 +131,5 @@ impl Ages {
 
     pub fn is_proof_over(&self, proof: &Proof) -> bool {
         self.proof_until_ms(proof) < self.now_ms()
-    }
-
-    /// A number up to which a chain's blocks were final a whole retention time ago. It lags by half
-    /// of one at most, so it covers every block whose proof has expired here.
-    pub fn old_number(&self, chain: &ChainName) -> u64 {
-        let then = self.now_ms().checked_sub(self.promised_ms());
-        then.map_or(0, |then_ms| self.0.milestones.lock().final_as_of(chain, then_ms))
     }
 }

@@ -84,6 +84,10 @@ impl Declined {
 pub enum Missing {
     #[error("no such block is known")]
     Unknown,
+    #[error(
+        "nobody has a record of the block: it was never saved, or is older than proofs are kept"
+    )]
+    NoRecord,
     #[error("the block has expired: its chunks are no longer kept")]
     Expired,
     #[error("the block's producer encoded it badly, so it rebuilds only to \"invalid\"")]

@@ -68,6 +68,8 @@ pub fn declined(declined: Declined) -> Problem {
 pub fn missing(missing: Missing) -> Problem {
     match missing {
         Missing::Unknown => Code::UnknownBlock.because("no such block is known"),
+        Missing::NoRecord => Code::NoRecord
+            .because("it was never saved, or is older than the network keeps and may be final"),
         Missing::Expired => Code::Expired.because("the block is older than the network keeps"),
         Missing::BadEncoding => {
             Code::InvalidBlock.because("its producer encoded it badly, so it has no bundle")

@@ -3,8 +3,6 @@
 //! Each milestone is a lower bound on an age, so losing any of them only keeps data longer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::ChainName;
-use std::collections::BTreeMap;
 
 /// An availability vote may be for the next period, and its certificate is good for one more. So a
 /// chunk may be needed until this many periods after it was signed for.
@@ -24,8 +22,6 @@ pub struct Milestones {
     passed: Vec<Milestone>,
     /// The periods that are not settled, with the running time at which each was first seen.
     periods: Vec<(u64, u64)>,
-    /// Each chain's final number at a few running times, oldest first.
-    tips: Vec<(u64, BTreeMap<ChainName, u64>)>,
 }
 
 impl Milestones {
@@ -47,21 +43,6 @@ impl Milestones {
             self.passed.pop_if(|last| last.at_ms / step_ms == at_ms / step_ms).is_none();
         self.passed.push(Milestone { at_ms, height, settled_ms });
         is_new_period || is_new_step
-    }
-
-    /// Keeps the last `tips` of each half of `age_ms`, back to the first that are as old as that.
-    pub fn note_tips(&mut self, at_ms: u64, age_ms: u64, tips: BTreeMap<ChainName, u64>) {
-        let step_ms = (age_ms / 2).max(1);
-        self.tips.pop_if(|(last_ms, _)| *last_ms / step_ms == at_ms / step_ms);
-        self.tips.push((at_ms, tips));
-        let old = self.tips.partition_point(|(noted_ms, _)| noted_ms + age_ms <= at_ms);
-        self.tips.drain(..old.saturating_sub(1));
-    }
-
-    /// A number up to which a chain's blocks were final at `ms`.
-    pub fn final_as_of(&self, chain: &ChainName, ms: u64) -> u64 {
-        let then = self.tips.iter().rfind(|(noted_ms, _)| *noted_ms <= ms);
-        then.and_then(|(_, tips)| tips.get(chain).copied()).unwrap_or(0)
     }
 
     /// Keeps one milestone from before `ms`, which stands for all older ones.
