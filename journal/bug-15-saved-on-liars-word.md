@@ -13,6 +13,7 @@ The same held for `Client::chain` (terms and included tip from four validators),
 - `hand_in` verifies the certificate itself.
 - `block` (`client/src/stages.rs`) gives the stage that a third and one have seen reached, once a third and one have also seen no more than that. So liars move
   a block neither forward nor back. `approved` and `disputed` do not follow from each other, and are counted apart. A timeline or a `waiting_for` is passed on only if a third and one give it alike.
+- "Not final" needed only twelve validators, who could all lie about a final block. It is now confirmed like any denial, except inside a delivery, which takes it only for "ask again".
 - `Client::chain` is gone. `certain_chain` is the only way to a tip ([bug 30](bug-30-busy-chains-terms.md) made it work on a busy chain).
 - A delivery still grows patient on two claims of inclusion, but no longer reports one. `Client::wait_included` asks a third and one, and a gateway uses that.
 

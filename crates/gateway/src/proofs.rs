@@ -17,7 +17,7 @@ impl Gateway {
         let known = self.ledger.borrow().final_proof(name, number).cloned();
         match known {
             Some(proof) => Ok(proof),
-            None => Ok(self.noted(self.client.final_block(name, number).await?)),
+            None => Ok(self.noted(self.client.polling().final_block(name, number).await?)),
         }
     }
 

@@ -23,7 +23,7 @@ impl Client {
     /// no delivery here is following that.
     pub(super) async fn diagnosis(&self, draft: &Draft, with_parent: bool) -> Option<Ending> {
         let header = &draft.header.body;
-        match self.final_block(&header.chain, header.number).await {
+        match self.polling().final_block(&header.chain, header.number).await {
             Ok(proof) => return Some(against_final(header, proof)),
             // This claims nothing, but it takes `faulty + 1`, or liars could stop the work.
             Err(error) if matches!(error.code(), Some(Code::Expired | Code::UnknownChain)) => {

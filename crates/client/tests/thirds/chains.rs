@@ -18,7 +18,7 @@ use lattice_relay::testing::chain;
 use std::{
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -150,4 +150,21 @@ async fn a_silent_third_costs_neither_its_time_limit_nor_a_socket_for_each_quest
 #[test]
 fn the_longest_true_list_of_chains_is_believed() {
     assert_eq!(lattice_client::Config::default().most_chains, lattice_relay::MAX_CHAINS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_do_not_have_a_final_block_called_not_final() {
+    let lie = |_, _: &[&str]| Code::NotFinal.because("a lie").into_response();
+    // The liars are asked first, since the others were out of reach a moment ago.
+    let is_back = Arc::new(AtomicBool::new(false));
+    let seen = is_back.clone();
+    let client = among_liars(lie, move |_, path| match seen.load(Relaxed) {
+        true => answer(NETWORK.info.clone(), path),
+        false => Code::NotSynced.because("truly").into_response(),
+    });
+    join_all((LIARS..600).map(|honest| client.status(honest))).await;
+    is_back.store(true, Relaxed);
+    for _ in 0..20 {
+        assert_eq!(client.final_block(&chain(0), 1).await.as_ref(), Ok(&PROOFS[0]));
+    }
 }
