@@ -42,10 +42,13 @@ So a validator on an old disk still counts among `faulty` until it has passed th
 
 `tests/consensus/old_disks.rs` has four tests that failed before the fix, three of them with a contradiction, and the two open cases.
 `it_learns_the_newest_genuine_finalization_from_the_answers` now also asserts the two first views.
+The planted bug `no-fence-after-a-rollback` now switches off the new rule too, which would hide it. With it planted, the checker
+finds a contradiction in the random seeds (seed 24, when we tried).
 
 ## Cost
 
 - After any start, a validator helps with no block for two views. If it is needed for a quorum, that costs up to two deadlines.
+  After three hours of skipped views, when a deadline is 10 s, the relay chain went on after 21 s instead of 11 s.
   When all start together, as at founding, the leaders give up those views at once.
 - While a third or more are fenced or down, a starting validator stays `starting`.
 - `Shown` has two more fields, and up to two more certificates.

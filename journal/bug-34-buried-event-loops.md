@@ -26,6 +26,7 @@ hostile leader gave it, and may later be the one who has the real block.
 
 - `a_liar_has_one_rebuild_under_way_and_puts_off_nobody_elses`. Without the fix it counts 101 jobs, and not 2.
 - `cargo test -p lattice-consensus --test false_pieces -- --ignored --test-threads 1` is the first case, on real threads.
+  It now makes 81 blocks in 150 s instead of 22, with no gap over 6.7 s. The flood was 265,000 pieces a second in this run, and 420,000 in the first.
 
 ## Cost
 

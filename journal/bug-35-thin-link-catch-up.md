@@ -26,7 +26,7 @@ In `import/catch_up.rs`, a success no longer undoes what was learned about the l
 
 - `blocks_that_come_in_time_do_not_shorten_the_wait_for_a_snapshot` and
   `after_blocks_that_came_slowly_the_next_get_longer`. Both fail without the fix.
-- `cargo test -p lattice-sim --test distant_catch_up -- --ignored` is the first case.
+- `cargo test -p lattice-sim --test distant_catch_up -- --ignored` is the first case. It now takes 7 s at 15 Mbit/s, and 5 s at 20.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 43: a corrected or slow clock stalled the network
 
-**Fixed.**
+**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum.
 
 ## How it showed in the relay chain
 
@@ -24,14 +24,13 @@ We did not believe at once a return to an earlier offset. Unless that memory exp
 
 ## Tests
 
-All three in `tests/consensus/corrected_clock.rs` fail without the fix. `one_slow_clock_does_not_stop_a_bare_quorum` is the review's test
+Three in `tests/consensus/corrected_clock.rs` fail without the fix, and a fourth shows what is open. `one_slow_clock_does_not_stop_a_bare_quorum` is the review's test
 that had been left out of the tree, with its limit of 10 s.
 
 ## Cost
 
 - If most clocks jump ahead *and* nothing is final for 10 s, a hostile leader can take relay time along before the minute is over.
 - When relay time is ahead of the clocks, a hostile leader can take back what the clocks gained in the last four blocks.
-- A validator that *starts* with its clock behind, during a stall, still refuses honest blocks until its clock is put right.
 
 ## A forward step made every validator call itself stale
 
