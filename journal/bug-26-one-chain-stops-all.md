@@ -28,6 +28,12 @@ The same limit ignored the fuel. A valid block that used much of a large allowan
   `a_block_whose_check_took_long_still_has_its_time_to_find_a_second_backing`.
 - The first case, on ten real processes: the honest block was final after 3.9 s before the attack, and after 3.0 s during it.
 
+- `a_valid_block_that_takes_half_a_minute_of_a_large_allowance_is_included`. On four real processes, a block that used 80% of the cap on fuel never ended before. It was final after 85 s on a
+  busy machine, which is still too late for the 75 s that its script waits.
+
+What is left belongs to bug 41: the default cap allows runs of 104 s. One that outlasts two periods is given up, since its certificate has lapsed, and its chain is stuck as before.
+`a_valid_block_that_uses_the_cap_on_fuel_in_the_slowest_way_is_included` shows that, and is expected to fail. The cure is a lower cap.
+
 ## Cost
 
 A chain at the default cap on fuel may keep a backer's run going for 240 s, on its own account. A long interval no longer buys time.

@@ -36,6 +36,9 @@ and the last pool and eviction itself can go. Until then the *sum* of hostile wo
 | `evictions`: a slow honest block | 94 s | 3.5 s |
 | `evictions`: an invalid block is pending for | the whole run | 10.4 s |
 
+On seven real processes with one checker each, beside six hostile chains, the slow honest chain had waited 76 s, and 79 s when its run was not the largest. That is why we looked for more
+than the first cause. We removed the other two together, and did not measure them apart. Its longest wait is now 7.0 s. That drill still fails, because 82 of the hostile chains' own blocks do not end (bug 41).
+
 The scheduler's unit tests cover the bound on lost runs, the turns, and the lent turn. `a_check_that_was_evicted_keeps_its_turn` covers the third cause.
 
 One old test was replaced. `the_run_that_has_come_furthest_is_not_evicted_although_it_is_the_largest` tested a rule that is gone. In its place,
