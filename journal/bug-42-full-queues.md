@@ -25,6 +25,7 @@ Time is forgiven at half an equal share, so the blocks that come in this way tak
 ## What is left
 
 Under overload the relay chain's windows still serve a few chains unequally: with eight, one may get half the mean. That is admission's doing and not the backers', and was not touched.
+`under_overload_few_chains_are_served_about_equally` shows it, and is expected to fail.
 
 ## Cost
 
