@@ -21,8 +21,8 @@ at a restart. Other decisions used relay time alone, or the later of the two, wh
 **What it cost.**
 
 - Time switched off does not count, so data outlives an outage by its length, and "expired" comes as much later. A holder that was off denies a block later than the others; if a third are silent, the answer is "try again" until then.
-- A new disk takes everything that it restores for new. It can hold two days of chunks and four of proofs, and for its first day and a half says "try again" of a number whose proof has expired everywhere.
-- A chunk goes up to half an hour later than before. The archive takes about 12 kB a minute for milestones at sixty chains, and one empty record for each pruned block that was not final.
+- A new disk takes everything that it restores for new. It can hold two days of chunks and four of proofs.
+- A chunk goes up to half an hour later than before. The archive takes about 3 kB a minute for milestones, and one empty record for each pruned block that was not final.
 - A validator that has stopped on a full disk does not age, so waiting frees nothing: its operator must make room, as the guide says.
 - The records of rulings, on disk and between validators, lost a field, and so did the relay chain's state.
 
@@ -35,5 +35,6 @@ at a restart. Other decisions used relay time alone, or the later of the two, wh
 | `..._is_gone_while_its_last_holder_has_yet_to_prune`, now `..._once_its_last_holder_has_pruned` | A slow clock no longer delays pruning, which it now requires. The late holder is one that was off, and until it prunes the answer must be "try again". |
 | `..._though_one_holder_keeps_it_for_another_day` | That holder was off for 23 hours, since a fast clock no longer prolongs anything. |
 | `a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing`, a unit test | A chunk past its deadline may be owed after a stall, so it must *not* be denied. |
+| `the_state_shows_which_final_blocks_are_old_and_never_calls_a_young_one_so`, of `relay` | It went with those numbers, which nothing read any more. The fix of bug 16 now decides when a number has expired, and has its own tests. |
 
 **What failed on the way.** A restart replays some relay blocks, and applying their rulings again gave old chunks a new life. Heights that the milestones have noted now extend nothing.

@@ -7,18 +7,13 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Limits, MAX_PRODUCERS, Params, PublicKey, Registration, Serial, Tip,
+    BlockId, ChainName, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Tokens come this many times faster than the chain's interval, so that it can catch up after an
 /// outage that was longer than its burst.
 const REFILL_SPEED: u32 = 2;
-/// Proofs are kept for two retention times, so the numbers must reach back further than that.
-const FINAL_NUMBERS_KEPT: usize = 4;
 /// An owner who retires more keys than this in a day can harm only its own chain, and only those of
 /// its saved blocks that were never included.
 const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;
@@ -49,9 +44,6 @@ pub struct Chain {
     pub(crate) chain_updates_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,
-    /// Its final number at the last multiples of the retention time before its newest final block,
-    /// by multiple. This shows that a block is old when nobody has its proof any more.
-    final_at: BTreeMap<u64, u64>,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
     pub(crate) rules: Arc<Registered>,
     /// Later rules, each with its first block's number, in order.
@@ -86,7 +78,6 @@ impl Chain {
             chain_updates_paid_ms: 0,
             included: registration.origin(),
             finalized: registration.origin(),
-            final_at: BTreeMap::new(),
             rules,
             upgrades: Vec::new(),
             serials: Vec::new(),
@@ -145,22 +136,8 @@ impl Chain {
         self.interval_ms.div_ceil(REFILL_SPEED).into()
     }
 
-    /// A number up to which its blocks were final before `time_ms`. For times in the last two
-    /// retention times it lags by less than one.
-    pub fn final_before(&self, params: &Params, time_ms: u64) -> u64 {
-        let multiple = time_ms / params.retention_ms;
-        if self.final_at.first_key_value().is_none_or(|(&oldest, _)| oldest > multiple) {
-            return 0;
-        }
-        self.final_at.range(multiple..).next().map_or(self.finalized.number, |(_, &number)| number)
-    }
-
     /// Its next block is final.
-    pub(crate) fn finalize(&mut self, params: &Params, tip: Tip, time_ms: u64) {
-        self.final_at.entry(time_ms / params.retention_ms).or_insert(self.finalized.number);
-        if self.final_at.len() > FINAL_NUMBERS_KEPT {
-            self.final_at.pop_first();
-        }
+    pub(crate) fn finalize(&mut self, tip: Tip) {
         self.finalized = tip;
         self.forget_the_past();
     }
@@ -193,7 +170,6 @@ impl Commit for Chain {
             chain_updates_paid_ms,
             included,
             finalized,
-            final_at,
             rules,
             upgrades,
             serials,
@@ -205,7 +181,7 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, window, invalid, suspects));
-        write(out, &(final_at, former_producers, largest_bundle_bytes));
+        write(out, &(former_producers, largest_bundle_bytes));
         write(
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),

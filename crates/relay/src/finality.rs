@@ -12,9 +12,8 @@ impl Draft<'_> {
             if !header.extends(&self.state.chains[&header.chain].finalized) {
                 continue;
             }
-            let time_ms = self.state.time_ms;
             let chain = self.state.edit_chain(&header.chain);
-            chain.finalize(self.validator_set.params(), header.tip(), time_ms);
+            chain.finalize(header.tip());
             chain.serials.retain(|&other| other != serial);
 
             self.state.pending.edit().remove(&serial);
