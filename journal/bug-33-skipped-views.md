@@ -1,0 +1,27 @@
+# Bug 33: a long run of skipped views filled memory and disk
+
+**Fixed in part.** This page is about skipped views only, and not about the disks that filled after a jump of the clocks.
+
+## How it showed, and why
+
+Liars who are needed for a quorum vote only to skip. After three hours of that, a validator had 307 MiB on disk, since each vote
+wrote the whole record again and old copies stayed. By reading, Simplex also reserves about 0.5 MB a view for the votes of 600
+validators. Only a new start of the engine frees that, and only notarized views brought one on.
+
+## The fix
+
+- The engine is started anew after 256 views of any kind without a finalization (`engine/bridge.rs`).
+  `the_engine_is_renewed_in_a_run_of_skipped_views_and_the_relay_chain_recovers` counts the starts. We did not measure the memory.
+- The record's new files, from bug 11, keep no pile of old copies. The first case,
+  `cargo test -p lattice-consensus --test consensus skipped:: -- --ignored`, now has under 2 MiB on disk after three hours.
+
+## What is left
+
+A proposal needs the nullification of every view since its parent. If everybody dropped them, a power cut would stop the relay chain
+for good. So the record still grows by about 170 bytes for each skipped view, or 1.5 MB a day, and each vote rewrites all of it. Simplex
+keeps each such certificate in memory too. They belong in a file that is appended to, which we have not tried.
+`a_record_stays_short_through_a_day_of_skipped_views` is expected to fail.
+
+## Cost
+
+Every 256 skipped views, the view under way begins its deadline again.
