@@ -17,5 +17,6 @@ length less the chunks that are here. That figure is only shown, and decides not
 **The tests.** `an_inventory_that_was_not_read_to_its_end_proves_nothing`, `blocks_that_are_still_being_restored_count_as_missing` and
 `at_full_load_the_status_shows_how_much_is_missing`, which all failed before, and `the_reading_of_a_very_long_inventory_goes_on_to_its_end`.
 The third now has its peers send their lengths, one of them falsely, and allows an error of ten blocks where it allowed one half.
+`repair_keeps_up_with_the_full_load` is expected to fail, and shows what is left.
 
 **The cost.** Eight more bytes in each page. Liars whose lists outlast the honest ones can raise the count for the half minute that "done" waits for them.
