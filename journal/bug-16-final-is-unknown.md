@@ -23,5 +23,7 @@ load, for ever, and a new disk could not verify the ids without the headers.
 
 **The tests.** In `sim/tests/durability/proofs.rs`: `a_final_block_is_never_unknown_even_on_new_disks`,
 `a_liar_who_kept_the_header_of_an_old_final_block_cannot_have_it_called_not_final` and `a_validator_that_still_lacks_proofs_calls_nothing_unknown_or_expired`.
+All three fail without the fix. On real processes the case `final_is_unknown` of `testing/promises/cases.py` holds. In its first form it failed, because time
+switched off no longer ages anything and the bundle was still served. It now waits out a retention of 30 s, and also asks after the tip's parent.
 
 **The cost.** A new code. In a network that is over two days old, a mistyped id, or a block that is still being handed in, gets 410 `no-record` where it got 404.
