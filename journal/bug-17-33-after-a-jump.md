@@ -11,3 +11,5 @@
 **Tests.** `a_block_that_was_saved_minutes_ago_is_not_called_expired_after_a_jump` and `pruning_goes_on_after_a_jump_of_a_year_was_put_right`, in `sim/durability`.
 
 **What it cost.** A validator no longer says "expired" of a block without a ruling because its own chunk is past its deadline.
+
+The other half of bug 33 is [a long run of skipped views](bug-33-skipped-views.md).

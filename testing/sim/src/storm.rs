@@ -1,6 +1,8 @@
 //! Plays a plan: the storm, and then the calm in which the network must recover.
 
-use crate::{Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, simulate};
+use crate::{
+    Failure, Fate, Fault, Mishap, Packet, Plan, Summary, Weather, World, aftermath, simulate,
+};
 use lattice_consensus::wire::{About, EngineMessage};
 use lattice_net::Lane;
 use lattice_protocol::{Digest, ValidatorIndex};
@@ -23,13 +25,17 @@ enum StormStep {
 
 pub fn play(plan: &Plan) -> Result<Summary, Failure> {
     simulate(&plan.setup, async |world| {
-        world.checker().promise_from(world.now_ms() + plan.promised_from_ms());
+        let began_ms = world.now_ms();
+        world.checker().promise_from(began_ms + plan.promised_from_ms());
         begin_and_play(world, plan).await;
         tracing::info!("SIM calm");
         if plan.liars_repent {
             world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
         }
         calm(world).await;
+        if aftermath::is_played(&plan.setup) && world.checker().is_content() {
+            aftermath::play(world, &plan.setup, began_ms).await;
+        }
     })
 }
 
@@ -82,6 +88,11 @@ pub(crate) async fn calm(world: &mut World) {
         };
         world.expect("every repair is done", RECOVERY_MS, is_done).await;
     }
+    expect_all_intact(world).await;
+}
+
+pub(crate) async fn expect_all_intact(world: &mut World) {
+    let honest = world.checker().honest().to_vec();
     for (truth, &validator) in world.checker().saved().iter().zip(honest.iter().cycle()) {
         if world.checker().is_content() {
             world.expect_intact(validator, truth).await;
