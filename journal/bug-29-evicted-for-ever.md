@@ -41,8 +41,8 @@ than the first cause. We removed the other two together, and did not measure the
 
 The scheduler's unit tests cover the bound on lost runs, the turns, and the lent turn. `a_check_that_was_evicted_keeps_its_turn` covers the third cause.
 
-`every-owner-attack` was played as a development build on four cores of a busy machine, where it is short of CPU. Its longest wait was 8.4, 10.9 and (with tracing) 14.2 s against a limit of 10,
-and 10.5 s with the old scheduler. Those runs cannot tell the two apart.
+`every-owner-attack` was played as a development build on four cores of a busy machine, where it is short of CPU. Its longest wait was 8.4, 10.9, 5.5 and (with tracing) 14.2 s against a limit of 10,
+and 10.5 and 8.08 s with the old scheduler. Those runs cannot tell the two apart.
 
 One old test was replaced. `the_run_that_has_come_furthest_is_not_evicted_although_it_is_the_largest` tested a rule that is gone. In its place,
 `a_run_with_a_place_is_not_evicted_although_it_is_the_largest_and_has_done_least` names the one victim just as exactly.
