@@ -27,3 +27,9 @@ in `client/tests/crowds.rs`; and `gateway/tests/gateway/answers.rs`, whose five 
 
 **Cost.** `not-final` and a chain's tips take at least 201 requests among 600 validators, and are 503 without them. A gateway asks for up to
 75 statuses a second, where it asked for 10. Among 600 its height is about 3 s old, and it notices a stall up to 8 s later than before.
+
+## The second reading
+
+Twelve liars could still make a gateway say `not-final`, of a saved or final block's *bundle*, and of a chain's rules. The library takes that code from a few validators without confirming it.
+No honest validator gives it for those questions, so it now counts as a lie there. `liars_cannot_make_a_bundle_or_the_rules_not_final` failed before.
+The proofs, the choice of a parent and `pulse.rs` held, by reading.

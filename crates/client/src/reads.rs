@@ -12,6 +12,15 @@ use std::time::Duration;
 const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
 
+/// "Not final" is taken from a few validators, unconfirmed. So where no honest one says it, it
+/// must not count as a denial.
+fn without_not_final(error: Error) -> Error {
+    match error.code() {
+        Some(Code::NotFinal) => Error::lie("finality has no bearing on that"),
+        _ => error,
+    }
+}
+
 impl Client {
     /// The rules with this hash, which a block of the chain may still name.
     pub async fn rules(
@@ -27,7 +36,7 @@ impl Client {
         }
         let path = &format!("/v1/chains/{chain}/rules?number={number}");
         self.first(|at| async move {
-            let rules: Rules = self.get(at, path).await?;
+            let rules: Rules = self.get(at, path).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
         })
@@ -36,7 +45,9 @@ impl Client {
 
     /// A saved block's bundle, verified against its id.
     pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
-        let ask = |at| async move { Ok((at, self.claimed_status(at, id, None).await?.header)) };
+        let ask = |at| async move {
+            Ok((at, self.claimed_status(at, id, None).await.map_err(without_not_final)?.header))
+        };
         let (awake, header) = self.first(ask).await?;
         // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
         let mut order = self.some(self.0.config.most_asked);
@@ -52,7 +63,8 @@ impl Client {
         let path = format!("/v1/blocks/{}/bundle", header.id());
         // A header that matches its id may still be made up, by whoever chose the id.
         let limit = header.bundle_bytes.min(MAX_BUNDLE_BYTES) as usize;
-        let bundle = self.get_bytes(at, &path, limit, self.0.config.transfer_time).await?;
+        let bundle = self.get_bytes(at, &path, limit, self.0.config.transfer_time).await;
+        let bundle = bundle.map_err(without_not_final)?;
         let (validator_set, header) = (self.validator_set().clone(), header.clone());
         let genuine =
             blocking(move || describes(&validator_set, &header, &bundle).then_some(bundle));

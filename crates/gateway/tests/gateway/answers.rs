@@ -2,8 +2,11 @@
 
 use crate::stand_in::{Validators, ZEROS, no, until};
 use axum::{Json, response::IntoResponse};
-use lattice_client::{Code, wire::NodeStatus};
-use lattice_protocol::{BlockId, Head, Header, Tip};
+use lattice_client::{
+    Code,
+    wire::{BlockStatus, NodeStatus, Stage},
+};
+use lattice_protocol::{BlockId, Digest, Head, Header, Tip};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -57,6 +60,33 @@ async fn liars_cannot_make_a_final_block_not_final() {
         for path in ["chains/chain-0/final/1".into(), format!("blocks/{}/proof", id(&block))] {
             let (status, body) = gateway.get(&format!("/v1/{path}")).await;
             assert_eq!(status, 503, "{path}: {body}");
+        }
+    }
+}
+
+/// No honest validator says "not final" of a bundle or of rules, so no caller may be told that.
+#[tokio::test]
+async fn liars_cannot_make_a_bundle_or_the_rules_not_final() {
+    let validators = Validators::start(90).await;
+    validators.chain.lock().rules = Digest([1; 32]);
+    let gateway = validators.gateway().await;
+    let mut block = gateway.patiently("", "one").await.1;
+    block["header"]["number"] = json!(2);
+    let header: Header = serde_json::from_value(block["header"].clone()).unwrap();
+    let status = BlockStatus::new(&header, Stage::Saved);
+    for gives_header in [false, true] {
+        let status = status.clone();
+        validators.script(move |at, path| match path {
+            ["blocks", _] if gives_header => Some(Json(&status).into_response()),
+            ["chains", _, "rules"] | ["blocks", ..] if at < 29 => no(Code::NotFinal),
+            ["blocks", ..] => no(Code::Busy),
+            _ => None,
+        });
+        for _ in 0..100 {
+            for path in ["chains/chain-0/rules".into(), format!("blocks/{}/bundle", header.id())] {
+                let (status, body) = gateway.get(&format!("/v1/{path}")).await;
+                assert_eq!(status, 503, "{path}: {body}");
+            }
         }
     }
 }
