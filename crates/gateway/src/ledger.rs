@@ -123,10 +123,16 @@ impl Ledger {
         if !self.held_children().is_empty() {
             return Err(Code::NotSynced.because("the gateway is rebuilding a block that it lacks"));
         }
-        match self.moving_until {
-            Some(end) if Instant::now() < end => Ok(terms),
-            _ => Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000)),
+        if !self.is_moving() {
+            return Err(Code::Unavailable
+                .because("the network cannot finalize now")
+                .retry_in(2000));
         }
+        Ok(terms)
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.moving_until.is_some_and(|end| Instant::now() < end)
     }
 
     /// Whether a block that is seen on the relay chain is there by another's effort. One that was

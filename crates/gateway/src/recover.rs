@@ -84,16 +84,21 @@ impl Gateway {
 
     /// The block, if it is saved and valid.
     async fn rebuild(&self, header: &SignedHeader) -> Option<Draft> {
-        let end = Instant::now() + PATIENCE;
+        let mut waited = Duration::ZERO;
         loop {
+            let (began, was_moving) = (Instant::now(), self.ledger.borrow().is_moving());
             match self.try_rebuild(header).await {
                 Ok(draft) => return draft,
-                Err(error) if Instant::now() > end => {
+                Err(error) if waited > PATIENCE => {
                     let block = header.body.id();
                     tracing::warn!(%block, %error, "going on without a block that may be saved");
                     return None;
                 }
                 Err(_) => sleep(RETRY).await,
+            }
+            // In an outage no block can be rebuilt, and the gateway could take no post anyway.
+            if was_moving && self.ledger.borrow().is_moving() {
+                waited += began.elapsed();
             }
         }
     }
@@ -102,7 +107,7 @@ impl Gateway {
         let header = &signed.body;
         let bundle = match self.client.bundle(header.id()).await {
             // A denial is the word of a third and one.
-            Err(error) if error.code().is_some_and(is_denial) => return Ok(None),
+            Err(error) if error.is_lasting() => return Ok(None),
             bundle => bundle?,
         };
         let rules = self.client.rules(&self.chain, header.number, header.rules).await?;
@@ -116,9 +121,4 @@ impl Gateway {
             Err(fault @ RunError::Fault(_)) => Err(Code::Unavailable.because(fault).into()),
         }
     }
-}
-
-/// A few validators can say "not final" of anything.
-fn is_denial(code: Code) -> bool {
-    !code.is_passing() && code != Code::NotFinal
 }

@@ -1,13 +1,20 @@
 //! A gateway that has lost its disk, while a block of its own is saved and not included.
 
 use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no};
-use axum::{Json, response::IntoResponse};
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
 use lattice_client::{
     Code, Draft, Runner,
     wire::{BlockStatus, Stage},
 };
 use lattice_protocol::{Head, SigningKey, Tip};
 use lattice_relay::testing::{chain, rules};
+use std::{
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 fn draft(validators: &Validators, parent: Tip, bytes: usize) -> Draft {
     let (key, bundle) = (SigningKey::new(&PRODUCER), bytes::Bytes::from(vec![0; bytes]));
@@ -22,7 +29,16 @@ async fn wiped(
     first_holder: u16,
     failure: Option<Code>,
 ) -> Gateway {
-    validators.script(move |at, path| {
+    validators.script(holding(drafts, first_holder, failure));
+    validators.gateway().await
+}
+
+fn holding(
+    drafts: Vec<Draft>,
+    first_holder: u16,
+    failure: Option<Code>,
+) -> impl Fn(u16, &[&str]) -> Option<Response> {
+    move |at, path| {
         let find = |id: &str| drafts.iter().find(|draft| draft.id().to_string() == id);
         Some(match path {
             ["chains", _, "held"] if at >= first_holder => {
@@ -35,8 +51,7 @@ async fn wiped(
             ["blocks", id, "bundle"] => find(id)?.bundle.clone().into_response(),
             _ => return None,
         })
-    });
-    validators.gateway().await
+    }
 }
 
 /// The 199 liars who signed for the blocks deny them, and 200 honest validators never got a chunk.
@@ -63,6 +78,24 @@ async fn a_block_that_was_never_saved_does_not_hold_a_gateway_up() {
     let drafts = vec![draft(&validators, origin, 8)];
     let gateway = wiped(&validators, drafts, 0, Some(Code::UnknownBlock)).await;
     assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
+}
+
+/// Nobody lies. The network stalls as the rebuild begins, for longer than the gateway's patience.
+#[tokio::test]
+async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let saved = draft(&validators, origin, 8);
+    let (usual, outage) = (holding(vec![saved.clone()], 0, None), OnceLock::new());
+    validators.script(move |at, path| {
+        if matches!(path, ["blocks", ..]) {
+            outage.get_or_init(Instant::now);
+        }
+        let is_out = outage.get().is_some_and(|began| began.elapsed() < Duration::from_secs(35));
+        if is_out { no(Code::NotSynced) } else { usual(at, path) }
+    });
+    let gateway = validators.gateway().await;
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
 }
 
 /// It looks the same as a block that was never saved, among liars who keep silent.

@@ -1,0 +1,81 @@
+use super::*;
+use crate::{
+    BlockRecord,
+    ages::{Ages, Milestones},
+    archive::Archive,
+    validation::code,
+};
+use commonware_runtime::{Runner, Supervisor, deterministic};
+use lattice_protocol::MAX_BUNDLE_BYTES;
+use lattice_relay::testing::{Net, chain};
+use lattice_store::{Config, SegmentStore};
+
+/// What befalls a chunk's block, and its holder.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Saved,
+    /// More blocks than are read or kept, of the chain with this index.
+    Final(usize),
+    NeverRuled(usize),
+    Asked,
+    Restart,
+}
+
+/// Whether the saved block, which is of chain 0, is listed after these steps.
+fn is_listed_after(steps: &[Step]) -> bool {
+    deterministic::Runner::default().start(async |context| {
+        let mut net = Net::new(4, 2);
+        let serials = [0, 1].map(|index| net.include(&chain(index)));
+        let headers = serials.map(|serial| net.block(serial).header.clone());
+        let applied = net.approve(serials[1]);
+        let open = async |name: &'static str| {
+            let config =
+                Config { name: name.into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1 };
+            SegmentStore::open(context.child(name), config).await.unwrap()
+        };
+        let (store, archive) = (open("chunks").await, open("archive").await);
+        let ages = Ages::new(net.validator_set.params(), 0, Milestones::default(), || 0);
+        let rulings = Archive::open(archive.clone(), ages.clone()).await;
+        let start = || Chunks::new(store.clone(), archive.clone(), ages.clone());
+        let (code, mut chunks) = (code(&net.validator_set), start());
+        let encoding = code.encode(b"any");
+        let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();
+        for &step in steps {
+            match step {
+                Step::Saved => _ = chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap(),
+                Step::Final(index) | Step::NeverRuled(index) => {
+                    for number in 0..2 * KEPT as u64 {
+                        let (mut header, mut proof) =
+                            (headers[index].clone(), net.proof(&applied, 0));
+                        (header.body.number, header.body.bundle_bytes) = (number, MAX_BUNDLE_BYTES);
+                        proof.ruling.block = header.body.id();
+                        let proof = (step == Step::Final(index)).then_some(proof);
+                        let record = BlockRecord { header: header.clone(), proof, timeline: None };
+                        rulings.put(record).await.unwrap();
+                        chunks.hold(header, chunk.clone(), 0).await.unwrap();
+                    }
+                }
+                Step::Asked => _ = chunks.held(&chain(0), 0, 1).await,
+                Step::Restart => chunks = start(),
+            }
+        }
+        chunks.held(&chain(0), 0, 1).await.contains(&headers[0])
+    })
+}
+
+#[test]
+fn a_saved_block_is_listed_after_a_restart_however_many_have_become_final_since() {
+    assert!(is_listed_after(&[Step::Saved, Step::Final(1), Step::Restart]));
+}
+
+#[test]
+fn a_saved_block_that_repair_restores_is_listed_and_the_final_ones_do_not_displace_it() {
+    assert!(is_listed_after(&[Step::Asked, Step::Saved, Step::Final(0)]));
+}
+
+#[test]
+#[should_panic(expected = "the saved block is hidden")] // Open bug 13.
+fn blocks_that_never_become_final_hide_no_saved_block_from_a_restarted_validator() {
+    let steps = [Step::Saved, Step::NeverRuled(1), Step::Restart];
+    assert!(is_listed_after(&steps), "the saved block is hidden");
+}
