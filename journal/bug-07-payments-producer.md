@@ -22,3 +22,8 @@ a sync and power cuts over two commands, on the model of a folder in `lattice_fi
 **Cost.** One more synced file for each block, and a lock file. A second command waits for the first.
 
 **Left as it is.** A *copy* of the ledger that is over a day old cannot catch up over blocks that it never made.
+
+## The second reading
+
+It held, by reading. A gateway whose tip lags behind the ledger makes the command fail, and neither moves the ledger back nor removes a block. A block's file goes only once it cannot follow a synced ledger.
+`expired` and `dropped` are not reported as refusals.

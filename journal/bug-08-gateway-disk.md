@@ -22,3 +22,7 @@ accepted beside it, and a start kept either; now no block is taken until the rem
 a folder's sync, and puts a folder back to its last one. No real power was cut.
 
 **Cost.** One more sync of a folder, usually a clean one, for each block.
+
+## The second reading
+
+It held, by reading: a kill, a failed sync and a power cut were put between the steps of accepting, burying, finalizing and starting. The removals that are not synced can only bring back a block that has ended, and it ends again.

@@ -19,3 +19,8 @@ A dropped block that the network includes is shown so, and the gateway builds on
 **A test that changed.** `losers_and_their_children_end_rightly` expected `RefusedByTerms` for a stranger's key. It now expects exactly `UnknownSigner`, with the same words.
 
 **Cost.** A new stage and a new code in the HTTP interface, which callers must know. Reading a dropped block's status can take 3 s while the network is silent.
+
+## The second reading
+
+It held, by reading. `losers_and_their_children_end_rightly` is as strict as before: it names one exact ending, and the same words.
+`testing/outside/questions.py` uses its list of ends only to know when to stop asking, so adding `dropped` loosens no judgement.

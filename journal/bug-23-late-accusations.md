@@ -23,3 +23,11 @@ the longest wait of `disputes_one_after_another_do_not_add_up` rose from the rec
 
 **What was rejected.** A fixed time in which an approved block may be accused is the same weakening, only smaller. Disputing the others only once the accused block has waited 10 s would
 save some checks, but adds those 10 s to the worst wait.
+
+## The second reading
+
+It held. A joined dispute starts with no vote, and only a signed vote is punished: `an_honest_accuser_is_not_punished_for_the_blocks_that_its_accusation_joins` now shows that.
+Validators take part in any open dispute, with or without votes, so a joined one ends as others do. Only a block without a certificate can still be accused alone, and that time is bounded by its approval, as before.
+An accuser may not accuse again until the joined disputes have ended too.
+
+The replaced test forbade what the fix must allow. Its successor is as strict about the stall: five blocks are final after one more round, whichever is accused. `stalls/disputes` is unchanged.

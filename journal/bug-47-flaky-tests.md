@@ -18,3 +18,10 @@ That a starved validator is slow is a bug of its own, number 45.
 **The tests.** With 25 ms added to each of the stand-in's answers, the three failed 3 times in 3 before, and none in 3 afterwards. Under contention none of 64 runs failed. Those figures are of 5a09828.
 
 **What it cost.** Nothing in the product changed.
+
+## The second reading
+
+- **The fuzzer** is as strict. An answer to `HEAD` has no body to check, and a hand-in that is begun ahead only made the stand-in panic.
+- **The lower fuel** changes the workload, and no assertion. Two things are less strict. The test no longer shows that the *default* fuel runs out within 60 s.
+  And the child of "Loop" has a tenth of the time to be accepted, so the branch in which it is orphaned is taken less surely.
+- **The seeds** are as many, and judged alike. But running one commit again no longer tries new ones.

@@ -15,3 +15,12 @@ That asks less of the search than 500 did. It was decided before any run had fai
 **The test.** `.ci/run` itself, which fails if a planted bug is missed.
 
 **What it cost.** Side by side the steps need about 70 GB, so a machine with under 100 GB still runs them in turn.
+
+## The second reading
+
+Both changes make the planted stalls less strict, and neither touches a check of the unpatched system.
+
+- With 3,000 runs, the search could become six times worse at finding that stall, and CI would not tell.
+- With `--unpatched`, a search has many tries where it had one. And a wait of 40 to 60 s in the unpatched code, which such a search used to turn red by chance, is now passed over.
+
+A find must still be three times the control's wait, and stay under 20 s without the patch. A strategy that breaks a promise without the patch still ends the search and fails it, as does a replay that cannot be run.

@@ -177,6 +177,27 @@ fn an_approved_block_that_is_accused_in_time_is_never_final() {
     assert_eq!(rulings(&applied), [(child, RulingKind::Invalid)]);
 }
 
+#[test]
+fn an_honest_accuser_is_not_punished_for_the_blocks_that_its_accusation_joins() {
+    let mut net = Net::new(10, 1);
+    let [first, good, bad] = [0; 3].map(|index| net.include(&chain(index)));
+    [good, bad].into_iter().for_each(|block| _ = net.approve(block));
+    let block = net.block(bad);
+    let is_clean = |one: &_| !block.backers.contains(one) && !block.has_approved(*one);
+    let accuser = net.everyone().find(is_clean).unwrap();
+    net.step(&[net.votes(accuser, &[(bad, Invalid)])]);
+    assert!(net.block(good).is_disputed() && net.block(first).dispute.is_none());
+
+    let others = Vec::from_iter(net.everyone().filter(|&one| one != accuser));
+    assert_eq!(
+        rulings(&net.step(&votes(&net, others[..7].to_vec(), good, Valid))),
+        [(good, Upheld)]
+    );
+    net.step(&votes(&net, others[..6].to_vec(), bad, Invalid));
+    assert_eq!(rulings(&net.approve(first)), [(first, Final), (good, Final)]);
+    assert!(net.state.may_accuse(accuser));
+}
+
 /// Liars accuse whatever they can, just as the disputes that are open end.
 #[test]
 fn approved_blocks_cannot_be_disputed_one_after_another() {
