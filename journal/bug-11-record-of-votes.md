@@ -1,6 +1,6 @@
 # Bug 11: damage to the last write of both files made a validator sign two blocks in one view
 
-**Fixed.**
+**Fixed in part.** Zeros, a cut and bad sectors are told from a torn write. Rare damage to both files still is not.
 
 ## How it showed
 
@@ -44,5 +44,23 @@ The format changed (layout 2). A vote still takes one sync's time. About every 6
 Writing the two files one after the other is simpler, and proves more. It was not built, because it doubles the syncs in a row of every view, which
 `a_block_is_synced_while_its_votes_travel` forbids.
 
-With one sync, damage to both files that happens to leave them agreeing still passes for a torn write: for one random flipped bit in each copy of the same record, about once in
-several thousand times. A disk that puts the old blanks back in both files is an old disk, which is bug 12. A power cut during the very first write, in `lattice init`, reads as damage.
+With one sync, damage to the last write still passes for a torn write if, at each damaged byte, one of the files looks blank. For one random flipped bit in each copy, that is
+about once in 16,000 times. `flips_in_two_bytes_that_look_blank_are_reported` shows it, and is expected to fail. The validator is then on a disk that is one write old, so what
+it may still contradict is what bug 12 leaves. Blanks put back in both files are exactly a torn write, and no reading can tell.
+
+A power cut during the very first write, in `lattice init`, reads as damage. That command has then written no configuration, so the validator cannot start. Empty its data directory, and run it again.
+
+## The second reading
+
+Two things broke, and both are fixed, with tests in `store/register`.
+
+- **The matching bit flipped in both copies passed for a torn write,** which the old layout reported. The scrambling now turns one bit into three. The second file's golden vector changed.
+- **With one folder lost, a power cut or a full disk during the next start fenced the validator.** The new, still empty file was the only one in its folder, so its generation
+  counted. The missing file is now made first, empty.
+
+No plain power cut or kill was found that reads as damage, at any step of a write, a change of files or a start. That assumes that a disk which loses power leaves each byte old or
+new. A full disk gives an error, at a write and at a start, and after making room the last value is there (`a_full_disk_is_an_error_and_no_damage`). A start now needs room for a new pair of files.
+
+The replaced tests are as strict, with one exception. The double put's last case, one bit in each copy, had no successor. It has now, and it found the first break.
+`a_damaged_record_never_stops_a_validator_for_good` needs six fences where it needed one. The simulated disk now refuses an overwrite while it is over its capacity,
+which keeps `a_disk_that_fails_stops_the_validator_before_another_vote_leaves` unchanged: a vote no longer lengthens a file.

@@ -122,17 +122,17 @@ impl<E: Storage + Clock> Writer<E> {
     async fn recover(&mut self) -> Result<(Option<Bytes>, bool), DiskError> {
         let lists = [self.folders[0].list().await?, self.folders[1].list().await?];
         // A generation counts once the one before it is gone from either folder.
-        let Some(file @ File::Segment(generation)) =
+        let Some(File::Segment(generation)) =
             lists.iter().filter_map(|list| list.first().copied()).max()
         else {
             return Ok((None, false));
         };
         self.generation = generation;
         let mut copies = [Bytes::new(), Bytes::new()];
-        for ((folder, list), copy) in self.folders.iter().zip(&lists).zip(&mut copies) {
-            if list.contains(&file)
-                && let Some((blob, len)) = folder.open_segment(generation).await?
-            {
+        for (folder, copy) in self.folders.iter().zip(&mut copies) {
+            // A missing file is made here, empty. In a folder that had none, the next generation
+            // would count before it was written.
+            if let Some((blob, len)) = folder.open_segment(generation).await? {
                 *copy = blob.read_if_sound(0, len).await?.unwrap_or_default();
             }
         }

@@ -30,11 +30,18 @@ pub struct Contents {
 
 /// What the second file holds where the first has `bytes`, from `offset` on.
 pub fn scramble(offset: usize, bytes: &[u8]) -> Vec<u8> {
-    bytes.iter().zip(offset..).map(|(byte, at)| byte.rotate_left(1) ^ MASKS[at % 2]).collect()
+    let scramble = |(byte, at): (&u8, usize)| spread(byte.rotate_left(1)) ^ MASKS[at % 2];
+    bytes.iter().zip(offset..).map(scramble).collect()
 }
 
 fn unscramble(at: usize, byte: u8) -> u8 {
-    (byte ^ MASKS[at % 2]).rotate_right(1)
+    spread(byte ^ MASKS[at % 2]).rotate_right(1)
+}
+
+/// Turns a difference of one bit into one of three, so that a flipped bit in each file never leaves
+/// them equal. It is its own inverse.
+fn spread(byte: u8) -> u8 {
+    byte ^ byte.rotate_left(1) ^ byte.rotate_left(5)
 }
 
 fn checksum(generation: u32, offset: usize, bytes: &[u8]) -> u32 {

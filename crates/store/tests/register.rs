@@ -220,3 +220,81 @@ fn no_fault_at_any_operation_is_reported_or_undoes_a_value_that_was_confirmed_or
         });
     }
 }
+
+#[test]
+fn a_power_cut_while_a_lost_folder_is_written_anew_is_not_reported() {
+    for (folder, step) in FOLDERS.into_iter().flat_map(|folder| (1..16).map(move |n| (folder, n))) {
+        simulate(async |context| {
+            let disk = written(&context).await;
+            spoil(&disk, folder, &Harm::Remove).await;
+            disk.crash_at(step);
+            assert!(try_open(&context, &disk).await.is_ok() || step < 15);
+            disk.crash();
+            let register = open(&context, &disk).await;
+            let found = (register.read().await, register.is_damaged());
+            assert_eq!(found, (Ok(Some(value(3, 100))), false), "{folder}, step {step}");
+        });
+    }
+}
+
+/// With room for less than the next pair of files, at a write and then at an opening.
+#[test]
+fn a_full_disk_is_an_error_and_no_damage() {
+    for room in (0..160_000).step_by(7919) {
+        simulate(async |context| {
+            let (disk, large) = (SimDisk::new(room), |version| value(version, 20_000));
+            let register = open(&context, &disk).await;
+            register.write(large(1)).await.unwrap();
+            disk.set_capacity(Some(disk.used_bytes() + room));
+            for version in 2..=4 {
+                register.write(large(version)).await.unwrap();
+            }
+            let error = register.write(large(5)).await.unwrap_err();
+            assert!(error.to_string().contains("space"), "{error}");
+            disk.kill();
+            assert!(try_open(&context, &disk).await.is_err());
+            disk.crash();
+            disk.set_capacity(None);
+            let register = open(&context, &disk).await;
+            assert_eq!((register.read().await, register.is_damaged()), (Ok(Some(large(4))), false));
+        });
+    }
+}
+
+/// Whether the last write is kept or its loss is reported, after these bits of it have flipped in
+/// the first and in the second file.
+fn survives_flips(last: Bytes, pairs: impl Iterator<Item = [u64; 2]>) -> bool {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let register = open(&context, &disk).await;
+        for value in [value(1, 100), value(2, 100), last.clone()] {
+            register.write(value).await.unwrap();
+        }
+        let (image, file_bits) = (disk.copy(), 4 * disk.used_bytes());
+        for [first, second] in pairs {
+            disk.restore(&image);
+            disk.flip_bit_at(8 * LAST_WRITE.start + first);
+            disk.flip_bit_at(8 * LAST_WRITE.start + second + file_bits);
+            let register = open(&context, &disk).await;
+            if !register.is_damaged() && register.read().await != Ok(Some(last.clone())) {
+                return false;
+            }
+        }
+        true
+    })
+}
+
+#[test]
+fn a_flipped_bit_in_each_copy_of_the_last_write_is_reported() {
+    let in_one_byte = (0..64).map(|bits| [8 * 50 + bits / 8, 8 * 50 + bits % 8]);
+    let apart = (0..8 * RECORD).map(|bit| [bit, 8 * (RECORD - 5)]);
+    assert!(survives_flips(value(3, 100), in_one_byte.chain(apart)));
+}
+
+/// Each file is then blank where the other is damaged, just as after a torn write of another value.
+#[test]
+#[should_panic(expected = "it passes for a torn write")] // Open bug 11.
+fn flips_in_two_bytes_that_look_blank_are_reported() {
+    let pairs = [[8 * 50, 8 * 60]].into_iter();
+    assert!(survives_flips(vec![0xa5; 100].into(), pairs), "it passes for a torn write");
+}
