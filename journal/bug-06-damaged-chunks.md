@@ -1,6 +1,6 @@
 # Bug 6: damaged chunks were found and not repaired, and lost files were not noticed
 
-**Fixed.**
+**Fixed in part.** Damage that nobody reads is not found, and a lost extension of a deadline is not made good.
 
 ## How it showed
 
@@ -38,4 +38,18 @@ Saving a chunk takes two syncs in a row instead of one. Beginning or retiring a 
 
 ## What is left
 
-Nothing reads old chunks just to check them, so damage in a large sealed segment is found only when somebody asks for the chunk.
+Each has a test in `store/losses` that is expected to fail. Neither fix has been tried.
+
+- Nothing reads old chunks just to check them, so damage in a large sealed segment is found only when somebody asks for the chunk. Pruning could read a few at each turn.
+- When a block is saved again, its chunk's longer life is a small record of its own. If damage takes that record and spares the chunk, repair sees nothing
+  missing, and this validator drops the chunk at its first deadline. Giving every chunk a new life after such damage would mend it, but could double the disk in use for a day.
+
+## The second reading
+
+**Broken, and fixed: a restart forgot which chunk was damaged.** In a segment with an index file, opening does not read the values. So the key came back as if it
+were sound, repair found nothing missing, and marked the disk intact. The same went for a proof in the archive. A failed read now appends a small record, a *doubt*, and
+every opening reads the values that are in doubt. A passing error therefore still costs nothing after a restart. The test is
+`a_restart_does_not_forget_which_record_a_read_found_damaged`. The cost is a new kind of record, and one sync for each failed read.
+
+These held, by reading. Writing a key off touches only the set of lost keys, so it cannot undo a put that races it. Each name in `NAME-bounds` is true before it is made, so
+no power cut reads as damage. A bad header that takes the rest of a segment is reported, and so repaired. A damaged proof in the archive reaches repair (bug 5).

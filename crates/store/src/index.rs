@@ -155,7 +155,8 @@ impl Index {
         let Header { key, deadline_ms, .. } = *header;
         let bytes = header.record_bytes();
         self.segments.back_mut().expect("records follow their segment").bytes += u64::from(bytes);
-        if header.kind == Kind::Extend {
+        // A doubt's deadline is zero, so it changes nothing.
+        if !header.kind.has_value() {
             self.miss_until(&key, deadline_ms);
             let Some(slot) = self.slot(&key) else { return false };
             let rank = rank(&self.segments, slot.segment);

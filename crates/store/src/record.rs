@@ -40,6 +40,14 @@ pub enum Kind {
     Extend = 2,
     /// A put by which pruning copied a record forward.
     Copy = 3,
+    /// A read of the key failed, so every opening checks its value. It has no value itself.
+    Doubt = 4,
+}
+
+impl Kind {
+    pub fn has_value(self) -> bool {
+        matches!(self, Self::Put | Self::Copy)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +100,7 @@ impl Header {
             1 => Kind::Put,
             2 => Kind::Extend,
             3 => Kind::Copy,
+            4 => Kind::Doubt,
             _ => return None,
         };
         let mut key = Key::default();

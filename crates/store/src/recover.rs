@@ -3,6 +3,7 @@
 //! Damage is left where it lies, so a crash straight after opening cannot hide it.
 
 use crate::{
+    Key,
     bounds::BoundsFile,
     files::{File, Files, Source, Unreadable},
     index::Index,
@@ -50,9 +51,7 @@ impl Contents {
     fn is_torn(&self, nth: usize) -> bool {
         let record = &self.records[nth];
         let is_replaced = self.records.get(nth + 1).is_some_and(|next| {
-            next.is_sound
-                && next.header.kind != Kind::Extend
-                && next.header.key == record.header.key
+            next.is_sound && next.header.kind.has_value() && next.header.key == record.header.key
         });
         !record.is_sound && record.offset >= self.synced && !is_replaced
     }
@@ -63,6 +62,7 @@ struct Replay {
     index: Index,
     /// Stretches of synced data that are gone or unreadable. Each held one record at least.
     holes: u64,
+    doubted: BTreeSet<Key>,
 }
 
 impl Replay {
@@ -77,6 +77,7 @@ impl Replay {
             if !is_sound {
                 self.index.lose(&header.key);
             }
+            self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
         self.holes += u64::from(contents.end < contents.synced);
     }
@@ -120,7 +121,15 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         replay.apply(&contents);
     }
     let open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
-    let Replay { mut index, holes } = replay;
+    let Replay { mut index, holes, doubted } = replay;
+    // An index file would bring these back as if they were sound.
+    for key in doubted {
+        if let Some(found) = index.find(&key)
+            && found.read().await?.is_none()
+        {
+            index.lose(&key);
+        }
+    }
     let damage = holes + index.lost().len() as u64;
     index.is_marked_whole = bounds.get().is_whole && damage == 0;
     Ok(Recovered { index, open, indexed, bounds, damage })

@@ -118,7 +118,8 @@ impl SegmentStore {
         if value.is_none() {
             self.shared.drop_damaged(&found);
             // So that a restart does not forget it. If this fails, so does the next write.
-            _ = self.ask(|reply| Request::Settle { reply }).await;
+            let record = Some(QueuedRecord::new(Kind::Doubt, key, Bytes::new(), 0));
+            _ = self.ask(|reply| Request::Append { record, sync: true, reply }).await;
             return Err(Error::Damaged);
         }
         Ok(value)
@@ -201,7 +202,8 @@ impl SegmentStore {
     /// At least how many synced records opening found lost. A torn, unsynced tail does not count
     /// (R11). Damage counts at every opening until its key is put again or its segment is pruned.
     ///
-    /// Values in sealed segments of a MiB or more are checked only by [`get`](Self::get).
+    /// Values in sealed segments of a MiB or more are checked only once a [`get`](Self::get) has
+    /// failed on them.
     pub fn damage_at_open(&self) -> u64 {
         self.shared.damage_at_open
     }

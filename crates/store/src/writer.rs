@@ -88,7 +88,7 @@ impl<B: Blob> OpenSegment<B> {
         let encoded = header.encode(Position { segment: self.number, offset: self.len });
         self.headers.extend(encoded);
         self.len += header.record_bytes();
-        if header.kind != Kind::Extend {
+        if header.kind.has_value() {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
         }
         encoded
@@ -97,7 +97,7 @@ impl<B: Blob> OpenSegment<B> {
     fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
         let first_ms = self.first_deadline_ms.unwrap_or(u64::MAX);
         let fits = |QueuedRecord { header, .. }: &QueuedRecord| {
-            header.kind == Kind::Extend
+            !header.kind.has_value()
                 || header.deadline_ms <= first_ms.saturating_add(config.segment_ms)
         };
         self.headers.is_empty()

@@ -152,3 +152,68 @@ fn no_power_cut_costs_the_mark() {
         });
     }
 }
+
+/// A whole store whose keys 0 to 3 are in a segment with an index file, so that opening does not
+/// read their values. A bit of key 1's is flipped.
+async fn with_old_rot(context: &Context, disk: &SimDisk) -> SegmentStore {
+    let store = open(context, disk, ONE_SEGMENT).await.unwrap();
+    store.mark_whole(true).await.unwrap();
+    for n in 0..5 {
+        store.put(key(n), value(n, 300_000), 10).await.unwrap();
+    }
+    assert!(disk.flip_bit_at(8 * 400_000));
+    store
+}
+
+#[test]
+fn a_restart_does_not_forget_which_record_a_read_found_damaged() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = with_old_rot(&context, &disk).await;
+        assert_eq!(store.get(key(1)).await, Err(Error::Damaged));
+        // Key 2 only seems to be lost.
+        disk.fail_reads(2);
+        assert_eq!(store.get(key(2)).await, Err(Error::Damaged));
+        for _ in 0..2 {
+            disk.crash();
+            let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+            assert_eq!((store.contains(key(1)), store.lost(9)), (false, (vec![key(1)], 1)));
+        }
+        disk.crash();
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        store.put(key(1), value(1, 300_000), 10).await.unwrap();
+        disk.crash();
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        assert_eq!((store.len(), store.damage_at_open()), (5, 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "damage that nobody reads is not found")] // Open bug 6.
+fn damage_is_found_although_nobody_asks_for_the_record() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let _store = with_old_rot(&context, &disk).await;
+        disk.crash();
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        store.prune(5).await.unwrap();
+        assert!(!store.is_whole(), "damage that nobody reads is not found");
+    });
+}
+
+/// The store knows that it lost something, but repair looks only for keys that are absent.
+#[test]
+#[should_panic(expected = "the record is back at its old deadline")] // Open bug 6.
+fn a_lost_extension_does_not_shorten_a_records_life() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 1).await;
+        assert_eq!(store.keep_until(key(1), 500).await, Ok(true));
+        disk.crash();
+        disk.remove("test", Some(&[0, 0, 0, 6, 0])).await.unwrap();
+        let store = open(&context, &disk, 1).await.unwrap();
+        assert!(!store.is_whole());
+        let is_kept = store.kept_until(key(1)).is_none_or(|ms| ms >= 500);
+        assert!(is_kept, "the record is back at its old deadline");
+    });
+}
