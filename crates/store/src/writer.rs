@@ -342,7 +342,8 @@ impl<E: Storage + Clock> Writer<E> {
             moved_bytes += u64::from(found.bytes);
             batch.push(QueuedRecord::new(Kind::Copy, found.key, value, found.deadline_ms));
             if batch.is_full(&self.config) {
-                self.append(&std::mem::take(&mut batch).records, false).await?;
+                // Synced, or a power cut could put a record back behind a listing's cursor.
+                self.append(&std::mem::take(&mut batch).records, true).await?;
             }
         }
         // Also syncs any unsynced put that replaced a record which is about to go.
