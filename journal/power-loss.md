@@ -45,5 +45,10 @@ validators, kills them all, and tears what was not synced, by sectors of 512 byt
 Ten cuts lost none of 52 confirmed blocks, and nobody was fenced or reported damage. The cuts changed 112 files, 7 of them the record's
 and 7 the chunks'. In the control, where no sync counts, the network did not vote again.
 
-The script's first run failed with "no new block is saved". Its client gave each post only 2 s, and left it in the gateway's queue. The run above
-is the second, with 60 s for a post. That this was the cause is an inference: the first run's logs were not kept.
+The script's first run failed with "no new block is saved", and its logs were not kept. Its client gave each post 2 s. The run above is the second, with 60 s.
+
+A second reader put the 2 s back, got the same failure, and found the cause in the script. It posts faster than its chain's allowance. With no cut at all, 32 blocks
+were saved in about 0.1 s each, and then one every 3 s, which is the rate of that allowance. A post that is given up stays in the gateway's queue, so three clients
+added 1.5 blocks a second, and each post waited longer than the last. With 60 s a post takes 9 s. The check itself is as it was: three new blocks within 40 s of each cut.
+
+This also limits what the run shows: only about three blocks are saved between two cuts, so few cuts strike a chunk's write.

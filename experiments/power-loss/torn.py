@@ -101,6 +101,7 @@ class Validator:
 def produce(gateway, saved, stop):
     while not stop.is_set():
         bundle = os.urandom(random.randint(1000, 60_000))
+        # After its burst the chain may save one block in 3 s, so a post waits about 9 s for its turn.
         if status := ask(gateway + "/v1/chains/notes/blocks?wait=saved", bundle, 60):
             saved[json.loads(status)["id"]] = bundle
         else:
