@@ -4,7 +4,7 @@
 //! be stepped, and old blocks that are fed slowly come as often as new ones. What can tell is a
 //! quorum's word on the height, in answer to a question of ours. That takes a message to and from
 //! everybody, so it is asked only when one of two free signs fails: relay time is near the wall
-//! clock, and it has kept pace with the monotonic clock since a quorum last spoke.
+//! clock, and it has kept pace with both our clocks since a quorum last spoke.
 
 use crate::{context::Context, wire::Message};
 use lattice_consensus::Consensus;
@@ -32,6 +32,11 @@ impl Moment {
         let by_wall_ms = self.wall_ms.saturating_sub(then.wall_ms);
         by_wall_ms.max(self.monotonic_ms.saturating_sub(then.monotonic_ms))
     }
+
+    fn each(self, other: Self, choose: impl Fn(u64, u64) -> u64) -> Self {
+        let monotonic_ms = choose(self.monotonic_ms, other.monotonic_ms);
+        Self { monotonic_ms, wall_ms: choose(self.wall_ms, other.wall_ms) }
+    }
 }
 
 struct Question {
@@ -50,7 +55,7 @@ struct Evidence {
     started_ms: u64,
     has_caught_up: bool,
     /// When the state was current, by a quorum's word and the relay time that has passed since.
-    paced_ms: u64,
+    paced: Moment,
     /// When the newest question was asked to which a quorum has named no height above ours.
     vouched: Option<Moment>,
     questions: VecDeque<Question>,
@@ -67,7 +72,7 @@ impl Evidence {
             started_ms: now.monotonic_ms,
             has_caught_up: false,
             // It will not count as caught up before it has what a quorum shows it at this start.
-            paced_ms: now.monotonic_ms,
+            paced: now,
             vouched: None,
             questions: VecDeque::new(),
         }
@@ -80,7 +85,7 @@ impl Evidence {
         if self.has_caught_up {
             // A longer step may be a jump of other validators' clocks, in which no time passed.
             let step_ms = time_ms.saturating_sub(self.time_ms).min(self.stall_ms / 3);
-            self.paced_ms = now.monotonic_ms.min(self.paced_ms + step_ms);
+            self.paced = self.paced.each(now, |paced_ms, now_ms| now_ms.min(paced_ms + step_ms));
         }
         (self.height, self.time_ms, self.moved_ms) = (height, time_ms, Some(now.monotonic_ms));
         self.count();
@@ -104,7 +109,7 @@ impl Evidence {
         if let Some(newest) = self.questions.iter().rposition(is_settled) {
             let asked = self.questions[newest].asked;
             self.questions.drain(..=newest);
-            (self.vouched, self.paced_ms) = (Some(asked), self.paced_ms.max(asked.monotonic_ms));
+            (self.vouched, self.paced) = (Some(asked), self.paced.each(asked, u64::max));
         }
     }
 
@@ -121,7 +126,7 @@ impl Evidence {
 
     /// The time since the state is known to have been current.
     fn doubt_ms(&self, now: Moment) -> u64 {
-        let by_clocks = self.wall_age_ms(now).max(now.monotonic_ms.saturating_sub(self.paced_ms));
+        let by_clocks = self.wall_age_ms(now).max(now.since(self.paced));
         self.vouched.map_or(by_clocks, |vouched| by_clocks.min(now.since(vouched)))
     }
 

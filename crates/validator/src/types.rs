@@ -159,7 +159,7 @@ pub struct Status {
     /// Caught up and voting.
     pub synced: bool,
     /// The age of the newest relay block, or the time since the state was last known to be current.
-    /// No wrong clock and no slow feed of old blocks can hold it below `stall_ms`.
+    /// No wrong clock and no slow feed of old blocks can hold it below `stall_ms` for long.
     pub lag_ms: u64,
     pub mode: Mode,
     pub peers: usize,

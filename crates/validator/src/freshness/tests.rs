@@ -93,3 +93,16 @@ fn time_in_a_suspended_machine_counts() {
     bench.now.wall_ms += DAY_MS;
     assert!(!bench.is_current());
 }
+
+#[test]
+fn time_in_a_suspended_machine_counts_although_relay_time_is_further_ahead() {
+    let mut bench = Bench::new(DAY_MS);
+    bench.feed(15, 1000);
+    bench.now.wall_ms += DAY_MS / 2;
+    assert!(!bench.is_current());
+    bench.feed(5, 1000);
+    assert!(!bench.is_current(), "these blocks have waited for half a day");
+    bench.answer(0..600, bench.last_asked(), 0);
+    bench.feed(100, 1000);
+    assert!(bench.is_current());
+}
