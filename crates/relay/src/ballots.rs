@@ -15,7 +15,10 @@ commit_whole!(Signed<Votes>);
 
 /// One signature covers many disputes, so they are kept by validator and not by dispute.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ballots(Shared<BTreeMap<ValidatorIndex, Shared<Vec<Ballot>>>>);
+pub(crate) struct Ballots(
+    #[borsh(deserialize_with = "crate::lists::read_limited")]
+    Shared<BTreeMap<ValidatorIndex, Shared<Vec<Ballot>>>>,
+);
 
 impl Commit for Ballots {
     fn commit(&self, out: &mut Vec<u8>) {

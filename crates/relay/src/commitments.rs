@@ -32,6 +32,7 @@ type Edition = BTreeMap<ValidatorIndex, Shared<Filed>>;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Commitments {
     validators: u64,
+    #[borsh(deserialize_with = "crate::lists::read_limited")]
     editions: BTreeMap<u64, Shared<Edition>>,
 }
 

@@ -35,6 +35,7 @@ mod inclusion;
 mod kind;
 mod leaders;
 mod limits;
+mod lists;
 mod modules;
 mod offence;
 mod pending;

@@ -63,6 +63,7 @@ impl BorshDeserialize for Registered {
 pub struct Upload {
     pub module: Digest,
     pub module_bytes: u32,
+    #[borsh(deserialize_with = "crate::lists::read_parts")]
     parts: Vec<Shared<Bytes>>,
 }
 
@@ -158,7 +159,8 @@ pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io:
 }
 
 pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
-    let (modules, mut chains): (Vec<Bytes>, Chains) = BorshDeserialize::deserialize_reader(reader)?;
+    let modules: Vec<Bytes> = crate::lists::read_limited(reader)?;
+    let mut chains = Chains::deserialize_reader(reader)?;
     let hashed = |module| {
         let rules = Rules { module, limits: Limits::default() };
         (rules.module_hash(), rules.module)

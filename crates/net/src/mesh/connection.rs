@@ -87,7 +87,7 @@ impl<'a> Connection<'a> {
             receiving,
             unsent: Vec::new(),
             unopened: Vec::new(),
-            intakes: Lane::ALL.map(|lane| Intake::new(lane, shared.room.clone())),
+            intakes: Lane::ALL.map(|lane| Intake::new(lane, shared.room.of(index))),
             turns: Default::default(),
             owes_probe: false,
             probes_heard: 0,

@@ -110,8 +110,9 @@ mod tests {
     fn unfinished_messages_share_one_budget_and_cost_an_honest_peer_nothing() {
         const MIB: usize = 1 << 20;
         let (room, piece) = (Room::new(8 * MIB), vec![7; MIB]);
-        let begin = |mib: usize| {
-            let mut intake = Intake::new(Lane::Log, room.clone());
+        let mut peers = 0..;
+        let mut begin = |mib: usize| {
+            let mut intake = Intake::new(Lane::Log, room.of(peers.next().unwrap()));
             (1..mib).for_each(|_| intake.take_piece(mib * MIB, &piece).unwrap());
             intake
         };
@@ -128,6 +129,24 @@ mod tests {
             assert!(liar.take_grant().is_some(), "its lane goes on");
         }
         assert_eq!(kept, 4);
+    }
+
+    #[test]
+    fn no_flood_costs_a_peer_a_message_within_its_share_of_the_budget() {
+        const MIB: usize = 1 << 20;
+        let (room, piece) = (Room::new(16 * MIB), vec![7; MIB]);
+        let mut honest = Intake::new(Lane::Log, room.clone());
+        honest.take_piece(2 * MIB, &piece).unwrap();
+        let liars = [1, 2, 3].map(|liar| room.of(liar));
+        let mut parked = Vec::new();
+        for (lane, liar) in Lane::ALL.iter().flat_map(|lane| liars.iter().map(move |it| (lane, it)))
+        {
+            let mut intake = Intake::new(*lane, liar.clone());
+            (0..3).for_each(|_| intake.take_piece(4 * MIB, &piece).unwrap());
+            parked.push(intake);
+        }
+        honest.take_piece(2 * MIB, &piece).unwrap();
+        assert!(honest.deliver().is_some());
     }
 
     #[test]
