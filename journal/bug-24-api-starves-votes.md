@@ -25,3 +25,11 @@ Under the first flood, the longest wait for a final block is now 2.8 s.
 
 **What is left.** A flood still slows that validator's API, hand-ins included, and takes up to `threads` cores. The disk itself, and the two
 workers for prompt jobs, are still shared by the relay chain and the validator's bounded jobs.
+
+## The second reading
+
+It held. Clients cannot reach the prompt workers: the validator's only jobs there sum the availability votes for a block that it backs, and recover a beacon.
+No lock of a store is held across a read, and a stop waits for the event loop's thread. The two tests of `own_threads.rs` wait only for events, for up to 180 s each.
+
+In a devnet of 64 validators and six chains on four cores, each had 14 threads on average and 17 at most. So 600 on one machine need about 10,000, of the 32,768
+that Linux often allows. That is reckoned, and 600 were not started. No old test was changed.

@@ -19,3 +19,8 @@ On 13 real validators with a silent name server, there were 101 relay blocks in 
 **The cost.** One thread for each peer whose name is being looked up. A peer that has moved may get one more call at its old address.
 
 **What failed on the way.** A first try gave each call a thread. Liars who keep reconnecting cancel calls, and so left about 40 threads each.
+
+## The second reading
+
+It held, by reading. The client follows no redirect, so a liar cannot add hosts to its table. Only an experiment and an example call `sockets::connect`, which
+makes a lookup for each call. The tests of `names` give the same result in every order of their threads. No old test was changed.

@@ -17,3 +17,10 @@ whose margin is now that of a refusal in the first function, and gains a test of
 three lines, which after a panic are its backtrace's, and none if the log was not UTF-8. Now each exit is noted before a kill or a restart, with 20 lines that are not a backtrace's. The test is in `devnet/src/machine/fleet.rs`.
 
 **The cost.** One more cap on modules, which is part of the protocol.
+
+## The second reading
+
+It held, by reading. No instruction gives more than one operand, so reachable code cannot meet the new cap. A block whose run always faults stays pending by design (R1).
+Honest backers decline it, and `stalls/unchecked.rs` shows that it stops no other chain when liars back it.
+
+`dead_calls.rs` keeps its workload and its limit, and measures the thread's CPU time. `a_panic_in_any_task_ends_the_process` only moved into a shared function, and still needs exit code 70.

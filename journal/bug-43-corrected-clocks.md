@@ -1,6 +1,6 @@
 # Bug 43: a corrected or slow clock stalled the network
 
-**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum.
+**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum. And a forward step of over an hour still holds blocks up for a minute.
 
 ## How it showed in the relay chain
 
@@ -37,6 +37,12 @@ that had been left out of the tree, with its limit of 10 s.
 All clocks were 20 s slow, and were stepped to the right time. The relay chain went on, but for 62 s every validator refused blocks. The relay chain
 doubts a jump for a minute, while the age of its newest block was judged by the raw clock.
 
-Hand-ins now go by the monotonic time since the last new final block, and reads by [a quorum's word](bug-19-stale-and-ready.md) while the clocks disagree. So a step
+Hand-ins now go by the monotonic time since the last new final block, and reads by [a quorum's word](bug-19-stale-and-ready.md) while the clocks disagree. So a step of up to an hour
 stops no hand-in, and stops reads for a round trip and up to one relay block. A test in `sim/tests/freshness.rs` takes three steps in a row, and fails without the fix.
 On real processes, a block that is due 1.5 s after the step is final 1.6 s after it.
+
+### The second reading of the forward step
+
+A step of over an hour still holds every block up until relay time follows, a minute later. Hand-ins are taken, but a holder whose clock is that far past relay time
+signs for no chunk, since it may have slept through a period. `a_forward_step_of_hours_holds_up_no_block` shows it, and is expected to fail.
+A holder could trust a quorum's word on the height here too. That was not tried: the rule guards saved data, and a test in `lag.rs` asks for it as it is.

@@ -99,6 +99,26 @@ fn a_forward_step_of_all_clocks_stops_no_hand_in_and_reads_only_for_a_moment() {
     .unwrap();
 }
 
+/// A holder whose clock is an hour past relay time may have slept, and so signs for no chunk. And
+/// relay time follows a step only after a minute.
+#[test]
+#[should_panic(expected = "not final 20 s after the step")] // Open bug 43.
+fn a_forward_step_of_hours_holds_up_no_block() {
+    let mut is_final = false;
+    simulate(&Setup::new(5, 4), async |world| {
+        world.run_heights(3).await;
+        set_clocks(world, 2 * 3_600_000);
+        let truth = world.producers[0].make(world.producers[0].tip(), None);
+        for _ in 0..10 {
+            world.producers[0].hand_in(&truth);
+            world.run_for(2000).await;
+        }
+        is_final = world.checker().is_final(truth.id());
+    })
+    .unwrap();
+    assert!(is_final, "it is not final 20 s after the step");
+}
+
 /// It may have helped to finalize a block that it no longer knows of.
 #[test]
 fn a_validator_names_no_height_between_its_restart_and_its_next_vote() {
