@@ -17,3 +17,9 @@ again and compared, which refuses an added one at any depth. Nothing is printed 
 **Old tests changed.** `cli/tests/clients/offences.rs` and check 6 of `testing/outside` give `--offences` for evidence. What they require is the same.
 
 **Cost.** A script that checks evidence must say `--offences`. An offence's `height` is not signed by anybody, so it is neither checked nor printed.
+
+## The second reading
+
+It held. Read again for a proof of another kind of ruling, repeated and added members, a list that holds only in part, and output before a refusal.
+`offences.rs` and outside check 6 are as strict as before: only the option is new. One new test framed "the next validator", who may be the other guilty backer
+after any change to the draw. It now names an innocent one.

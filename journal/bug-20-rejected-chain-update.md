@@ -17,3 +17,7 @@ The command also said "had no effect" of an update that a later one had overwrit
 **Tests.** The first case is `cli/tests/one_liar.rs` (`rejected`). `client/tests/thirds/chain_updates.rs` has 199 liars among 600, and `node/src/api/problems.rs` tests the versions.
 
 **Cost.** A registration or an allowance that is over a limit is reported after the longest lag, 12 to 15 s at the default block time, and not at once. `Client::chain_update` takes a `Basis`.
+
+## The second reading
+
+It held, by reading: liars with a validator that lags, with one that has seen the update, and a registration whose name it took itself. No old test was changed.

@@ -18,3 +18,8 @@
 
 **Cost.** `lattice status` fetches 201 lists or more at 600 validators, and not one. With under a third and one answering it fails, and names the silent. While the chains are not known, `chains` is `null` in its JSON.
 An error's words may still be a liar's: only its code is agreed.
+
+## The second reading
+
+It held, by reading. An error's words can still be a liar's, but they are one printable line, and no decision rests on them.
+`certain_chains` keeps a tally for each name that anybody gives, so 199 liars with 1,024 invented names each can cost `lattice status` about a gigabyte, by estimate. No gateway calls it.

@@ -17,3 +17,7 @@ the same gateway. No fix was tried. The test is `a_block_that_is_too_slow_for_ev
 **Tests.** `client/tests/crowds.rs` (`invalid_block`) is the first case. `cli/tests/one_liar.rs` (`proxy`) runs `submit` against a 413.
 
 **Cost.** An invalid block whose dispute takes over 12 s ends as `refused`, and not as `invalid`. Both are true.
+
+## The second reading
+
+The fixed part held, by reading. The verdict is this machine's own, so a liar cannot have a valid block refused, and can put the refusal off by only 12 s. The open part was not tried.

@@ -11,6 +11,7 @@ struct Papers {
     folder: TempDir,
     proof: Value,
     evidence: Value,
+    innocent: u16,
 }
 
 impl Papers {
@@ -27,7 +28,9 @@ impl Papers {
         let votes: Vec<_> = honest.map(|one| net.votes(one, &[(bad, Verdict::Invalid)])).collect();
         let ruled = net.step(&votes);
         let offence = net.state.offences().next().unwrap();
-        Self { folder, proof, evidence: json!({"offence": offence, "proof": net.proof(&ruled, 0)}) }
+        let evidence = json!({"offence": offence, "proof": net.proof(&ruled, 0)});
+        let innocent = net.everyone().find(|one| !backers.contains(one)).unwrap();
+        Self { folder, proof, evidence, innocent }
     }
 
     /// What it printed, if it passed. A refusal must print nothing that a pipe could match.
@@ -102,7 +105,6 @@ fn a_member_that_is_added_or_repeated_at_any_depth_fails() {
 fn a_list_of_offences_prints_nothing_unless_all_of_it_holds() {
     let papers = Papers::new();
     let mut framed = papers.evidence.clone();
-    framed["offence"]["validator"] =
-        json!((framed["offence"]["validator"].as_u64().unwrap() + 1) % 7);
+    framed["offence"]["validator"] = json!(papers.innocent);
     assert_eq!(papers.verify(&["--offences"], json!([papers.evidence, framed])), None);
 }
