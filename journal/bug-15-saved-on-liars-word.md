@@ -25,3 +25,17 @@ whatever `hand_in` returns is verified. Tests that called `Client::chain` call `
 
 **Cost.** At 600 validators, a status or a chain read through the library or a gateway takes 201 requests or more, where it took four: about five round trips. A hasty read of a block that has
 ended is as cheap as before, and has no timeline there. A gateway spends as much on each of its blocks, to learn that it is included. The drills' producers do not, so their figures leave that out. A status from the library has no `saved_ms`, which was one validator's clock.
+
+## The second reading
+
+Three things broke. Each has a test in `client/tests/thirds`, which was seen to fail first.
+
+- **An old certificate was reported as "saved".** Its signatures hold for ever, so one lying backer could show it again, or complete it from old votes, when its chunks were
+  about to go or gone ([bug 3](bug-03-outage-while-saving.md)). A delivery and `submit --backers` now report it only once a third and one, who are synced, are not far past its period (`client/src/recency.rs`).
+  The delivery's steps do not wait for that. It costs one survey before a client's first "saved", and one every quarter of an hour. That memory, and as much grace for a slow saving,
+  mean that a liar can still hold a certificate back for half an hour of its day. `hand_in` returns the certificate with its period, and says no more. The tests are in `recency.rs`.
+- **One liar had a block that was final long ago called `received`.** It only had to keep the header: the others' `no-record` was counted as "it came no further", which it does not claim.
+  The answer is now `no-record`. On a network that is older than its proofs, a block that only its backers know gets that too.
+- **Liars' statuses were kept until a survey's end,** at up to 16 MiB each, and compared with each other. A status now has 64 KiB at most.
+
+The changes to `deliveries/warmth.rs`, `fuzz/answers.rs` and the callers of `chain` are as strict as before, or stricter. No limit, timing or seed was changed.

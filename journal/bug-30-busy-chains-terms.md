@@ -19,3 +19,12 @@ So no command could suspend such a chain or retire its key.
 and the time and the sockets that a silent third costs. The validators are scripted: 600 real ones were not run.
 
 **Cost.** With a third silent, a client may have 200 more sockets open for 5 s. On a chain whose tips move twice during one survey, the answer takes one more survey, and liars can make that up to eight.
+
+## The second reading
+
+The fallback held, by reading: whatever tips the liars name, the number that is taken is no older than an honest validator's, and the tip has a proof or a third and one.
+Liars and two honest validators who lag can agree on an old tip, but only on one that was true within the longest lag, as `docs/answers.md` says.
+
+The sockets broke. Each survey was bounded but their number was not, and each reader of a gateway begins one: 80 in an outage held 4,040 sockets, and a gateway admits 1,024 reads.
+Surveys now take turns at 3,072 sockets, which is 32 at a time among 600 validators. So a flood of reads delays the gateway's own questions, and its "saved", but no block.
+The test is `many_questions_in_an_outage_open_no_more_sockets_than_a_few_dozen`.

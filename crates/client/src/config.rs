@@ -40,6 +40,8 @@ pub struct Config {
     pub witnesses: usize,
     /// The most validators asked for something that any one of them can prove.
     pub most_asked: usize,
+    /// Sockets that a client's surveys share. A survey needs at most four times `most_asked`.
+    pub survey_sockets: usize,
     /// A longer list of chains is a lie, since no network may have more.
     pub most_chains: usize,
 }
@@ -64,6 +66,7 @@ impl Default for Config {
             avoid_time: Duration::from_secs(120),
             witnesses: 4,
             most_asked: 24,
+            survey_sockets: 3072,
             most_chains: 1024,
         }
     }

@@ -15,6 +15,7 @@ use tokio::{sync::watch, time::timeout};
 impl Client {
     /// Hands a block to one backer, and returns the verified certificate that it is saved. `backers`
     /// are all who are being asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
+    /// The certificate may be an old one, which [`Client::confirm_recent`] tells.
     pub async fn hand_in(
         &self,
         to: ValidatorIndex,

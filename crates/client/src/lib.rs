@@ -14,6 +14,7 @@ mod hand_in;
 mod peers;
 mod quorum_query;
 mod reads;
+mod recency;
 mod remote;
 mod resolver;
 mod rules;
@@ -35,7 +36,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer.
 pub const IDLE_CONNECTIONS: usize = 3;
@@ -63,6 +64,10 @@ struct Shared {
     hand_ins: Arc<()>,
     /// Sockets for surveys' overdue requests: enough for a silent third.
     overdue: Semaphore,
+    /// Sockets for surveys' other requests. A survey takes all that it may need before it begins.
+    surveying: Semaphore,
+    /// A period whose certificates were recent, and when that was asked.
+    recent_period: Mutex<Option<(u64, Instant)>>,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -85,6 +90,8 @@ impl Client {
             config,
             peers: Mutex::new(peers::Peers::new(validator_set.thresholds(), config.avoid_time)),
             overdue: Semaphore::new(validator_set.thresholds().faulty()),
+            surveying: Semaphore::new(config.survey_sockets),
+            recent_period: Mutex::default(),
             validator_set,
             http: http(),
             reads: pool(),

@@ -4,6 +4,7 @@
 use crate::{
     Client, Code, Error,
     quorum_query::Denials,
+    remote::MAX_LINE_BYTES,
     wire::{BlockStatus, Stage},
 };
 use lattice_policy::Backoff;
@@ -77,7 +78,7 @@ impl Client {
     ) -> Result<BlockStatus, Error> {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
         let path = format!("/v1/blocks/{id}?until={until}&");
-        let said: BlockStatus = self.poll(at, &path, wait).await?;
+        let said: BlockStatus = self.poll_within(MAX_LINE_BYTES, at, &path, wait).await?;
         let is_ruled = matches!(said.stage, Stage::Final | Stage::Invalid | Stage::Orphaned);
         if said.header.id() != id || !(is_ruled || OPEN.contains(&said.stage)) {
             return Err(Error::lie("that is not the block's status"));
@@ -112,8 +113,8 @@ impl Client {
         let (certain, few) = (self.certain(), self.denials().enough);
         let mut denials = Denials::new(if self.is_content_with(few) { few } else { certain });
         let mut claims = Claims { certain, said: Vec::new(), strangers: 0 };
-        let is_stranger =
-            |error: &Error| matches!(error.code(), Some(Code::UnknownBlock | Code::NoRecord));
+        // "No record" does not say that the block came no further: it may have been final long ago.
+        let is_stranger = |error: &Error| error.code() == Some(Code::UnknownBlock);
         let judge = |answer: Result<BlockStatus, Error>| {
             match answer {
                 Ok(status) if status.stage.is_end() => return Some(Some(Ok(status))),

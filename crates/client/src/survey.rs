@@ -11,7 +11,7 @@ impl Client {
     ///
     /// Only a few dozen requests have a place at a time, to spare sockets. One that is overdue
     /// stays open but gives up its place, or the silent would soon hold them all. All of a client's
-    /// surveys share one allowance for those.
+    /// surveys share one allowance for those. `ask` must not begin a survey, since they take turns.
     pub(crate) async fn survey<T, R, F: Future<Output = Result<T, Error>>>(
         &self,
         first: usize,
@@ -19,6 +19,9 @@ impl Client {
         mut judge: impl FnMut(Result<T, Error>) -> Option<R>,
     ) -> Option<R> {
         let (places, certain) = (2 * self.0.config.most_asked, self.certain());
+        // A gateway's readers must not take the files that its disk and its deliveries need.
+        let sockets = self.validator_set().thresholds().size().min(2 * places);
+        let _turn = self.0.surveying.acquire_many(sockets as u32).await;
         let mut waiting = self.some(usize::MAX).into_iter();
         let (mut open, mut answered) = (FuturesUnordered::new(), 0);
         let (mut placed, mut overdue) = (VecDeque::new(), BTreeMap::new());

@@ -25,7 +25,7 @@ pub enum Progress {
     Accepted(Instant),
     /// Why it is not saved yet, every few seconds. Backers may lie, so this ends nothing.
     Delayed(String),
-    /// Verified: the bundle can be rebuilt whatever happens to a third of the validators.
+    /// Verified and recent: the bundle can be rebuilt whatever happens to a third of the validators.
     Saved(Candidate),
 }
 

@@ -2,13 +2,14 @@
 
 use crate::network::{Network, Request};
 use axum::{
+    Json,
     body::{Body, to_bytes},
     response::IntoResponse,
 };
 use futures::{StreamExt, future::join_all, stream};
 use lattice_client::{
     Code, Progress,
-    wire::{HEARTBEAT, HandInStep},
+    wire::{HEARTBEAT, HandInStep, NodeStatus},
 };
 use lattice_protocol::{Candidate, WINDOW};
 use parking_lot::Mutex;
@@ -35,6 +36,9 @@ async fn last_saved(pairs: Vec<Pair>) -> Duration {
     let client = network.client(move |request: Request| {
         let shared = shared.clone();
         async move {
+            if request.path() == ["status"] {
+                return Json(NodeStatus { synced: true, ..Default::default() }).into_response();
+            }
             if request.path() != ["hand-in"] {
                 return Code::Busy.because("later").into_response();
             }

@@ -168,3 +168,20 @@ async fn liars_do_not_have_a_final_block_called_not_final() {
         assert_eq!(client.final_block(&chain(0), 1).await.as_ref(), Ok(&PROOFS[0]));
     }
 }
+
+/// Whoever can read from a gateway can begin a survey, and its disk and its deliveries need files too.
+#[tokio::test(start_paused = true)]
+async fn many_questions_in_an_outage_open_no_more_sockets_than_a_few_dozen() {
+    let (open, most) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let peak = most.clone();
+    let client = NETWORK.bare_client(move |_| {
+        peak.fetch_max(open.fetch_add(1, Relaxed) + 1, Relaxed);
+        let socket = Socket(open.clone());
+        pending().inspect(move |_| drop(socket)).boxed()
+    });
+    let name = chain(0);
+    assert!(
+        join_all((0..80).map(|_| client.certain_chain(&name))).await.iter().all(Result::is_err)
+    );
+    assert!(most.load(Relaxed) <= 32 * 96 + 200, "{most:?}");
+}

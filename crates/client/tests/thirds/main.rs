@@ -5,6 +5,7 @@ mod chains;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]
 mod network;
+mod recency;
 mod stages;
 mod words;
 

@@ -99,3 +99,24 @@ async fn only_a_third_and_one_end_the_wait_for_an_inclusion() {
         assert_eq!(waited.is_ok(), truth == Stage::Included);
     }
 }
+
+/// "No record" claims nothing: the block may have been final days ago.
+#[tokio::test(start_paused = true)]
+async fn a_liar_who_kept_its_header_does_not_have_an_old_block_called_received() {
+    let header = draft().header.body;
+    let forgotten = |_, _: &[&str]| Code::NoRecord.because("truly").into_response();
+    let client = among_liars(saying(Some(BlockStatus::new(&header, Stage::Received))), forgotten);
+    let stage = client.block(header.id()).await.map(|status| status.stage);
+    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::NoRecord)));
+}
+
+/// Open statuses are kept, and compared with each other, until the survey ends.
+#[tokio::test(start_paused = true)]
+async fn a_status_that_is_longer_than_any_true_one_is_not_kept() {
+    let header = draft().header.body;
+    let waiting_for = Some("x".repeat(100_000));
+    let long = BlockStatus { waiting_for, ..BlockStatus::new(&header, Stage::Received) };
+    let client = among_liars(saying(Some(long)), saying(None));
+    let stage = client.block(header.id()).await.map(|status| status.stage);
+    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::UnknownBlock)));
+}

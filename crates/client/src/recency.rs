@@ -1,0 +1,50 @@
+//! Whether a saved certificate is recent.
+//!
+//! Its chunks' day counts from its period, and its signatures hold for ever. So a lying backer can
+//! show an old one again, or complete one from old votes, when the chunks are gone or about to go.
+
+use crate::{Client, Code, Error, quorum_query::Denials};
+use lattice_protocol::SavedCertificate;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A certificate may be older than the relay chain allows by this share of the retention time, and
+/// the answer is remembered for as long. That is a quarter of an hour, so few blocks need a survey.
+const GRACE_SHARE: u64 = 96;
+
+impl Client {
+    /// `Ok` if a third and one, who are synced, have not come far past the certificate's period.
+    /// It is `stale` if a third and one have.
+    pub async fn confirm_recent(&self, saved: &SavedCertificate) -> Result<(), Error> {
+        let params = self.validator_set().params();
+        let grace_ms = params.retention_ms / GRACE_SHARE;
+        let covers = |(period, asked): (u64, Instant)| {
+            period <= saved.period && asked.elapsed() < Duration::from_millis(grace_ms)
+        };
+        if self.0.recent_period.lock().is_some_and(covers) {
+            return Ok(());
+        }
+        let lapses_at = saved.period.saturating_add(2).saturating_mul(params.period_heights);
+        let too_high = lapses_at.saturating_add(grace_ms / u64::from(params.block_time_ms.max(1)));
+        let ask = |at| async move {
+            match self.status(at).await? {
+                status if !status.synced => Err(Code::NotSynced.because("it is not synced").into()),
+                status => Ok(status.height < too_high),
+            }
+        };
+        let (asked, certain) = (Instant::now(), self.certain());
+        let (mut votes, mut errors) = ([0; 2], Denials::new(usize::MAX));
+        let judge = |answer: Result<bool, Error>| {
+            let is_recent = answer.map_err(|error| errors.add(error)).ok()?;
+            votes[usize::from(is_recent)] += 1;
+            votes.contains(&certain).then_some(is_recent)
+        };
+        if !self.survey(certain, ask, judge).await.ok_or_else(|| errors.undecided())? {
+            return Err(Code::Stale
+                .because("the certificate is old, and so are its chunks")
+                .into());
+        }
+        *self.0.recent_period.lock() = Some((saved.period, asked));
+        Ok(())
+    }
+}
