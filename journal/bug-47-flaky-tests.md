@@ -10,8 +10,8 @@
 - The same fuzzer read the answer after a `HEAD`'s as its body.
 - `a_healthy_network` waits 60 s for the bundle "Loop" to use up the default fuel. Checks run at a low priority, so a starved backer never got that far.
 
-**The fix.** The stand-in closes such a connection, and a `HEAD` has no body. The two chains that get "Loop" have a tenth of the default fuel. Every assertion and time limit is as it was.
-That a starved validator is slow is a bug of its own, number 45.
+**The fix.** The stand-in closes such a connection, and a `HEAD` has no body.
+`a_healthy_network` stays as it was, and CI runs nothing beside it. That a starved validator is so slow is a bug of the system, number 45.
 
 `new_seeds_keep_every_promise` took its three seeds from the clock, so one commit could pass and then fail. They now follow from the commit's tree. Each commit still plays new seeds, and a run before the push plays the same ones as CI.
 
@@ -22,6 +22,6 @@ That a starved validator is slow is a bug of its own, number 45.
 ## The second reading
 
 - **The fuzzer** is as strict. An answer to `HEAD` has no body to check, and a hand-in that is begun ahead only made the stand-in panic.
-- **The lower fuel** changes the workload, and no assertion. Two things are less strict. The test no longer shows that the *default* fuel runs out within 60 s.
-  And the child of "Loop" has a tenth of the time to be accepted, so the branch in which it is orphaned is taken less surely.
+- **A tenth of the fuel for "Loop"** was tried in `a_healthy_network`, and was less strict, so it was undone. The test no longer showed that the *default* fuel runs out within 60 s,
+  and it took the branch in which the child is orphaned less surely.
 - **The seeds** are as many, and judged alike. But running one commit again no longer tries new ones.

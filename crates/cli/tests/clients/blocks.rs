@@ -6,7 +6,6 @@ use crate::{
 };
 use rand::Rng;
 use serde_json::{Value, json};
-use std::time::{Duration, Instant};
 
 const LARGEST: usize = 5_242_880;
 
@@ -44,20 +43,7 @@ pub fn the_largest_block_becomes_final_and_comes_back(net: &Devnet, chain: &str)
     net.refuses(&["verify", &net.file("noise", &bundle[..99])], "not a proof");
 }
 
-/// Checks run at a low priority. With the default fuel, a busy machine never ends the bundle "Loop".
-fn lower_the_fuel(net: &Devnet, chain: &str) {
-    let lower = ["chain", "limits", chain, "--key", net.key(chain), "--fuel=100000000", "--from=1"];
-    let limits = &net.json(&lower)["limits"];
-    let terms = || get(net.gateway(chain), &format!("/v1/chains/{chain}")).json();
-    let began = Instant::now();
-    while terms()["schedule"][0]["limits"] != *limits {
-        assert!(began.elapsed().as_secs() < 60, "the gateway never learned the new limit");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
 pub fn bad_input_gets_a_clear_error_and_harms_nothing(net: &Devnet, chain: &str) {
-    lower_the_fuel(net, chain);
     let (gateway, stranger) = (net.gateway(chain), "ab".repeat(32));
     let send = |query: &str, bundle: &[u8]| post(gateway, chain, query, bundle);
     send("", &vec![0; LARGEST + 1]).problem(413, "5242880");
@@ -114,7 +100,6 @@ pub fn bad_input_gets_a_clear_error_and_harms_nothing(net: &Devnet, chain: &str)
 }
 
 pub fn posts_repeat_safely_and_never_fork(net: &Devnet, chain: &str) {
-    lower_the_fuel(net, chain);
     let gateway = net.gateway(chain);
     let send = |query: &str, bundle: &str| post(gateway, chain, query, bundle.as_bytes());
     let blocks: Vec<_> = (0..5).map(|n| send("", &format!("block {n}")).json()).collect();
