@@ -112,3 +112,62 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 | [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |
 | [mechanisms](mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |
 | [search](search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |
+
+## The bugs
+
+The fourth round only fixes bugs. These were found in commit 5a09828, and are numbered worst first.
+
+| bug | what happened | now |
+|---|---|---|
+| [1](bug-01-clocks-ahead-at-a-start.md) | Validators that started with clocks ahead deleted blocks that were minutes old. | fixed |
+| [2](bug-02-repair-after-a-jump.md) | After a jump of the clocks, repair skipped blocks that were owed and said "done". | fixed |
+| [3](bug-03-outage-while-saving.md) | A block whose saving an outage interrupted was lost five hours after it was saved. | fixed |
+| [4](bug-04-repair-shortens-a-life.md) | Repair shortened the life of a chunk that was being signed for. | fixed |
+| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed |
+| [6](bug-06-damaged-chunks.md) | Damaged chunks were found and not repaired, and lost files were not noticed. | **fixed in part** |
+| [7](bug-07-payments-producer.md) | The payments producer could lose its chain's state for good. | fixed |
+| [8](bug-08-gateway-disk.md) | A gateway could lose a block that got 200, and hung on a full disk. | fixed |
+| [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
+| [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | **fixed in part** |
+| [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
+| [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
+| [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
+| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
+| [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
+| [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
+| [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |
+| [17, 33](bug-17-33-after-a-jump.md) | After a jump, young blocks were called expired and disks filled. | fixed |
+| [17](bug-17-denials-of-the-disabled.md) | Disabled validators counted as denying a block that they held. | fixed |
+| [18](bug-18-refused-signer.md) | A gateway said "refused" of blocks that became final. | fixed |
+| [19](bug-19-stale-and-ready.md) | A validator that was cut off stayed "ready", and called a final block not final. | fixed |
+| [20](bug-20-rejected-chain-update.md) | A chain update was called "rejected", and took effect. | fixed |
+| [21](bug-21-gateway-not-final.md) | A gateway on an empty disk called a final block "not final yet". | fixed |
+| [22](bug-22-status-and-terminal.md) | `status` showed a false final tip, and a liar wrote to the terminal. | fixed |
+| [23](bug-23-late-accusations.md) | An approved block could not be accused. | fixed |
+| [24](bug-24-api-starves-votes.md) | Requests to the API starved the threads that vote. | fixed |
+| [25](bug-25-name-lookups.md) | Name lookups hung every validator's disk. | fixed |
+| [26](bug-26-one-chain-stops-all.md) | One chain stopped all others' approvals. | fixed |
+| [27](bug-27-invented-blocks.md) | Honest validators rebuilt and stored blocks that liars invented. | fixed |
+| [28](bug-28-replayed-notarizations.md) | Replayed notarizations restarted the engine for as long as they came. | fixed |
+| [29](bug-29-evicted-for-ever.md) | A slow check was evicted for ever. | fixed |
+| [30](bug-30-busy-chains-terms.md) | At 600 validators nobody could learn a busy chain's terms. | fixed |
+| [31](bug-31-endless-delivery.md) | A delivery never ended, and its chain was stuck. | **fixed in part** |
+| [32](bug-32-unfinished-messages.md) | Liars could park gigabytes in unfinished messages. | fixed |
+| [33](bug-33-skipped-views.md) | A long run of skipped views filled memory and disk. | **fixed in part** |
+| [34](bug-34-buried-event-loops.md) | Messages within their budgets buried an event loop. | fixed |
+| [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
+| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **open** |
+| [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | **fixed in part** |
+| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **open** |
+| [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
+| [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
+| [41](bug-41-costly-blocks.md) | Nothing bounds the cost of the blocks that are included. | **open** |
+| [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | **fixed in part** |
+| [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | **fixed in part** |
+| [44](bug-44-crowded-out.md) | A producer is kept out of its own places at a backer. | **open** |
+| [45](bug-45-too-little-cpu.md) | With too little CPU, accepted blocks wait for minutes. | **open** |
+| [46](bug-46-the-odds.md) | The odds of the 60 s are too kind. | **open** |
+| [47](bug-47-flaky-tests.md) | Tests failed now and then, with nothing wrong in the system. | fixed |
+| [48](bug-48-slow-ci.md) | CI took 72 of its 90 minutes, and had lost a check. | fixed |
+| [49](bug-49-mild-checkers.md) | Checkers excuse too much, and most scenarios are never played. | **fixed in part** |
+| [50](bug-50-documents.md) | Documents said what was false, or promised less after a failure. | **fixed in part** |

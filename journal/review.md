@@ -51,6 +51,8 @@ only on what they find, do not confirm.
 
 ## Still open
 
+This list is of its time, and is no longer kept up. The README has the [known issues](../README.md#known-issues).
+
 Six items of this list could give a wrong answer, lose data or fill a disk. [answers.md](answers.md) tells
 how each was reproduced and fixed. A seventh, that no-shows could put off more checkers for 28 s, concerned
 escalation, which collectors have replaced. These remain, and none of them gives a wrong answer within the fault bound.
