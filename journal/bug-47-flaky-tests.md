@@ -15,6 +15,9 @@
 
 `new_seeds_keep_every_promise` took its three seeds from the clock, so one commit could pass and then fail. They now follow from the commit's tree. Each commit still plays new seeds, and a run before the push plays the same ones as CI.
 
+`fixed_seeds_keep_every_promise` also requires that its seeds get an invalid block included. That rested on the timing of one seed, and failed once the fix of bug 12 had shifted every run, although no promise broke.
+All fourteen seeds and the assertion stay. Four more were added, in each of which liars get several invalid blocks included.
+
 **The tests.** With 25 ms added to each of the stand-in's answers, the three failed 3 times in 3 before, and none in 3 afterwards. Under contention none of 64 runs failed. Those figures are of 5a09828.
 
 **What it cost.** Nothing in the product changed.

@@ -12,7 +12,8 @@ use std::{
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
     // Seed 7 has a low soundness setting, so thirteen others run under the real one.
-    for seed in (0..13).chain([154]) {
+    // Whether those get an invalid block included is luck, so the last four each bring several.
+    for seed in (0..13).chain([154, 20, 22, 28, 44]) {
         tally += play(&Plan::new(seed)).unwrap().tally;
     }
     let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;
