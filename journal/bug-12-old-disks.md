@@ -28,7 +28,7 @@ one that votes for its block, one that times out and votes to skip, and the vict
 notarization, votes to finalize, and is restored from before all this. In another it lost power before it heard anything. Its disk and all
 answers are the same in both. In the second, the view can end only if the victim votes to skip it. So it must, and in the first history
 that is a contradiction. A fork would also need a
-full third of liars, since a finalization and a nullification share a third and one of their signers.
+full third that lies or is on old disks, since a finalization and a nullification share a third and one of their signers.
 
 This holds while a vote to finalize leaves in its own view. **One fix is left to try:** hold it back until there is a
 certificate two views later, which puts its view below V. That adds two views to the finality of every relay block.
@@ -59,3 +59,16 @@ Seed 157 halted for good, through an older fault. A power cut had kept a finaliz
 and in nobody's record. Only the engine spreads finalizations, so the others never learned of it, nor of the new
 seed of leaders in its block. The two sides then disagreed on every leader. The importer now hands such a finalization to the engine.
 `a_finalization_that_survives_only_in_one_archive_reaches_everybody` fails without that.
+
+## The second reading
+
+**The fix could halt the relay chain for good. That is mended.** A starting validator casts no vote in a view that an answer shows to be over.
+But it gave that certificate to its engine only once, and a renewal of the engine or a full inlet lost it. After 256 skipped views the renewal came at once.
+A liar who showed a nullification to that validator alone, and then fell silent, left the others one vote short for ever. The bridge now passes such a certificate
+in again until the engine has it, and does the same for the archive's finalization. `a_nullification_that_a_liar_shows_only_to_a_starting_validator_reaches_everybody` fails without that.
+
+- Forty restarts in a bare quorum of seven do not add up: blocks are final within 2 s of the last pause. A blackout with one of four fenced ends by itself. Both are tests in `restarts.rs`.
+- A liar gains nothing by claiming to be fenced. Whenever that keeps a validator `starting`, the liar could stop the relay chain by not voting.
+- Both arguments under "What is left" hold. The first shows only that no rule at the start can help.
+- The two changed tests are as strict as before. The planted bug now breaks two rules, but `a_rolled_back_validator_is_fenced` and `a_rollback_within_one_stalled_view_is_seen` still assert the fence alone.
+- The checker also excused a vote to finalize that was sent *after* the rollback, which the old one did not. It no longer does.

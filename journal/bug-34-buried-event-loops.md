@@ -42,3 +42,7 @@ A certificate is taken only from a member, and a false one costs its sender a se
 
 `a_flood_of_backings_and_false_certificates_costs_few_signature_checks` counts the verifications. `the_backings_that_a_third_may_send_in_a_second_take_less_than_a_second`
 is the first case. It reads the clock, so it runs only with `--ignored`.
+
+## The second reading of the importer's part
+
+It held, by reading. A liar's rebuild ties up only the senders whose pieces it uses, and only until that job ends. Pieces that wait meanwhile are kept.

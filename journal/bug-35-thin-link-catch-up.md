@@ -32,3 +32,7 @@ In `import/catch_up.rs`, a success no longer undoes what was learned about the l
 
 A liar that sends genuine blocks at the last moment doubles the wait for the next peer, up to the old
 limit of 17 s. The first quick answer undoes that. A link on which a MiB takes over 17 s still gets no snapshot.
+
+## The second reading
+
+It held, by reading. Liars can lengthen the waits only up to the old limit, and the counts return to zero near the tip.

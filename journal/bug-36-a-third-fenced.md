@@ -18,8 +18,13 @@ validators A and B, and the others C and D.
   and says that h is the last.
 
 A, B and C have the same disks and hear the same words in both. So any rule that lets them go on in the first
-makes them finalize another block at h + 1 in the second, with only one liar among four. At any size, `faulty` + 1 wiped validators and
-`faulty` liars make a quorum, so the same holds. Waiting does not help, since the liars can keep it up for ever.
+makes them finalize another block at h + 1 in the second, with only one liar among four. The same holds at any size, once the wiped validators and
+`faulty` liars make a quorum. Waiting does not help, since the liars can keep it up for ever.
 
 A way out must therefore trust something more: that fewer lie, or that the operators know the last final
 block. That is a decision for people, and nothing supports it yet but founding a new network.
+
+## The second reading
+
+The argument holds for two of four, and for 201 or more of 600. It does not cover exactly 200 of 600, which stops the network too: they and 200 liars are one short of a quorum.
+There, an answer from every one of the other 400 would include the last final block. One silent liar would prevent that, and we have not tried it.

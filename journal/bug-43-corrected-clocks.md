@@ -32,6 +32,11 @@ that had been left out of the tree, with its limit of 10 s.
 - If most clocks jump ahead *and* nothing is final for 10 s, a hostile leader can take relay time along before the minute is over.
 - When relay time is ahead of the clocks, a hostile leader can take back what the clocks gained in the last four blocks.
 
+### The second reading of the relay chain's part
+
+It held, by reading. Each reading of the relay clock starts from a block after its time was accepted, so hostile leaders can keep a lead but not add to it.
+The first cost is wider than it says: liars count towards "most clocks", and an honest leader that *started* during the jump proposes the same time as a hostile one.
+
 ## A forward step made every validator call itself stale
 
 All clocks were 20 s slow, and were stepped to the right time. The relay chain went on, but for 62 s every validator refused blocks. The relay chain

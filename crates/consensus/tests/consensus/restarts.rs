@@ -331,3 +331,37 @@ fn the_relay_chain_goes_on_after_two_of_four_have_lost_their_disks_at_once() {
         net.advance(2, 120_000).await;
     });
 }
+
+/// Each start costs views, and skipped views lengthen the deadline. That must not add up.
+#[test]
+fn a_bare_quorum_goes_on_within_a_minute_however_often_its_members_have_restarted() {
+    crate::net::share_signature_work();
+    crate::net::run_as(Default::default(), Default::default(), 7, 22, async |net| {
+        net.advance(2, 10_000).await;
+        (5..7).for_each(|validator| net.crash(validator));
+        for round in 0..40 {
+            net.crash(round % 5);
+            net.start(round % 5);
+            net.sleep(500 + 100 * u64::from(round)).await;
+        }
+        let began_ms = net.now_ms();
+        net.advance(2, 60_000).await;
+        println!("it went on after {} ms", net.now_ms() - began_ms);
+    });
+}
+
+#[test]
+fn a_network_that_loses_power_while_one_of_four_is_fenced_comes_back() {
+    run(4, 23, async |net| {
+        net.advance(2, 5000).await;
+        for cut_ms in [0, 20, 100, 300, 700] {
+            net.crash(1);
+            net.disks[1].wipe();
+            net.start(1);
+            net.sleep(cut_ms).await;
+            (0..4).for_each(|validator| net.crash(validator));
+            (0..4).for_each(|validator| net.start(validator));
+            net.advance(2, 20_000).await;
+        }
+    });
+}
