@@ -1,6 +1,6 @@
 # Bug 29: a slow check was evicted for ever
 
-**Fixed.**
+**Fixed in part.**
 
 ## How it showed
 
@@ -51,3 +51,21 @@ One old test was replaced. `the_run_that_has_come_furthest_is_not_evicted_althou
 
 The budget grows by two runs of the largest size: 648 MiB with the default caps, from 972 MiB to 1.6 GiB for two checkers. It is used only while slow checks run.
 Quick checks have one such run less, so with two checkers those of 256 MiB go one at a time.
+
+## The second reading
+
+Two more roads were found. Each is fixed, with a test that failed first.
+
+- **Hand-ins could keep a slow chain's block from ever being fetched,** for an approval or a dispute. It was fetched only while the 192 MiB of bundles had room, and slow chains' producers
+  could keep that full by repeating themselves. Now their hand-ins give way beyond 64 MiB, and keep that much.
+  The tests are `slow_chains_hand_ins_do_not_keep_a_slow_chains_included_block_from_being_checked` and, for the other side, `included_blocks_leave_slow_chains_hand_ins_a_part_of_the_room`.
+- **A pause of the machine put a quick chain in the last pool,** behind runs of minutes, because slices are timed by the clock. Now one slice counts for at most 2 s of a run's length, and real ones take
+  about 0.25 s at most. The test is `a_pause_during_a_slice_does_not_put_a_quick_chain_behind_endless_runs`. The chain still counts as slow until its next check ends, and so it does on a machine that is starved for long.
+
+**What is left** is the sum of hostile work (bug 41). A slow pool holds one run of the largest size, however many workers there are, and gives each chain a turn, however long.
+Beside thirty such chains of 2.4 s, a chain of 0.6 s gets one check in over a minute, where an equal share of one worker would give it three.
+`a_slow_check_ends_in_time_although_thirty_chains_of_the_largest_size_share_its_pool` shows that, and is expected to fail.
+By reading, nearly forty slow chains can also keep out another slow chain's hand-ins, if its bundles are as large as theirs.
+
+No state was found in which nothing starts while work waits: any run that has begun can go on, and an empty pool has room for the first in its queue.
+The replaced test and the helper `cramped` are as strict as before. The reproducers kept their limits, loads and seeds.

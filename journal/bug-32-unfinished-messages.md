@@ -35,3 +35,4 @@ Three more roads were found in the mesh and in catching up. Each is fixed, with 
   (`relay/src/lists.rs`, with its test). By reading, any other item takes under ten times its bytes, and only one snapshot is decoded at a time. The format is the same.
 
 The reproducer `unfinished.rs` and the mesh's fuzzer only gained the new field, and are as strict as before.
+The check of a whole bundle's length held too: every fetch takes whole bundles through it.

@@ -29,3 +29,8 @@ Now they say at once that they lack the bundle, and it waits for chunks. Its tim
 ## Cost
 
 On a path where a whole bundle takes over 0.7 s, it is also asked of the second backer, and then as chunks. That can triple the bytes for a bundle of up to 400 KiB at 600 validators.
+
+## The second reading
+
+It held, by reading. Only the time up to the last backer's turn is excused, which is 1.4 s at most, so a full link still shows. A holder that delays its chunk is passed over at the time-out, and asked last from then on.
+The changed test keeps its times and its assertion, and `lost_hints` is unchanged.

@@ -14,7 +14,7 @@ The time that each had used played no part.
 ## The fix
 
 A backer always takes the next block of a chain whose cost it has measured, if the chain has no check there and has been forgiven all the time that it used.
-Time is forgiven at half an equal share, so the blocks that come in this way take at most half of the workers.
+Time is forgiven at half an equal share, or as fast as the busiest chains are served, so such a chain has had no more than its share.
 
 ## Tests
 
@@ -30,3 +30,7 @@ Under overload the relay chain's windows still serve a few chains unequally: wit
 ## Cost
 
 A queue can exceed its 3 s by one block of each such chain.
+
+## The second reading
+
+It held, by reading. One claim was too strong, and is corrected: that these blocks take at most half of the workers. The reproducer kept its limits and its load.
