@@ -52,3 +52,5 @@ were saved in about 0.1 s each, and then one every 3 s, which is the rate of tha
 added 1.5 blocks a second, and each post waited longer than the last. With 60 s a post takes 9 s. The check itself is as it was: three new blocks within 40 s of each cut.
 
 This also limits what the run shows: only about three blocks are saved between two cuts, so few cuts strike a chunk's write.
+
+After the second reader's changes to the store, eight more cuts lost none of 53 blocks and fenced nobody. They changed 11 of the record's files, and none of the chunks'.
