@@ -69,3 +69,7 @@ By reading, nearly forty slow chains can also keep out another slow chain's hand
 
 No state was found in which nothing starts while work waits: any run that has begun can go on, and an empty pool has room for the first in its queue.
 The replaced test and the helper `cramped` are as strict as before. The reproducers kept their limits, loads and seeds.
+
+`every-owner-attack` passed twice as a release build with two checkers each, on four cores for all, before these two fixes. The longest waits were 7.0 and 5.1 s. In the second run the long ones came in backing, just after the attack
+began and just after the restart, when no hostile chain had been measured. By reading, the pools add about 0.75 s there: three chains of 256 MiB take their first 0.5 s one at a time, and not two.
+That happens once in each share after a start, and not with the eight checkers that 32 cores give. The old scheduler was not played in the same way.
