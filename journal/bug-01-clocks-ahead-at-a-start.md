@@ -38,3 +38,15 @@ at a restart. Other decisions used relay time alone, or the later of the two, wh
 | `the_state_shows_which_final_blocks_are_old_and_never_calls_a_young_one_so`, of `relay` | It went with those numbers, which nothing read any more. The fix of bug 16 now decides when a number has expired, and has its own tests. |
 
 **What failed on the way.** A restart replays some relay blocks, and applying their rulings again gave old chunks a new life. Heights that the milestones have noted now extend nothing.
+
+## The second reading
+
+**What held, by reading.** No start can resume ahead of a running time that the disk has had, whichever folder is lost, damaged or rolled back, since each deadline is a lower bound. Every chunk and every period
+stamps the time, so a crash loop advances it. Lost milestones only delay pruning. A verdict stays while its block is pending. A block that is handed in again withdraws its note.
+
+**What broke.** A long stall could [fill the disks](bug-17-33-after-a-jump.md), and a certificate that was shown late [had less than a day](bug-03-outage-while-saving.md). Both are fixed.
+
+**What counts among the faulty third.** Each disk counts from zero, so a folder that is copied in from another disk moves the running time by the difference, and can end lives early. And if the record that
+extended a chunk's deadline rots, the chunk has its first deadline again. Neither was played. A validator on a full disk still stops, since it cannot record its votes.
+
+**The replaced tests** in the table, and the two in `sim/answers`, keep their limits on both sides of the day, except where the table says that the rule changed. The reproducers are as they were, apart from the format of messages.

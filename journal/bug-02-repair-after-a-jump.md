@@ -13,3 +13,7 @@ unless it is pending, newly ruled on, or handed in again.
 **Tests.** `repair_skips_no_block_after_a_jump_that_was_put_right` in `sim/durability`. `repair_gives_a_block_that_was_only_saved_one_life_and_no_more` in `sim/retention` holds the note.
 
 **What it cost.** A new disk keeps a restored chunk for up to a day longer than its peers do.
+
+## The second reading
+
+Repair was read against new disks, lost milestones and blocks that are saved again after their note. It held.

@@ -18,3 +18,12 @@ running time ([bug 1](bug-01-clocks-ahead-at-a-start.md)), and prunes only their
 
 **What a certificate says.** Its day counts from its period, and the relay chain includes none that is older than the last. A client does not know the period, so a lying backer can show it an old certificate again.
 That one is never included, and a delivery then hands the block in anew, which gives it a new day.
+
+## The second reading
+
+**What broke.** A client now refuses an old certificate, but takes one for up to half an hour after its periods, so as not to ask for every block. The chunks went 24 hours after those periods. A lying backer that asked for
+the votes an hour after the chunks were written, and kept the certificate back, so left a saved block about 23½ hours. The day now begins after a grace of 40 minutes.
+`a_certificate_that_is_shown_half_an_hour_late_still_has_a_day` failed before. It costs 3% more disk: a chunk stays for up to 26¼ hours.
+
+**Two tests were changed for it.** `a_validator_that_restarts_in_every_period_still_prunes` and `a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned` stalled the relay chain for the first two of their
+26 hours, after which the chunk is now owed for longer. They stall it for one. The limit of 26 hours, the seeds and all that they assert are the same.

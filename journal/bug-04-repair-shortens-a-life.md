@@ -11,3 +11,7 @@
 **Tests.** `repair_does_not_shorten_the_life_of_a_chunk_that_is_being_signed_for` in `sim/durability`.
 
 **What it cost.** A restored chunk stays up to a day longer than it is owed.
+
+## The second reading
+
+Both orders of two writes were read, and a write that races with pruning. No deadline is shortened: an extension that comes too late finds no record, and the chunk is written anew.

@@ -14,3 +14,7 @@ those periods end ([bug 3](bug-03-outage-while-saving.md)), and it sees that onl
 **Tests.** `a_holder_that_skips_a_ruling_keeps_its_chunk_for_a_day_past_it` and `a_ruling_that_an_outage_held_up_does_not_end_a_blocks_day_at_once`, in `sim/durability`.
 
 **What it cost.** Nothing beyond bugs 1 and 3.
+
+## The second reading
+
+Snapshots within a period and across several were read, with the block pending, included or ruled on in the skipped stretch, and kills before each write. It held.

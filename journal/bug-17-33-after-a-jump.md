@@ -13,3 +13,9 @@
 **What it cost.** A validator no longer says "expired" of a block without a ruling because its own chunk is past its deadline.
 
 The other half of bug 33 is [a long run of skipped views](bug-33-skipped-views.md).
+
+## The second reading
+
+**What broke.** Nothing is pruned during a stall, but holders went on writing every chunk that they were sent. A producer and one lying validator could so fill every disk at the chain's rate, for as long as the stall lasted.
+While relay time was ahead of the clocks, the holders also went on signing, however old their state. Now a holder takes no chunk and signs nothing once it has run for an hour without a new relay block.
+`a_holder_takes_no_chunk_once_it_has_seen_no_relay_block_for_an_hour` failed before. With right clocks it costs nothing, since such chunks were not signed for.

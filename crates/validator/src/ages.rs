@@ -35,6 +35,11 @@ fn margin_ms(params: &Params) -> u64 {
     slack_ms(params) / 4
 }
 
+/// A client takes a certificate for up to half the slack after its periods are over.
+fn grace_ms(params: &Params) -> u64 {
+    slack_ms(params) * 2 / 3
+}
+
 #[derive(Clone)]
 pub struct Ages(Arc<Inner>);
 
@@ -91,6 +96,12 @@ impl Ages {
         self.0.milestones.lock().reached_by_ms(height).is_some()
     }
 
+    /// For how long no new relay block has been noted.
+    pub fn stalled_ms(&self) -> u64 {
+        let last = self.0.milestones.lock().as_of(u64::MAX);
+        self.now_ms().saturating_sub(last.map_or(0, |last| last.at_ms))
+    }
+
     pub fn milestones(&self) -> Milestones {
         self.0.milestones.lock().clone()
     }
@@ -98,11 +109,12 @@ impl Ages {
     /// Chunks and verdicts with an earlier deadline may go, unless their blocks are pending.
     ///
     /// A vote can complete a certificate, and that can be included, until its periods are over,
-    /// however long the relay chain stalls. So the retention time counts from then. That also
-    /// covers a ruling that this validator skipped by a snapshot, since it ended those periods later.
+    /// however long the relay chain stalls. So the retention time counts from then, after a grace.
+    /// That also covers a ruling that this validator skipped by a snapshot, since it ended those
+    /// periods later.
     pub fn horizon_ms(&self) -> u64 {
         let retention_ms = self.0.params.retention_ms;
-        let then = self.now_ms().checked_sub(retention_ms);
+        let then = self.now_ms().checked_sub(retention_ms + grace_ms(&self.0.params));
         let then = then.and_then(|then_ms| self.0.milestones.lock().as_of(then_ms));
         then.map_or(0, |then| then.settled_ms + retention_ms)
     }

@@ -137,7 +137,8 @@ fn a_validator_that_restarts_in_every_period_still_prunes() {
     const PERIOD: u64 = 70;
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(34, 4) }, async |world| {
         let truth = saved_only(world, vec![0, 1, 2]).await;
-        for hours in [2, 24] {
+        // A stall would keep the chunk, so the relay chain goes on after the first of 26 hours.
+        for hours in [1, 25] {
             world.machines.iter().for_each(Machine::pause);
             world.skip(hours * HOUR_MS).await;
             world.machines.iter().for_each(Machine::resume);

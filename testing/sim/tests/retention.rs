@@ -170,7 +170,10 @@ fn a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned() {
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(21, 7) }, async |world| {
         let truth = saved_only(world).await;
         world.run_for(1000).await;
-        switch_off_for(world, 6, 2 * HOUR_MS).await;
+        // A stall would keep the chunks, so the relay chain goes on after the first hour.
+        world.machine(6).kill();
+        world.age(HOUR_MS).await;
+        switch_off_for(world, 6, HOUR_MS).await;
         world.age(24 * HOUR_MS).await;
         restart_all(world).await;
         assert_eq!(holders(world, &truth), [6]);

@@ -6,6 +6,7 @@ mod tests;
 use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
+    chunks::relay_lag_ms,
     context::{Context, Job},
     peers::Budget,
     recent::Recent,
@@ -114,7 +115,10 @@ impl Holder {
         // An availability vote for a far-off period would let a block be included after its chunks
         // are gone.
         let timely = key.1.abs_diff(ctx.state.period()) <= 1;
+        // Nothing is pruned during a stall, so a long one must bring nothing new.
+        let is_stalled = ctx.ages.stalled_ms() > relay_lag_ms(ctx.validator_set.params());
         if !timely
+            || is_stalled
             || !ctx.peers.spend(
                 from,
                 Budget::AvailabilityVotes,

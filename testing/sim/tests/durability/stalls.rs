@@ -51,6 +51,69 @@ fn votes_from_before_a_stall_keep_their_chunks_whatever_relay_time_says() {
     .unwrap();
 }
 
+/// A liar can keep a certificate back, and a client takes it until half an hour after its periods.
+#[test]
+fn a_certificate_that_is_shown_half_an_hour_late_still_has_a_day() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(65, 4) }, async |world| {
+        world.run_heights(2).await;
+        let truth = orphan(world);
+        save(world, &truth, &[0, 1]).await;
+        // Until here, votes may be asked for again without a write.
+        pause(world, HOUR_MS).await;
+        let shown_ms = world.now_ms() + HOUR_MS / 2;
+        world.run_heights(5 * PERIOD).await;
+        pause(world, shown_ms + 24 * HOUR_MS - 60_000 - world.now_ms()).await;
+        world.run_heights(5 * PERIOD).await;
+        world.require((0..4).all(|one| world.holds(one, &truth)), "every signer has its chunk");
+        world.age(HOUR_MS / 2).await;
+        world.require(!(0..4).any(|one| world.holds(one, &truth)), "its space is freed");
+    })
+    .unwrap();
+}
+
+/// Nothing is pruned during a stall, and a producer can make blocks without end for a liar to give
+/// out. Relay time is a year ahead, so the holder's wall clock shows no stall either.
+#[test]
+fn a_holder_takes_no_chunk_once_it_has_seen_no_relay_block_for_an_hour() {
+    simulate(&Setup { period_heights: LONG_PERIOD, ..Setup::new(64, 4) }, async |world| {
+        world.run_heights(2).await;
+        clocks::jump(world, 365 * 24 * HOUR_MS).await;
+        clocks::set_clocks(world, 0);
+        world.run_heights(2).await;
+        let (truth, caught) = (orphan(world), Arc::new(Mutex::new(None)));
+        let catcher = caught.clone();
+        let send = forge(world, move |from, to, message| match message {
+            Message::ChunkDelivery(_) if (from, to) == (0, 1) => {
+                *catcher.lock() = Some(message);
+                Forgery::Loss
+            }
+            Message::ChunkDelivery(_) => Forgery::Loss,
+            _ => Forgery::None,
+        });
+        world.producers[0].hand_in_to(&truth, vec![0, 3]);
+        forge_for(world, &send, 20_000, |_| caught.lock().is_some()).await;
+        let delivery = caught.lock().take().expect("its chunk was sent");
+        let deliver = async |world: &mut World| {
+            let (lane, bytes) = (delivery.lane(), encode(&delivery).into());
+            world.net().inject(Packet { from: 0, to: 1, lane, bytes });
+            world.run_for(1000).await;
+        };
+        world.machines[2..].iter_mut().for_each(Machine::crash);
+        // Backers give up after 30 s.
+        world.run_for(60_000).await;
+        world.net().surrender(|_| Fate::Deliver);
+
+        pause(world, 2 * HOUR_MS).await;
+        deliver(world).await;
+        world.require(!world.holds(1, &truth), "a stall does not fill its disk");
+        world.machines.iter_mut().for_each(Machine::start);
+        world.run_heights(2).await;
+        deliver(world).await;
+        world.require(world.holds(1, &truth), "it takes chunks again after the stall");
+    })
+    .unwrap();
+}
+
 /// Validator 2 is cut off for 20 hours while a block is pending, and passes its ruling by a snapshot.
 #[test]
 fn a_holder_that_skips_a_ruling_keeps_its_chunk_for_a_day_past_it() {
