@@ -205,3 +205,22 @@ fn at_six_hundred_a_retired_key_is_believed_and_what_a_third_invent_is_not() {
     h.follow();
     assert!(is_believed(&mut h, &saved, faulty));
 }
+
+/// Each proof is verified on the event loop, and any client can have every liar asked for one.
+#[test]
+fn a_peer_that_forged_a_record_has_none_verified_for_a_while() {
+    let (mut h, mut lookups) = (Harness::new(4), Lookups::default());
+    let genuine = ruled(&mut h);
+    let (block, mut forged) = (genuine.header.body.id(), genuine.clone());
+    forged.proof.as_mut().unwrap().ruling.kind = lattice_protocol::RulingKind::Final;
+    let mut is_taken = |h: &mut Harness, from, record: &BlockRecord| {
+        lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Repair(block));
+        lookups.on_found(&mut h.ctx, from, found(Some(record.clone())));
+        lookups.for_repair.pop().is_some()
+    };
+    assert!(!is_taken(&mut h, 1, &forged));
+    assert!(!is_taken(&mut h, 1, &genuine), "it was verified");
+    assert!(is_taken(&mut h, 2, &genuine));
+    h.pass(30_000);
+    assert!(is_taken(&mut h, 1, &genuine), "it may have been mended");
+}
