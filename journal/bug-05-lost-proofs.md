@@ -1,6 +1,6 @@
 # Bug 5: replacing disks in turn lost the proofs that were 25 to 48 hours old
 
-**Fixed.**
+**Fixed in part.** Final proofs come back. The rulings on invalid and orphaned blocks do not, once their chunks are gone.
 
 **How it showed.** On real processes, each disk was replaced after the last had reported `chunks_missing` 0. The proof of a block that had become
 final 30 hours before was then gone everywhere.
@@ -25,4 +25,21 @@ retention of 80 s, since time switched off no longer ages anything.
 a second for five hours. A restored proof gets a whole life, so a new disk holds up to twice as many for two days. A proof that is lost everywhere keeps
 `chunks_missing` above 0 until a later one has had its life.
 
-**What is left.** The ruling on a block that was found invalid or orphaned has no number, and still comes back only with its chunk.
+**What is left.** The ruling on a block that was found invalid or orphaned has no number, and still comes back only with its chunk. After every
+disk has been replaced, such a block is `unknown-block` or `no-record` from its 25th hour, and not from its 48th.
+`replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block` is expected to fail, and shows it. No fix was tried: it needs a list of such rulings that peers can read.
+
+## The second reading
+
+Broken three times, and fixed. Each test failed before.
+
+- A new disk saved what its peers had said is over only when it next pruned. If every disk was replaced and all then restarted, nobody could say it any more. Repair
+  was then not done, and reads by id got "try again", until a later proof had had its life, and so for good on an idle chain. The marks are now saved in the tick in which they move:
+  `new_disks_remember_which_proofs_are_over_when_all_restart_at_once`.
+- Pruning looks for proofs that are due in steps, and could pass by a chain's tip if older proofs had been restored later. The tip then never became "expired":
+  `the_proof_of_a_tip_is_not_pruned_unnoticed`.
+- The event loop verified every proof that a lookup brought, and a forgery cost its sender nothing. With clients' lookups, 200 liars could have it verify about 4,000 a second.
+  A peer's records are now ignored for 30 s after a forged one: `a_peer_that_forged_a_record_has_none_verified_for_a_while`.
+
+By reading, 200 liars of 600 can neither stop the walk early nor keep it from ending: 201 must agree, and the 400 others suffice. Genuine old proofs that liars give to clients'
+lookups are still verified on the event loop, up to 500 a second, as before this fix. That was not measured.

@@ -20,3 +20,8 @@ The third now has its peers send their lengths, one of them falsely, and allows 
 `repair_keeps_up_with_the_full_load` is expected to fail, and shows what is left.
 
 **The cost.** Eight more bytes in each page. Liars whose lists outlast the honest ones can raise the count for the half minute that "done" waits for them.
+
+## The second reading
+
+It held, by reading: a paused reading keeps its doubts and settles nothing, and the lengths that peers claim decide nothing. The test of the count at full load keeps its
+load, and is stricter than it was.

@@ -27,3 +27,8 @@ All three fail without the fix. On real processes the case `final_is_unknown` of
 switched off no longer ages anything and the bundle was still served. It now waits out a retention of 30 s, and also asks after the tip's parent.
 
 **The cost.** A new code. In a network that is over two days old, a mistyped id, or a block that is still being handed in, gets 410 `no-record` where it got 404.
+
+## The second reading
+
+No road was found to `unknown-block`, `no-record` or `expired` for a final block within its time. A tip could stay at "try again" for good, in two ways, and an invalid
+block can still be called unknown early: see bug 5. The drill's check of rebuilds takes `no-record` exactly where it took `unknown-block`, after the block's time, so it is as strict.

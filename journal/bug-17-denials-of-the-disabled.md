@@ -30,3 +30,11 @@ holds the lookups that were served to the same range, and requires "unknown" of 
 
 **The cost.** One more kind of message. Disabled validators that stay silent can again delay "done" and "unknown", as any silent liar can.
 While a third are silent or not whole, a block that was never saved gets "try again".
+
+## The second reading
+
+It held, by reading. The doubt was whether repair, which counts "I lack it, and am not whole", can give up a block that could be rebuilt. A validator that is starting
+or not whole still looks in its index before it says so. So while `data_chunks` honest validators hold their chunks, too few others are left to end the search.
+
+The replaced tests are as strict. The new test of a disabled validator pins both sides of the threshold. The forged denials, and those of the lookups' helper, would deny nothing without their
+flag. The flood keeps its load and its range, and asks for 1,000 answers of "unknown" where it asked for 3,000, since the earlier ones were the bug.

@@ -24,3 +24,12 @@ that many peers, nothing on that road looked at its size, and repair charged it 
 **The cost.** The state has up to 2 kB more for each chain, so its roots changed. A lookup of a header under a key that the state does not know
 asks everybody. A producer with liars can still use its chain's allowance twice more, once for its keys and once for retired ones, so disks need
 that margin. The charges are kept in memory, so each restart grants another hour's worth, or a day's worth while the disk is not whole.
+
+## The second reading
+
+Broken by another road, and fixed. A new disk takes every ruling for new, and a block with a ruling is charged to nobody. So liars who had kept the network's history could have it
+rebuild and store every final block since genesis, and, through clients' lookups, every proof. It now takes neither once the proof of that number is known to be over (bug 5). That leaves
+them two days of blocks where one is owed, and old invalid or orphaned ones. `liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over` and
+`a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over` failed before.
+
+By reading, neither retired keys nor a slow allowance make repair call a saved block unsaved: it stays in doubt, and "done" waits for at most a chunk's life. The charges that a restart forgets were left as they are.

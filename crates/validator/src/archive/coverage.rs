@@ -6,7 +6,7 @@
 use super::key;
 use crate::{index::Index, wire::Query};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::ChainName;
+use lattice_protocol::{ChainName, Proof, RulingKind};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
@@ -41,6 +41,8 @@ pub enum Recall {
 #[derive(Default)]
 struct Inner {
     marks: Marks,
+    /// The marks know something that cannot be found out again from the archive alone.
+    is_unsaved: bool,
     /// Its rulings have been filed, unless a snapshot skipped them.
     state: Option<Arc<State>>,
 }
@@ -67,7 +69,7 @@ impl Coverage {
 
     /// For each chain that has any, the final numbers that are not vouched for.
     pub fn unchecked(&self) -> BTreeMap<ChainName, RangeInclusive<u64>> {
-        let Inner { marks, state } = &*self.inner.lock();
+        let Inner { marks, state, .. } = &*self.inner.lock();
         let chains = state.iter().flat_map(|state| state.chains());
         let unchecked = chains.filter_map(|chain| {
             let through = marks.spans.get(&chain.name).map_or(0, |span| span.through);
@@ -79,6 +81,10 @@ impl Coverage {
 
     pub fn is_damaged(&self) -> bool {
         self.index.lost(0).1 > 0
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.inner.lock().is_unsaved
     }
 
     pub fn recall(&self) -> Recall {
@@ -93,6 +99,12 @@ impl Coverage {
 
     pub fn is_over(&self, chain: &ChainName, number: u64) -> bool {
         self.inner.lock().marks.spans.get(chain).is_some_and(|span| number <= span.over)
+    }
+
+    /// Whether `proof` is a final one that has had its life. A new disk can tell in no other way.
+    pub fn has_outlived(&self, proof: &Proof) -> bool {
+        proof.ruling.kind == RulingKind::Final
+            && self.is_over(&proof.header.chain, proof.header.number)
     }
 
     /// For each chain that has one, the last number whose proof has had its life.
@@ -117,9 +129,10 @@ impl Coverage {
 
     /// A proof has had its life, and so have those of its ancestors.
     pub fn note_over(&self, chain: &ChainName, number: u64) {
-        let marks = &mut self.inner.lock().marks;
+        let Inner { marks, is_unsaved, .. } = &mut *self.inner.lock();
         marks.has_forgotten = true;
         let span = marks.spans.entry(chain.clone()).or_default();
+        *is_unsaved |= span.over < number;
         *span = Span { over: span.over.max(number), through: span.through.max(number) };
     }
 
@@ -130,14 +143,20 @@ impl Coverage {
 
     /// The archive is about to drop the records whose deadline is before `now_ms`.
     pub(super) fn note_pruning(&self, now_ms: u64) {
-        let spans = {
-            let marks = &mut self.inner.lock().marks;
+        let (spans, state) = {
+            let Inner { marks, state, .. } = &mut *self.inner.lock();
             marks.has_forgotten |= marks.first_deadline_ms.is_some_and(|ms| ms < now_ms);
-            marks.spans.clone()
+            (marks.spans.clone(), state.clone())
         };
         for (chain, Span { mut over, .. }) in spans {
             let is_due =
                 |number: &_| self.deadline_ms(&chain, *number).is_some_and(|ms| ms < now_ms);
+            // The steps below may pass it by, and no later proof would make up for that.
+            let tip = state.as_ref().and_then(|state| Some(state.chain(&chain)?.finalized.number));
+            if let Some(tip) = tip.filter(is_due) {
+                self.note_over(&chain, tip);
+                continue;
+            }
             // Steps of every size, so that proofs which are lost everywhere hold nothing up.
             while let Some(number) = (0..32).rev().map(|bit| over + (1 << bit)).find(is_due) {
                 over = number;
@@ -146,11 +165,34 @@ impl Coverage {
         }
     }
 
-    pub(super) fn marks(&self) -> Marks {
-        self.inner.lock().marks.clone()
+    pub(super) fn marks_to_save(&self) -> Marks {
+        let mut inner = self.inner.lock();
+        inner.is_unsaved = false;
+        inner.marks.clone()
     }
 
     pub(super) fn resume(&self, marks: Marks) {
         self.inner.lock().marks = marks;
     }
+}
+
+/// Restored proofs can outlast newer ones, and some may be lost everywhere. Once the tip's proof had
+/// gone unnoticed, nothing would ever say that it is over.
+#[cfg(test)]
+#[test]
+fn the_proof_of_a_tip_is_not_pruned_unnoticed() {
+    use lattice_relay::testing::{Net, chain};
+    let mut net = Net::new(4, 1);
+    for _ in 0..3 {
+        net.idle(60_000);
+        let serial = net.include(&chain(0));
+        net.approve(serial);
+    }
+    let deadlines = [(1, 20), (2, 20), (3, 10)];
+    let index = deadlines.map(|(number, ms)| (key(&Query::Final(chain(0), number)), ms));
+    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))));
+    coverage.follow(Arc::new(net.state.clone()));
+    (1..=3).for_each(|number| coverage.note_here(&chain(0), number));
+    coverage.note_pruning(15);
+    assert!(coverage.is_over(&chain(0), 3));
 }

@@ -70,11 +70,13 @@ impl Proofs {
         self.believe_peers(ctx);
         let unchecked = ctx.proofs.unchecked();
         self.walks.retain(|chain, _| unchecked.contains_key(chain));
-        if !ctx.synced() || unchecked.is_empty() && !ctx.proofs.is_damaged() {
-            return Vec::new();
-        }
-        if !std::mem::replace(&mut self.is_checking, true) {
+        let is_wanting = !unchecked.is_empty() || ctx.proofs.is_damaged();
+        let wants_a_check = ctx.synced() && is_wanting || ctx.proofs.is_unsaved();
+        if wants_a_check && !std::mem::replace(&mut self.is_checking, true) {
             ctx.job(Job::CheckProofs);
+        }
+        if !ctx.synced() || !is_wanting {
+            return Vec::new();
         }
         if ctx.now >= self.ask_at {
             self.ask_at = ctx.now + ctx.policy.silence_ms;

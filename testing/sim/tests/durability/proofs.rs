@@ -14,7 +14,7 @@ fn setup(seed: u64) -> Setup {
 }
 
 /// Afterwards nothing is cached, and a new disk gets a snapshot in place of the old rulings.
-async fn grow_old(world: &mut World, hours: u64) {
+pub async fn grow_old(world: &mut World, hours: u64) {
     world.age(hours * HOUR_MS).await;
     world.run_heights(270).await;
     world.machines.iter_mut().for_each(Machine::kill);
@@ -102,7 +102,7 @@ fn answer(
     async move { [handle.find(block).await.err(), handle.bundle(block, client).await.err()] }
 }
 
-async fn amid_forgeries<T>(
+pub async fn amid_forgeries<T>(
     world: &mut World,
     send: impl Fn(&World),
     asked: impl Future<Output = T>,
@@ -112,6 +112,8 @@ async fn amid_forgeries<T>(
         if let Some(answer) = asked.as_mut().now_or_never() {
             return answer;
         }
+        // Time stands still once a promise is broken.
+        assert!(world.checker().is_content(), "a promise was broken before the answer came");
         send(world);
         world.run_for(50).await;
     }

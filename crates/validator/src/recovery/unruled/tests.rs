@@ -1,5 +1,5 @@
 use crate::{
-    Known, Stage,
+    BlockRecord, Known, Stage,
     ages::{life_ms, slack_ms},
     context::Job,
     harness::Harness,
@@ -11,8 +11,12 @@ use lattice_relay::testing::chain;
 
 /// Offers repair a block that rebuilds at once. Whether it is stored.
 fn is_stored(h: &mut Harness, recovery: &mut Recovery, header: SignedHeader) -> bool {
-    let block = header.body.id();
-    recovery.on_known(&mut h.ctx, block, Known::unruled(header, Stage::Received));
+    is_known_stored(h, recovery, Known::unruled(header, Stage::Received))
+}
+
+fn is_known_stored(h: &mut Harness, recovery: &mut Recovery, known: Known) -> bool {
+    let block = known.header.body.id();
+    recovery.on_known(&mut h.ctx, block, known);
     recovery.rebuilds.finish(&block, Ok(Bytes::new()));
     recovery.advance(&mut h.ctx);
     h.sent();
@@ -44,4 +48,20 @@ fn a_chain_gets_no_more_room_through_repair_than_holders_would_give_it() {
         h.pass(terms.interval_ms.into());
         assert!(is_stored(&mut h, &mut recovery, signed));
     }
+}
+
+/// A new disk takes every ruling for new, and a block with a ruling is charged to nobody.
+#[test]
+fn liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over() {
+    let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
+    let mut finalize = || {
+        let serial = h.net.include(&chain(0));
+        let (header, applied) = (h.net.block(serial).header.clone(), h.net.approve(serial));
+        BlockRecord { header, proof: Some(h.net.proof(&applied, 0)), timeline: None }
+    };
+    let records = [finalize(), finalize()];
+    h.follow();
+    h.ctx.proofs.note_over(&chain(0), 1);
+    let stored = records.map(|record| is_known_stored(&mut h, &mut recovery, record.known(None)));
+    assert_eq!(stored, [false, true]);
 }

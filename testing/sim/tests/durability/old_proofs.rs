@@ -1,0 +1,110 @@
+//! What a new disk learns about old rulings, and what liars who kept them can do to it.
+
+use super::*;
+use lattice_adversary::Behaviour::{BackInvalid, BadEncoding};
+use lattice_protocol::RulingKind;
+use lattice_sim::{Flaw, Setup, simulate};
+use lattice_validator::{
+    BlockRecord, Stage,
+    wire::{Found, Query},
+};
+
+/// No period ends, so nothing but the passing hours has a validator prune and save its notes.
+fn setup(seed: u64) -> Setup {
+    Setup { period_heights: 10_000, ..Setup::new(seed, 4) }
+}
+
+fn restart_all(world: &mut World) {
+    world.machines.iter_mut().for_each(Machine::kill);
+    world.machines.iter_mut().for_each(Machine::start);
+}
+
+async fn outlive_the_proofs(world: &mut World) {
+    world.run_for(1000).await;
+    world.machines.iter().for_each(Machine::pause);
+    world.skip(52 * HOUR_MS).await;
+    world.machines.iter().for_each(Machine::resume);
+    world.run_heights(270).await;
+    restart_all(world);
+    world.expect_health(60_000).await;
+}
+
+#[test]
+fn new_disks_remember_which_proofs_are_over_when_all_restart_at_once() {
+    simulate(&setup(76), async |world| {
+        let tip = world.finalize_one(0).await;
+        outlive_the_proofs(world).await;
+        for validator in 0..4 {
+            // It hears which are over only after its first relay blocks, which have it save its notes.
+            world.net().surrender(|packet| match message_of(packet) {
+                Some(Message::Expired(_)) => Fate::Lose,
+                _ => Fate::Deliver,
+            });
+            wipe(world, validator);
+            world.run_for(30_000).await;
+            assert!(!is_done(world, validator));
+            world.net().release();
+            world.expect("repair is done", 60_000, |world| is_done(world, validator)).await;
+        }
+        restart_all(world);
+        let are_done = |world: &World| (0..4).all(|validator| is_done(world, validator));
+        world.expect("nobody misses a proof that is over", 60_000, are_done).await;
+        for validator in 0..4 {
+            let handle = world.handle(validator).unwrap();
+            let found = proofs::amid_forgeries(world, |_| {}, handle.find(tip.id())).await;
+            assert_eq!(found.err(), Some(Missing::Expired));
+        }
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
+    simulate(&setup(77), async |world| {
+        let first = world.finalize_one(0).await;
+        world.run_for(1000).await;
+        let proof = world.handle(0).unwrap().block(first.id()).await.unwrap().proof;
+        let record = BlockRecord { header: first.header.clone(), proof, timeline: None };
+        outlive_the_proofs(world).await;
+        wipe(world, 3);
+        world.expect("repair is done", 120_000, |world| is_done(world, 3)).await;
+        assert!(world.handle(3).unwrap().block(first.id()).await.is_err());
+        let send = forge(world, move |_, to, message| match (to, message) {
+            (0, Message::Lookup { nonce, query: Query::Block(_) }) => {
+                let record = Some(Box::new(record.clone()));
+                Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
+            }
+            _ => Forgery::None,
+        });
+        let handle = world.handle(3).unwrap();
+        let found = proofs::amid_forgeries(world, send, handle.find(first.id())).await;
+        assert_eq!(found.unwrap().stage, Stage::Final);
+        assert!(handle.block(first.id()).await.is_err(), "it has kept the proof");
+    })
+    .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the ruling is lost")] // Open bug 5.
+fn replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    let mut stage = Ok(Stage::Invalid);
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(78, 7) }, async |world| {
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        proofs::grow_old(world, 30).await;
+        let before = world.handle(6).unwrap().block(truth.id()).await;
+        assert_eq!(before.unwrap().stage, Stage::Invalid);
+        for validator in 0..7 {
+            wipe(world, validator);
+            world.expect("repair is done", 120_000, |world| is_done(world, validator)).await;
+        }
+        let handle = world.handle(6).unwrap();
+        let after = proofs::amid_forgeries(world, |_| {}, handle.find(truth.id())).await;
+        stage = after.map(|known| known.stage);
+    })
+    .unwrap();
+    assert_eq!(stage, Ok(Stage::Invalid), "the ruling is lost");
+}
