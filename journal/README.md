@@ -123,7 +123,7 @@ The fourth round only fixes bugs. These were found in commit 5a09828, and are nu
 | [2](bug-02-repair-after-a-jump.md) | After a jump of the clocks, repair skipped blocks that were owed and said "done". | fixed |
 | [3](bug-03-outage-while-saving.md) | A block whose saving an outage interrupted was lost five hours after it was saved. | fixed |
 | [4](bug-04-repair-shortens-a-life.md) | Repair shortened the life of a chunk that was being signed for. | fixed |
-| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed |
+| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed in part |
 | [6](bug-06-damaged-chunks.md) | Damaged chunks were found and not repaired, and lost files were not noticed. | **fixed in part** |
 | [7](bug-07-payments-producer.md) | The payments producer could lose its chain's state for good. | fixed |
 | [8](bug-08-gateway-disk.md) | A gateway could lose a block that got 200, and hung on a full disk. | fixed |
