@@ -1,6 +1,6 @@
 # Bug 6: damaged chunks were found and not repaired, and lost files were not noticed
 
-**Fixed in part.** Damage that nobody reads is not found, and a lost extension of a deadline is not made good.
+**Fixed in part.** One narrow case is left: an expired chunk can hide the loss of its newer copy.
 
 ## How it showed
 
@@ -36,13 +36,30 @@ seeds does both, without moving the rest of any seed's plan.
 
 Saving a chunk takes two syncs in a row instead of one. Beginning or retiring a segment also makes one empty file and removes one. Each store has a second folder.
 
+## Damage that nobody reads
+
+Each pruning now starts a turn of `scrub.rs`, which reads a 24th of the records, newest first, through the same function as any other read. A validator prunes 48 times
+in a retention time, so a pass takes at most half of one. The reads go one at a time beside the writer, in its task, so neither pruning nor a put waits, and there is no new task or timer.
+Records without a value are skipped: the index has all of them, and forgetting a verdict would be worse than the damage.
+
+The tests are `damage_is_found_although_nobody_asks_for_the_record`, `each_pruning_checks_a_share_and_24_check_everything` and `neither_pruning_nor_a_put_waits_for_the_checking`.
+At full load it costs about 0.9 GB of reads each half hour (computed, not measured). A restart begins the pass again at the newest record, so a validator that never runs for half
+a retention time does not reach its oldest.
+
+## A lost extension
+
+When a block is saved again, its chunk's longer life is a small record of its own. If a hole in the log took that record, the chunk went at its first deadline. Writing the
+chunk again would not help, since the old record comes back when the new one is lost. So the name in `NAME-bounds` now also gives the latest deadline of any extension. An opening that finds
+a hole keeps every record up to it until then. It notes that in the name too, so a hole counts once and its segment is pruned in the end.
+
+The tests are `a_lost_extension_does_not_shorten_a_records_life` and `a_hole_lengthens_lives_once_however_often_it_is_found`. The name is 20 bytes longer, and each batch of extensions makes
+one empty file and removes one. After a hole, older chunks stay for up to one more life, which at worst doubles the disk in use for that long. It does not cover losing both an extension and `NAME-bounds`.
+
 ## What is left
 
-Each has a test in `store/losses` that is expected to fail. Neither fix has been tried.
-
-- Nothing reads old chunks just to check them, so damage in a large sealed segment is found only when somebody asks for the chunk. Pruning could read a few at each turn.
-- When a block is saved again, its chunk's longer life is a small record of its own. If damage takes that record and spares the chunk, repair sees nothing
-  missing, and this validator drops the chunk at its first deadline. Giving every chunk a new life after such damage would mend it, but could double the disk in use for a day.
+An expired chunk stays in the log until its segment goes. If its block is saved again meanwhile, and a hole takes the new record, an opening brings back the old one. Repair sees
+nothing missing, and the next pruning drops it. `an_expired_record_does_not_hide_the_loss_of_a_newer_put` is expected to fail. No fix has been tried. Such a put could count as an extension,
+if the index remembered expired keys until their segments go.
 
 ## The second reading
 

@@ -1,9 +1,9 @@
-//! Which segments a segment store must have, and whether it is whole.
+//! Which segments a segment store must have, whether it is whole, and how far it extended deadlines.
 //!
 //! Nothing inside a folder can show that its first or last file is gone, or the folder itself. So
 //! this is kept in a second folder, as the name of an empty file: a name cannot be torn.
 
-use crate::files::Files;
+use crate::{extensions::Extensions, files::Files};
 use commonware_runtime::{Clock, Error, Storage};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,18 +13,21 @@ pub struct Bounds {
     /// Each segment from `first` up to this one, which is not included, holds a synced record.
     pub end: u32,
     pub is_whole: bool,
+    pub extensions: Extensions,
 }
 
 impl Bounds {
     fn name(self) -> Vec<u8> {
-        [&self.first.to_be_bytes()[..], &self.end.to_be_bytes(), &[self.is_whole.into()]].concat()
+        let (first, end) = (self.first.to_be_bytes(), self.end.to_be_bytes());
+        [&first[..], &end, &[self.is_whole.into()], &self.extensions.encode()].concat()
     }
 
     fn parse(name: &[u8]) -> Option<Self> {
         let (first, rest) = name.split_first_chunk()?;
-        let (end, &[whole @ (0 | 1)]) = rest.split_first_chunk()? else { return None };
+        let (end, rest) = rest.split_first_chunk()?;
+        let (&whole @ (0 | 1), rest) = rest.split_first()? else { return None };
         let (first, end) = (u32::from_be_bytes(*first), u32::from_be_bytes(*end));
-        Some(Self { first, end, is_whole: whole == 1 })
+        Some(Self { first, end, is_whole: whole == 1, extensions: Extensions::decode(rest)? })
     }
 
     /// A crash may leave the old name beside the new one. The numbers only rise.
@@ -33,6 +36,7 @@ impl Bounds {
             first: self.first.max(other.first),
             end: self.end.max(other.end),
             is_whole: self.is_whole && other.is_whole,
+            extensions: self.extensions.merge(other.extensions),
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use crate::{
     Cursor, Key,
+    extensions::Extensions,
     files::Source,
     record::{HEADER_BYTES, Header, Kind, Position},
 };
@@ -66,6 +67,7 @@ pub struct Index {
     lost: BTreeMap<Key, u64>,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
+    pub extensions: Extensions,
 }
 
 fn rank(segments: &VecDeque<Segment>, number: u32) -> usize {
@@ -185,6 +187,14 @@ impl Index {
         let segment = &mut self.segments[rank];
         let bytes = std::mem::take(&mut segment.entries[slot.entry as usize].bytes);
         segment.live_bytes -= u64::from(bytes);
+    }
+
+    /// Gives the records whose extensions may be lost the longest life that any of those gave.
+    pub fn make_up_for_lost_extensions(&mut self) {
+        let Extensions { lost_before, lost_until_ms, .. } = self.extensions;
+        let older = self.segments.iter_mut().filter(|segment| segment.number < lost_before);
+        let deadlines = older.flat_map(|s| &mut s.entries).map(|entry| &mut entry.deadline_ms);
+        deadlines.chain(self.lost.values_mut()).for_each(|ms| *ms = lost_until_ms.max(*ms));
     }
 
     pub fn latest_deadline_ms(&self) -> u64 {

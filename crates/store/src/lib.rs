@@ -9,11 +9,13 @@
 
 mod bounds;
 pub mod disk;
+mod extensions;
 mod files;
 mod index;
 mod record;
 mod recover;
 mod register;
+mod scrub;
 mod store;
 mod twins;
 mod writer;

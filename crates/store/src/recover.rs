@@ -62,24 +62,34 @@ struct Replay {
     index: Index,
     /// Stretches of synced data that are gone or unreadable. Each held one record at least.
     holes: u64,
+    /// The newest segment that has one.
+    last_hole: Option<u32>,
     doubted: BTreeSet<Key>,
 }
 
 impl Replay {
     fn lose_segment(&mut self, number: u32) {
         self.index.add_segment(number, Arc::new(Unreadable));
-        self.holes += 1;
+        self.note_hole(number);
     }
 
-    fn apply(&mut self, contents: &Contents) {
+    fn note_hole(&mut self, number: u32) {
+        self.holes += 1;
+        self.last_hole = self.last_hole.max(Some(number));
+    }
+
+    fn apply(&mut self, number: u32, contents: &Contents) {
         for RecoveredRecord { offset, header, is_sound } in &contents.records {
             self.index.apply(*offset, header);
+            self.index.extensions.note(header);
             if !is_sound {
                 self.index.lose(&header.key);
             }
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
-        self.holes += u64::from(contents.end < contents.synced);
+        if contents.end < contents.synced {
+            self.note_hole(number);
+        }
     }
 }
 
@@ -99,6 +109,7 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
     let known: BTreeSet<u32> = numbers.iter().chain(&indexed).copied().chain(ends).collect();
     if let (Some(first), Some(last)) = (known.first(), known.last()) {
         replay.holes += u64::from(last - first) + 1 - numbers.len() as u64;
+        replay.last_hole = (*first..=*last).rfind(|number| numbers.binary_search(number).is_err());
     }
     let last = match (numbers.last().copied(), known.last().copied()) {
         (Some(segment), Some(any)) if segment == any => segment,
@@ -118,10 +129,15 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         // A segment holds a record, and is synced to its end, before the next one is made.
         contents.synced = contents.synced.max(len).max(FIRST_OFFSET + 1);
         replay.index.add_segment(number, blob);
-        replay.apply(&contents);
+        replay.apply(number, &contents);
     }
     let open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
-    let Replay { mut index, holes, doubted } = replay;
+    let Replay { mut index, holes, last_hole, doubted } = replay;
+    index.extensions = index.extensions.merge(bounds.get().extensions);
+    if let Some(segment) = last_hole {
+        index.extensions.note_hole(segment);
+    }
+    index.make_up_for_lost_extensions();
     // An index file would bring these back as if they were sound.
     for key in doubted {
         if let Some(found) = index.find(&key)
@@ -151,7 +167,7 @@ async fn recover_last<E: Storage + Clock>(
         // A write beside a bad sector may fail too, so this file takes no more.
         blob.sync().await?;
         replay.index.add_segment(number, blob);
-        replay.apply(&contents);
+        replay.apply(number, &contents);
         return begin_segment(files, number + 1, replay).await;
     }
     contents.synced = contents.synced.max(FIRST_OFFSET + u32::from(had_a_record));
@@ -160,7 +176,7 @@ async fn recover_last<E: Storage + Clock>(
         contents.records.truncate(torn);
     }
     replay.index.add_segment(number, blob.clone());
-    replay.apply(&contents);
+    replay.apply(number, &contents);
     if len > 0 {
         // After a failed sync Linux keeps the pages readable but calls them clean, so a sync alone
         // would not save them.

@@ -6,6 +6,7 @@ use crate::{
     index::{Found, Index},
     record::Kind,
     recover::{Recovered, recover},
+    scrub::scrub,
     writer::{QueuedRecord, Reply, Request, Writer},
 };
 use bytes::Bytes;
@@ -13,8 +14,12 @@ use commonware_runtime::{
     Clock, Metrics, Spawner, Storage,
     telemetry::metrics::{Counter, Gauge, MetricsExt},
 };
+use futures::future::select;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::AtomicBool},
+};
 use tokio::sync::{mpsc, oneshot};
 
 /// Requests that may wait for the writer. Further callers wait for room.
@@ -32,6 +37,8 @@ pub struct Shared {
     damage_at_open: u64,
     pub index: Mutex<Index>,
     pub metrics: StoreMetrics,
+    /// Set by the writer at each pruning.
+    pub is_scrub_due: AtomicBool,
 }
 
 impl Shared {
@@ -52,8 +59,8 @@ impl Shared {
 /// and of the unsynced ones only a prefix. A write whose caller stops waiting may still happen.
 #[derive(Clone)]
 pub struct SegmentStore {
-    shared: Arc<Shared>,
-    requests: mpsc::Sender<Request>,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) requests: mpsc::Sender<Request>,
 }
 
 impl SegmentStore {
@@ -81,12 +88,17 @@ impl SegmentStore {
         };
         metrics.damaged.inc_by(damage);
         let index = Mutex::new(index);
-        let shared = Arc::new(Shared { name, damage_at_open: damage, index, metrics });
+        let is_scrub_due = AtomicBool::new(false);
+        let shared =
+            Arc::new(Shared { name, damage_at_open: damage, index, metrics, is_scrub_due });
         let (requests, queue) = mpsc::channel(QUEUE);
         let mut writer =
             Writer { files, config, shared: shared.clone(), open, indexed, bounds, failure: None };
         writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
-        context.spawn(|_| writer.run(queue));
+        let scrub = scrub(shared.clone(), requests.downgrade());
+        context.spawn(|_| async move {
+            select(pin!(writer.run(queue)), pin!(scrub)).await;
+        });
         Ok(Self { shared, requests })
     }
 
@@ -146,6 +158,9 @@ impl SegmentStore {
     }
 
     /// Durably moves a record's deadline later, if it is earlier. False if there is no such record.
+    ///
+    /// Damage never takes that back. If opening finds that it may have, all older records are kept
+    /// until the latest deadline that was given in this way.
     pub async fn keep_until(&self, key: Key, ms: u64) -> Result<bool, Error> {
         self.shared.index.lock().miss_until(&key, ms);
         match self.kept_until(key) {
@@ -162,6 +177,8 @@ impl SegmentStore {
     ///
     /// Space comes back a segment at a time. Until then a restart brings a forgotten record back,
     /// with its old deadline. Records that outlive their segment by far are copied forward.
+    ///
+    /// It also has a share of the records checked for damage, without waiting for that.
     pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
         let through = self.ask(|reply| Request::Expire { now_ms, reply }).await?;
         let Some(through) = through else { return Ok(0) };
@@ -202,8 +219,7 @@ impl SegmentStore {
     /// At least how many synced records opening found lost. A torn, unsynced tail does not count
     /// (R11). Damage counts at every opening until its key is put again or its segment is pruned.
     ///
-    /// Values in sealed segments of a MiB or more are checked only once a [`get`](Self::get) has
-    /// failed on them.
+    /// Values in sealed segments of a MiB or more are checked only once a read has failed on them.
     pub fn damage_at_open(&self) -> u64 {
         self.shared.damage_at_open
     }

@@ -10,7 +10,10 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 use tokio::sync::{mpsc, oneshot};
 
 /// With their headers, this many records still fit one vectored write.
@@ -224,6 +227,7 @@ impl<E: Storage + Clock> Writer<E> {
                 self.commit(batch).await;
                 let mut index = self.shared.index.lock();
                 index.expire(now_ms);
+                self.shared.is_scrub_due.store(true, Ordering::Relaxed);
                 let soon_ms = now_ms.saturating_add(self.config.segment_ms).min(u64::MAX - 1);
                 _ = reply.send(Ok(index.worth_retiring(soon_ms)));
             }
@@ -256,15 +260,15 @@ impl<E: Storage + Clock> Writer<E> {
     }
 
     async fn settle_from(&mut self, first: u32) -> Result<(), DiskError> {
-        let (is_marked, is_whole) = {
+        let (is_marked, is_whole, extensions) = {
             let index = self.shared.index.lock();
-            (index.is_marked_whole, index.is_whole())
+            (index.is_marked_whole, index.is_whole(), index.extensions)
         };
         if is_marked {
             self.open.mark(true).await?;
         }
         let end = self.open.number + u32::from(self.open.synced > FIRST_OFFSET);
-        self.bounds.set(&self.files, Bounds { first, end, is_whole }).await
+        self.bounds.set(&self.files, Bounds { first, end, is_whole, extensions }).await
     }
 
     async fn commit(&mut self, batch: &mut Batch) {
@@ -288,6 +292,8 @@ impl<E: Storage + Clock> Writer<E> {
         let mut offset = self.open.len;
         if !records.is_empty() {
             self.open.write(records, sync).await?;
+            let mut index = self.shared.index.lock();
+            records.iter().for_each(|record| index.extensions.note(&record.header));
         }
         if sync {
             self.open.sync().await?;

@@ -3,8 +3,9 @@
 mod common;
 
 use common::{key, open, simulate, value};
-use commonware_runtime::{Blob, Storage, WriteOptions, deterministic::Context};
+use commonware_runtime::{Blob, Clock, Storage, WriteOptions, deterministic::Context};
 use lattice_store::{Error, SegmentStore, disk::SimDisk};
+use std::time::Duration;
 
 const VALUE_BYTES: usize = 3000;
 const RECORD_BYTES: u64 = 57 + VALUE_BYTES as u64;
@@ -189,7 +190,6 @@ fn a_restart_does_not_forget_which_record_a_read_found_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "damage that nobody reads is not found")] // Open bug 6.
 fn damage_is_found_although_nobody_asks_for_the_record() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
@@ -201,9 +201,8 @@ fn damage_is_found_although_nobody_asks_for_the_record() {
     });
 }
 
-/// The store knows that it lost something, but repair looks only for keys that are absent.
+/// Repair would not help, since it looks only for keys that are absent.
 #[test]
-#[should_panic(expected = "the record is back at its old deadline")] // Open bug 6.
 fn a_lost_extension_does_not_shorten_a_records_life() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
@@ -215,5 +214,72 @@ fn a_lost_extension_does_not_shorten_a_records_life() {
         assert!(!store.is_whole());
         let is_kept = store.kept_until(key(1)).is_none_or(|ms| ms >= 500);
         assert!(is_kept, "the record is back at its old deadline");
+    });
+}
+
+#[test]
+fn a_hole_lengthens_lives_once_however_often_it_is_found() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, ONE_SEGMENT).await;
+        store.keep_until(key(1), 500).await.unwrap();
+        disk.crash();
+        assert!(disk.spoil_sector_at("test", 16 + 6 * RECORD_BYTES));
+        for restart in 0..3 {
+            let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+            assert_eq!(store.kept_until(key(1)), Some(500), "restart {restart}");
+            store.put(key(9), value(9, 10), 20).await.unwrap();
+            store.keep_until(key(9), 600 + restart).await.unwrap();
+            disk.crash();
+        }
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        store.prune(501).await.unwrap();
+        assert!(store.len() == 1 && disk.used_bytes() < RECORD_BYTES);
+    });
+}
+
+#[test]
+fn each_pruning_checks_a_share_and_24_check_everything() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        for n in 0..1000 {
+            store.put(key(n), value(n, 100), 100).await.unwrap();
+        }
+        disk.fail_reads(10_000);
+        for turn in 0..24 {
+            store.prune(0).await.unwrap();
+            context.sleep(Duration::from_secs(1)).await;
+            assert!(turn > 0 || (1..100).contains(&store.lost(0).1));
+        }
+        assert_eq!(store.lost(0).1, 1000);
+    });
+}
+
+#[test]
+fn neither_pruning_nor_a_put_waits_for_the_checking() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, ONE_SEGMENT).await;
+        disk.set_read_latency(std::future::pending);
+        store.prune(0).await.unwrap();
+        store.put(key(9), value(9, 10), 20).await.unwrap();
+    });
+}
+
+/// An expired record stays in the log until its segment goes, and comes back at an opening.
+#[test]
+#[should_panic(expected = "the expired record hides the loss")] // Open bug 6.
+fn an_expired_record_does_not_hide_the_loss_of_a_newer_put() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, ONE_SEGMENT).await;
+        store.prune(11).await.unwrap();
+        store.put(key(0), value(0, VALUE_BYTES), 500).await.unwrap();
+        disk.crash();
+        disk.remove("test", Some(&[0, 0, 0, 1, 0])).await.unwrap();
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        let is_kept = store.kept_until(key(0)).is_none_or(|ms| ms >= 500);
+        assert!(is_kept, "the expired record hides the loss");
     });
 }
