@@ -50,3 +50,6 @@ stamps the time, so a crash loop advances it. Lost milestones only delay pruning
 extended a chunk's deadline rots, the chunk has its first deadline again. Neither was played. A validator on a full disk still stops, since it cannot record its votes.
 
 **The replaced tests** in the table, and the two in `sim/answers`, keep their limits on both sides of the day, except where the table says that the rule changed. The reproducers are as they were, apart from the format of messages.
+
+**The seeds' aftermath** had stopped judging waits. That hid no bug, as no block is made in it: the checker takes the median of all times at which a height was learned, and new disks learn old heights again.
+It now judges to the end, and leaves only those repeats out.

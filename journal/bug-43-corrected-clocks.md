@@ -1,6 +1,6 @@
 # Bug 43: a corrected or slow clock stalled the network
 
-**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum. And a forward step of over an hour still holds blocks up for a minute.
+**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum.
 
 ## How it showed in the relay chain
 
@@ -48,6 +48,6 @@ On real processes, a block that is due 1.5 s after the step is final 1.6 s after
 
 ### The second reading of the forward step
 
-A step of over an hour still holds every block up until relay time follows, a minute later. Hand-ins are taken, but a holder whose clock is that far past relay time
-signs for no chunk, since it may have slept through a period. `a_forward_step_of_hours_holds_up_no_block` shows it, and is expected to fail.
-A holder could trust a quorum's word on the height here too. That was not tried: the rule guards saved data, and a test in `lag.rs` asks for it as it is.
+A step of over an hour still held every block up until relay time followed, a minute later. Hand-ins were taken, but a holder whose clock was that far past relay time
+signed for no chunk, since it might have slept through a period. It now signs if a quorum has shown, within an hour by both its clocks, that its state is current.
+`a_forward_step_of_hours_holds_up_no_block` failed before. `a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock` now loses the quorum's answers, and asserts the same.

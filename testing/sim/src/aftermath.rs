@@ -20,7 +20,7 @@ pub(crate) fn is_played(setup: &Setup) -> bool {
 pub(crate) async fn play(world: &mut World, setup: &Setup, began_ms: u64) {
     tracing::info!("SIM aftermath");
     // Every honest block is final. New disks learn that again, which must not count as a wait.
-    world.checker().stop_judging_waits();
+    world.checker().close_heights();
     let rng = &mut ChaCha8Rng::seed_from_u64(!setup.seed);
     // A wiped validator is faulty until it is repaired, and the liars may be all that are allowed.
     let may_wipe = setup.liars.is_empty();

@@ -99,10 +99,9 @@ fn a_forward_step_of_all_clocks_stops_no_hand_in_and_reads_only_for_a_moment() {
     .unwrap();
 }
 
-/// A holder whose clock is an hour past relay time may have slept, and so signs for no chunk. And
-/// relay time follows a step only after a minute.
+/// A holder whose clock is an hour past relay time may have slept, and relay time follows a step only
+/// after a minute. So it signs on a quorum's word that its state is current.
 #[test]
-#[should_panic(expected = "not final 20 s after the step")] // Open bug 43.
 fn a_forward_step_of_hours_holds_up_no_block() {
     let mut is_final = false;
     simulate(&Setup::new(5, 4), async |world| {

@@ -1,6 +1,7 @@
 //! A validator that finds itself, or the relay chain, behind its clock.
 
 use futures::FutureExt;
+use lattice_net::Lane;
 use lattice_protocol::decode;
 use lattice_sim::{Fate, Setup, World, simulate};
 use lattice_validator::{Declined, HandIn, Limit, wire::Message};
@@ -27,7 +28,7 @@ fn no_block_is_taken_while_the_relay_chain_stands_still() {
     .unwrap();
 }
 
-/// The block's day would be counted from a time long before it was saved.
+/// It may have slept, and no quorum tells it otherwise.
 #[test]
 fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
     simulate(&Setup::new(2, 4), async |world| {
@@ -38,7 +39,8 @@ fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
         world.net().surrender(move |packet| {
             let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
             seen.lock().extend(is_vote.then_some(packet.from));
-            Fate::Deliver
+            let is_height = matches!(decode(&packet.bytes), Ok(Message::Height { .. }));
+            if is_height && packet.lane == Lane::Duty { Fate::Lose } else { Fate::Deliver }
         });
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);

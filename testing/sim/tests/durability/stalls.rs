@@ -195,3 +195,21 @@ fn is_finalize(packet: &Packet) -> bool {
     };
     about.is_some_and(|about| about.kind == Kind::Finalize)
 }
+
+/// Its chunks' day ends while its disk is full, so it could free them and go on by itself.
+#[test]
+#[should_panic(expected = "no storage space")] // Open bug 33.
+fn a_validator_whose_disk_is_full_goes_on_once_its_chunks_are_old() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(66, 4) }, async |world| {
+        world.finalize_one(0).await;
+        world.age(HOUR_MS).await;
+        let disk = world.machine(3).disk.clone();
+        disk.set_capacity(Some(disk.used_bytes()));
+        world.run_heights(5 * PERIOD).await;
+        world.age(26 * HOUR_MS).await;
+        world.machine(3).start();
+        world.run_for(60_000).await;
+        world.require(is_done(world, 3), "it is back");
+    })
+    .unwrap();
+}
