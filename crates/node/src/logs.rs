@@ -4,6 +4,9 @@ use std::io::{IsTerminal, stderr};
 use tracing_subscriber::EnvFilter;
 
 /// The engine and the runtime report every timeout of a peer, which is routine here.
+// `lattice::block=debug` adds each decision about each block. It is off because that is over 250
+// lines a second at 50 blocks a second; its cost in time was not measured. Turn it on with
+// `LATTICE_LOG` to follow one block. No journal entry covers it: see `docs/operating.md`.
 const DEFAULT_FILTER: &str = "info,commonware=error";
 
 /// Starts logging, filtered by `LATTICE_LOG` (such as `debug`). A second call does nothing.

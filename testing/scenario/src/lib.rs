@@ -36,6 +36,9 @@ pub struct Scenario {
     /// How long saved blocks are kept, in place of 24 hours.
     pub retention_s: Option<f64>,
     /// It offers more than its machines can carry, on purpose. See [`Self::lag_from_ms`].
+    // It lets a drill judge what is owed in an overload. It is off because it counts the 60 s from
+    // acceptance, which is less than the promise. Turn it on only if the load is meant to be
+    // refused in part. There is no gain to measure. See `journal/changed-tests.md`.
     #[serde(default)]
     pub overloaded: bool,
     pub network: Option<Links>,
@@ -59,6 +62,10 @@ pub struct Links {
     /// Each way, for all its traffic, with the packets' headers.
     pub mbit_s: Option<f64>,
     /// Connections start slowly, and again after idleness, as with Linux's default settings.
+    // It shows the largest single cost for users: after idleness 5 MiB take 895 ms and not about
+    // 200, at 100 ms and 500 Mbit/s. It is off because the scenarios' limits and earlier figures
+    // were set without it. Turn it on to predict machines that have neither BBR nor tuned settings.
+    // See `journal/gate.md` and `journal/emulated-links.md`.
     pub slow_start: bool,
 }
 

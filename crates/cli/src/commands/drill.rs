@@ -17,9 +17,13 @@ pub struct Args {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Keep that folder, with the validators' logs
+    // It is off because the folder holds every validator's disk, whose size was not recorded. Turn
+    // it on to read the logs of a drill that fails. No journal entry covers it.
     #[arg(long)]
     keep: bool,
     /// Give the scenario's `[network]` TCP's slow start, as `slow_start = true` there would
+    // `Links::slow_start` says what it shows, why it is off and when to use it. See
+    // `journal/emulated-links.md`.
     #[arg(long)]
     slow_start: bool,
     #[command(flatten)]

@@ -23,6 +23,9 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
     listen: SocketAddr,
     /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead
+    // A token keeps strangers from having blocks signed. It is off because the default address is
+    // loopback. Turn it on for any other address, or if others can log in to the machine. Nothing
+    // was measured, and no journal entry covers it.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }

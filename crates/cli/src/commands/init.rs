@@ -22,6 +22,10 @@ pub struct Args {
     #[arg(long)]
     api: Option<SocketAddr>,
     /// This key has run before, on any disk: found nothing, so that it starts fenced
+    // It keeps a key that has voted before from contradicting those votes. It is off because a
+    // fenced validator waits for the others, so a new network could not start. Turn it on when both
+    // the configuration and the data are lost. There is no gain to measure. See
+    // `journal/operating.md` and `journal/restarts.md`.
     #[arg(long)]
     rejoin: bool,
 }

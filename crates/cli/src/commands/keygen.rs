@@ -9,6 +9,9 @@ pub struct Args {
     /// The key file to create. Only you can read it, and it is never overwritten
     file: PathBuf,
     /// Encrypt it with a passphrase, from LATTICE_PASSPHRASE or the terminal
+    // A stolen copy of the file is then of no use without the passphrase. It is off because every
+    // start then needs that passphrase, also an unattended restart. Turn it on if the file or its
+    // backups can be read by others. Nothing was measured, and no journal entry covers it.
     #[arg(long)]
     encrypt: bool,
     /// Make nothing: print the public half of the key that is in FILE

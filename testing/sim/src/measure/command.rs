@@ -16,6 +16,8 @@ pub struct Scripted {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "large", "replay", "fuzz"])]
     pub scenario: Option<PathBuf>,
     /// Fail where a drill would: on a wait of 60 s, or a line of `[expect]` that does not hold.
+    // It is off so that a run with other options can give its figures without failing. Turn it on
+    // to judge a scenario. There is no gain to measure, and no journal entry covers it.
     #[arg(long, requires = "scenario")]
     expect: bool,
     /// Instead of the file's.
@@ -34,12 +36,14 @@ pub struct Scripted {
     #[arg(long, value_name = "NAME=VALUE", requires = "scenario")]
     set: Vec<String>,
     /// Start as the first aligned blocks fall due, so that faults meet the bursts as in a drill.
+    // `Setup::drill_clock` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     drill_clock: bool,
     /// Save memory and time: each byte of a bundle stands for this many.
     #[arg(long, default_value = "1", requires = "scenario")]
     scale: NonZeroU32,
     /// Save time: search no disk for what a validator signed, and rebuild each valid block once.
+    // `Setup::quick` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     quick: bool,
     #[command(flatten)]
@@ -58,9 +62,11 @@ struct LinkOptions {
     #[arg(long, requires = "scenario")]
     mbit_s: Option<f64>,
     /// Connections start slowly, and again after idleness, as with Linux's default settings.
+    // `Hardware::slow_start` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     slow_start: bool,
     /// They start slowly only once, as with `tcp_slow_start_after_idle=0`.
+    // `Hardware::stays_warm` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "slow_start")]
     stay_warm: bool,
     /// How connections share a link.
@@ -78,6 +84,7 @@ struct MachineOptions {
     #[arg(long, default_value_t = Hardware::REFERENCE.checkers)]
     checkers: usize,
     /// The validators share hosts with this many cores each, and messages cost CPU time.
+    // `Setup::hosts` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     cores: Option<f64>,
     /// How many such hosts there are.
@@ -87,6 +94,7 @@ struct MachineOptions {
     #[arg(long, default_value_t = 35, requires = "cores")]
     message_us: u64,
     /// How many of the hosts are slow.
+    // `Setup::hosts` says what it gains, why it is off and when to turn it on.
     #[arg(long, default_value_t = 0, requires = "cores")]
     slow_hosts: usize,
     /// How many times as long their work takes.
