@@ -67,3 +67,28 @@ impl Rotation {
         (view % self.thresholds.size() as u64) as usize
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{Params, deal};
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::SeedableRng;
+
+    /// Whoever has the last word on the genesis can try it out with many nonces.
+    #[test]
+    #[should_panic(expected = "the founder chose")] // Open bug 46.
+    fn a_founder_cannot_choose_the_first_leaders() {
+        let (rng, place) =
+            (&mut ChaCha8Rng::seed_from_u64(1), |i| (format!("v{i}:1"), format!("http://v{i}")));
+        let mut genesis = deal(rng, 10, Params::default(), Vec::new(), place).genesis;
+        for nonce in 0..1000u32 {
+            genesis.nonce = Digest::of("nonce", &nonce);
+            let rotation = Rotation::new(&ValidatorSet::new(genesis.clone()).unwrap());
+            assert!(
+                (1..=3).any(|view| rotation.leader(view) >= 3),
+                "the founder chose three liars"
+            );
+        }
+    }
+}

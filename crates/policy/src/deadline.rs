@@ -92,6 +92,16 @@ mod tests {
         }
     }
 
+    /// Honest blocks just miss the deadline, and every third leader lies and is quick.
+    #[test]
+    #[should_panic(expected = "no honest view has fitted")] // Open bug 46.
+    fn quick_liars_do_not_put_off_its_growth() {
+        let mut deadline = deadline();
+        let mut fits = |view| play(&mut deadline, if view % 3 == 0 { 100 } else { 1900 }, 100);
+        // These views take about a minute.
+        assert!((0..48).any(|view| fits(view) && view % 3 != 0), "no honest view has fitted");
+    }
+
     #[test]
     fn it_is_bounded_and_decays_gradually() {
         let mut deadline = deadline();
