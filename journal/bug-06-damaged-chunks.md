@@ -1,6 +1,6 @@
 # Bug 6: damaged chunks were found and not repaired, and lost files were not noticed
 
-**Fixed in part.** One narrow case is left: an expired chunk can hide the loss of its newer copy.
+**Fixed.**
 
 ## How it showed
 
@@ -55,11 +55,15 @@ a hole keeps every record up to it until then. It notes that in the name too, so
 The tests are `a_lost_extension_does_not_shorten_a_records_life` and `a_hole_lengthens_lives_once_however_often_it_is_found`. The name is 20 bytes longer, and each batch of extensions makes
 one empty file and removes one. After a hole, older chunks stay for up to one more life, which at worst doubles the disk in use for that long. It does not cover losing both an extension and `NAME-bounds`.
 
-## What is left
+## An expired record that hid a loss
 
-An expired chunk stays in the log until its segment goes. If its block is saved again meanwhile, and a hole takes the new record, an opening brings back the old one. Repair sees
-nothing missing, and the next pruning drops it. `an_expired_record_does_not_hide_the_loss_of_a_newer_put` is expected to fail. No fix has been tried. Such a put could count as an extension,
-if the index remembered expired keys until their segments go.
+An expired chunk stays in the log until its segment goes. If its block was saved again meanwhile, and a hole took the new record, an opening brought back the old one. Repair saw
+nothing missing, and the next pruning dropped it. A chunk that a passing read error had dropped could do the same.
+
+The index now remembers such keys until their segments go, and a put of one is written with an extension in front of it. So the remedy for a lost extension covers it, with no new format.
+The tests are `an_expired_record_does_not_hide_the_loss_of_a_newer_put` and `a_record_that_a_passing_error_dropped_does_not_hide_the_loss_of_a_newer_put`, which both failed before.
+It costs about 60 bytes of memory for each key that expired in the last hour or two, and 57 bytes of disk for such a put. A put over a record that is still alive is not covered: a chunk's
+life is then lengthened by an extension, and not by a put.
 
 ## The second reading
 

@@ -65,6 +65,8 @@ pub struct Index {
     hasher: RandomState,
     /// The keys whose newest value is damaged, with their deadlines.
     lost: BTreeMap<Key, u64>,
+    /// The keys that expired or were lost, with the segment that still holds their last record.
+    forgotten: BTreeMap<Key, u32>,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
     pub extensions: Extensions,
@@ -103,7 +105,17 @@ impl Index {
     /// Forgets a damaged record, and remembers that it is lost.
     pub fn lose(&mut self, key: &Key) {
         self.lost.extend(self.deadline_ms(key).map(|deadline_ms| (*key, deadline_ms)));
+        self.forget(key);
+    }
+
+    fn forget(&mut self, key: &Key) {
+        self.forgotten.extend(self.slot(key).map(|slot| (*key, slot.segment)));
         self.remove(key);
+    }
+
+    /// Whether the key is absent, although an opening could bring an old record of it back.
+    pub fn could_come_back(&self, key: &Key) -> bool {
+        self.forgotten.contains_key(key)
     }
 
     /// A lost record is missed for as long as it would have been kept.
@@ -168,6 +180,7 @@ impl Index {
         }
         self.remove(&key);
         self.lost.remove(&key);
+        self.forgotten.remove(&key);
         let segment = self.segments.back_mut().expect("records follow their segment");
         let slot = Slot { segment: segment.number, entry: segment.entries.len() as u32 };
         segment.entries.push(Entry { key, deadline_ms, offset, bytes });
@@ -214,7 +227,7 @@ impl Index {
             let kept = segment.live().map(|e| e.deadline_ms).filter(|ms| *ms >= now_ms);
             segment.earliest_ms = kept.min().unwrap_or(u64::MAX);
         }
-        expired.iter().for_each(|key| self.remove(key));
+        expired.iter().for_each(|key| self.forget(key));
         self.lost.retain(|_, deadline_ms| *deadline_ms >= now_ms);
     }
 
@@ -249,6 +262,7 @@ impl Index {
     pub fn remove_oldest(&mut self) -> u64 {
         let Some(oldest) = self.segments.pop_front() else { return 0 };
         assert_eq!(oldest.live_bytes, 0, "a retired segment holds nothing alive");
+        self.forgotten.retain(|_, segment| *segment > oldest.number);
         oldest.bytes
     }
 

@@ -213,6 +213,9 @@ impl<E: Storage + Clock> Writer<E> {
     async fn serve(&mut self, request: Request, batch: &mut Batch) {
         match request {
             Request::Append { record, sync, reply } => {
+                if let Some(extension) = record.as_ref().and_then(|it| self.extension_for(it)) {
+                    batch.push(extension);
+                }
                 let place = record.map(|record| batch.push(record));
                 batch.replies.push((place, reply));
                 batch.sync |= sync;
@@ -236,6 +239,14 @@ impl<E: Storage + Clock> Writer<E> {
                 _ = reply.send(self.attempt(async move |w| w.retire(through).await).await);
             }
         }
+    }
+
+    /// If a hole took this put, a forgotten record of its key would come back and hide the loss. So
+    /// the put also counts as an extension of that record, which no hole takes back. The extension
+    /// goes first, so that no crash keeps the put without it.
+    fn extension_for(&self, QueuedRecord { header, .. }: &QueuedRecord) -> Option<QueuedRecord> {
+        (header.kind == Kind::Put && self.shared.index.lock().could_come_back(&header.key))
+            .then(|| QueuedRecord::new(Kind::Extend, header.key, Bytes::new(), header.deadline_ms))
     }
 
     /// Runs `change` unless one has failed before. A failed sync may have lost pages that a second

@@ -269,7 +269,6 @@ fn neither_pruning_nor_a_put_waits_for_the_checking() {
 
 /// An expired record stays in the log until its segment goes, and comes back at an opening.
 #[test]
-#[should_panic(expected = "the expired record hides the loss")] // Open bug 6.
 fn an_expired_record_does_not_hide_the_loss_of_a_newer_put() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
@@ -281,5 +280,21 @@ fn an_expired_record_does_not_hide_the_loss_of_a_newer_put() {
         let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
         let is_kept = store.kept_until(key(0)).is_none_or(|ms| ms >= 500);
         assert!(is_kept, "the expired record hides the loss");
+    });
+}
+
+/// The old record is sound after all, so an opening takes it back.
+#[test]
+fn a_record_that_a_passing_error_dropped_does_not_hide_the_loss_of_a_newer_put() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, ONE_SEGMENT).await;
+        disk.fail_reads(2);
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        store.put(key(0), value(0, VALUE_BYTES), 500).await.unwrap();
+        disk.crash();
+        disk.remove("test", Some(&[0, 0, 0, 1, 0])).await.unwrap();
+        let store = open(&context, &disk, ONE_SEGMENT).await.unwrap();
+        assert_eq!(store.kept_until(key(0)), Some(500));
     });
 }
