@@ -1,6 +1,6 @@
 # Bug 5: replacing disks in turn lost the proofs that were 25 to 48 hours old
 
-**Fixed in part.** Final proofs come back. The rulings on invalid and orphaned blocks do not, once their chunks are gone.
+**Fixed.** Final proofs come back, and so do the rulings on invalid and orphaned blocks.
 
 **How it showed.** On real processes, each disk was replaced after the last had reported `chunks_missing` 0. The proof of a block that had become
 final 30 hours before was then gone everywhere.
@@ -25,9 +25,19 @@ retention of 80 s, since time switched off no longer ages anything.
 a second for five hours. A restored proof gets a whole life, so a new disk holds up to twice as many for two days. A proof that is lost everywhere keeps
 `chunks_missing` above 0 until a later one has had its life.
 
-**What is left.** The ruling on a block that was found invalid or orphaned has no number, and still comes back only with its chunk. After every
-disk has been replaced, such a block is `unknown-block` or `no-record` from its 25th hour, and not from its 48th.
-`replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block` is expected to fail, and shows it. No fix was tried: it needs a list of such rulings that peers can read.
+## Invalid and orphaned blocks
+
+Their rulings had no number, and came back only with their chunks. After every disk had been replaced, such a block was `unknown-block` or `no-record` from its 25th hour.
+
+The state now counts these rulings, and each ruling carries the count as `dropped`, under its proof. They are thus one more *series* beside each chain's final blocks, and the same two
+numbers, the same walk and the same question to peers cover them. A block can be dropped twice, so its number keeps a whole record, and its id keeps the later ruling.
+
+Two other ways were thought through and not built. Lists from peers prove nothing about what they leave out, and liars can pad them. Serials need no new field, but blocks do not end in
+their order, so no one number says which are over, and every final block would need one more record.
+
+`replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block` failed before. `the_ruling_on_an_invalid_block_is_missed_until_it_is_over` shows that repair waits for such a ruling,
+and stops when it is over. Each proof and the state are eight bytes longer, so every root has changed. An id is now `no-record`, and not `unknown-block`, once any ruling has had its life.
+The proof that a dispute *upheld* a block ends nothing, and is still kept only by those who saw it.
 
 ## The second reading
 

@@ -70,6 +70,9 @@ pub struct Ruling {
     pub block: BlockId,
     pub serial: Serial,
     pub kind: RulingKind,
+    /// How many blocks were found invalid or orphaned, from the genesis up to and including this
+    /// ruling. It numbers those rulings without a gap, so a validator can tell which it lacks.
+    pub dropped: u64,
 }
 
 impl Ruling {

@@ -27,7 +27,7 @@ fn proof(
         bundle_bytes: 3,
         chunk_root: Digest([4; 32]),
     };
-    let ruling = |serial| Ruling { block: header.id(), serial, kind };
+    let ruling = |serial| Ruling { block: header.id(), serial, kind, dropped: 0 };
     let tree = Tree::new((0..5).map(|serial| ruling(serial).leaf()).collect());
     let (parent, entries, state) = (Digest([5; 32]), Digest([6; 32]), Digest([7; 32]));
     let ruled = RelayHeader {

@@ -50,8 +50,10 @@ impl Draft<'_> {
             RulingKind::Orphaned => about!(block, Orphaned),
         });
         let ended_ms = (kind != RulingKind::Upheld).then_some(self.state.time_ms);
+        self.state.dropped += u64::from(matches!(kind, RulingKind::Invalid | RulingKind::Orphaned));
+        let dropped = self.state.dropped;
         self.ruled.push(Ruled {
-            ruling: Ruling { block: block.id, serial: block.serial, kind },
+            ruling: Ruling { block: block.id, serial: block.serial, kind, dropped },
             header: block.header.clone(),
             timeline: Timeline { ended_ms, ..block.timeline() },
         });

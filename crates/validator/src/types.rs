@@ -145,7 +145,7 @@ impl Known {
 /// How far the restoring of missing chunks has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// Chunks and final proofs known to be missing, plus peers' inventories still to be read. Zero means done.
+    /// Chunks and proofs known to be missing, plus peers' inventories still to be read. Zero means done.
     pub missing: u64,
     /// How many of `missing` are inventories that only other validators' answers can settle. Repair
     /// has then done all that it can, but a block that was saved and never included may be missing.

@@ -1,12 +1,12 @@
-//! Which final proofs the archive has, chain by chain, and which have had their life.
+//! Which proofs the archive has, series by series, and which have had their life.
 //!
-//! A chain's final blocks are numbered without a gap, so two numbers say it all. They tell repair
-//! what is missing, and they are the evidence for "no final block has this id".
+//! The rulings of a series are numbered without a gap, so two numbers say it all. They tell repair
+//! what is missing, and they are the evidence for "no ruling has this id".
 
 use super::key;
-use crate::{index::Index, wire::Query};
+use crate::{index::Index, wire::Series};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{ChainName, Proof, RulingKind};
+use lattice_protocol::Proof;
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
@@ -22,9 +22,9 @@ struct Span {
 /// It is saved in the archive itself, so it cannot outlive the proofs that it vouches for.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Marks {
-    spans: BTreeMap<ChainName, Span>,
+    spans: BTreeMap<Series, Span>,
     first_deadline_ms: Option<u64>,
-    /// Whether any final proof is known to have had its life.
+    /// Whether any proof is known to have had its life.
     has_forgotten: bool,
 }
 
@@ -32,7 +32,7 @@ pub struct Marks {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Recall {
     Nothing,
-    /// No block with that id became final within the life of a proof.
+    /// No block with that id ended within the life of a proof.
     Recent,
     /// None ever did.
     Everything,
@@ -58,23 +58,24 @@ impl Coverage {
         Self { index, inner: Arc::default() }
     }
 
-    fn deadline_ms(&self, chain: &ChainName, number: u64) -> Option<u64> {
-        self.index.kept_until(key(&Query::Final(chain.clone(), number)))
+    fn deadline_ms(&self, series: &Series, number: u64) -> Option<u64> {
+        self.index.kept_until(key(&series.query(number)))
     }
 
     /// By the index alone. [`Archive::check`](super::Archive::check) makes sure.
-    pub fn seems_here(&self, chain: &ChainName, number: u64) -> bool {
-        self.deadline_ms(chain, number).is_some()
+    pub fn seems_here(&self, series: &Series, number: u64) -> bool {
+        self.deadline_ms(series, number).is_some()
     }
 
-    /// For each chain that has any, the final numbers that are not vouched for.
-    pub fn unchecked(&self) -> BTreeMap<ChainName, RangeInclusive<u64>> {
+    /// For each series that has any, the numbers that are not vouched for.
+    pub fn unchecked(&self) -> BTreeMap<Series, RangeInclusive<u64>> {
         let Inner { marks, state, .. } = &*self.inner.lock();
-        let chains = state.iter().flat_map(|state| state.chains());
-        let unchecked = chains.filter_map(|chain| {
-            let through = marks.spans.get(&chain.name).map_or(0, |span| span.through);
-            let tip = chain.finalized.number;
-            (through < tip).then(|| (chain.name.clone(), through + 1..=tip))
+        let Some(state) = state else { return BTreeMap::new() };
+        let finals = state.chains().map(|chain| Series::Final(chain.name.clone()));
+        let unchecked = finals.chain([Series::Dropped]).filter_map(|series| {
+            let through = marks.spans.get(&series).map_or(0, |span| span.through);
+            let tip = series.tip(state);
+            (through < tip).then_some((series, through + 1..=tip))
         });
         unchecked.collect()
     }
@@ -97,21 +98,20 @@ impl Coverage {
         }
     }
 
-    pub fn is_over(&self, chain: &ChainName, number: u64) -> bool {
-        self.inner.lock().marks.spans.get(chain).is_some_and(|span| number <= span.over)
+    pub fn is_over(&self, series: &Series, number: u64) -> bool {
+        self.inner.lock().marks.spans.get(series).is_some_and(|span| number <= span.over)
     }
 
-    /// Whether `proof` is a final one that has had its life. A new disk can tell in no other way.
+    /// Whether `proof` has had its life. A new disk can tell in no other way.
     pub fn has_outlived(&self, proof: &Proof) -> bool {
-        proof.ruling.kind == RulingKind::Final
-            && self.is_over(&proof.header.chain, proof.header.number)
+        Series::place_of(proof).is_some_and(|(series, number)| self.is_over(&series, number))
     }
 
-    /// For each chain that has one, the last number whose proof has had its life.
-    pub fn last_over(&self) -> Vec<(ChainName, u64)> {
+    /// For each series that has one, the last number whose proof has had its life.
+    pub fn last_over(&self) -> Vec<(Series, u64)> {
         let inner = self.inner.lock();
         let spans = inner.marks.spans.iter().filter(|(_, span)| span.over > 0);
-        spans.map(|(chain, span)| (chain.clone(), span.over)).collect()
+        spans.map(|(series, span)| (series.clone(), span.over)).collect()
     }
 
     pub fn follow(&self, state: Arc<State>) {
@@ -119,24 +119,24 @@ impl Coverage {
     }
 
     /// A proof has been written, or has been found to be here.
-    pub fn note_here(&self, chain: &ChainName, number: u64) {
-        let Some(deadline_ms) = self.deadline_ms(chain, number) else { return };
+    pub fn note_here(&self, series: &Series, number: u64) {
+        let Some(deadline_ms) = self.deadline_ms(series, number) else { return };
         let marks = &mut self.inner.lock().marks;
         marks.first_deadline_ms = marks.first_deadline_ms.into_iter().chain([deadline_ms]).min();
-        let span = marks.spans.entry(chain.clone()).or_default();
+        let span = marks.spans.entry(series.clone()).or_default();
         span.through += u64::from(span.through + 1 == number);
     }
 
-    /// A proof has had its life, and so have those of its ancestors.
-    pub fn note_over(&self, chain: &ChainName, number: u64) {
+    /// A proof has had its life, and so have those before it in its series.
+    pub fn note_over(&self, series: &Series, number: u64) {
         let Inner { marks, is_unsaved, .. } = &mut *self.inner.lock();
         marks.has_forgotten = true;
-        let span = marks.spans.entry(chain.clone()).or_default();
+        let span = marks.spans.entry(series.clone()).or_default();
         *is_unsaved |= span.over < number;
         *span = Span { over: span.over.max(number), through: span.through.max(number) };
     }
 
-    /// Damage does not say which chain it struck, so all are checked again.
+    /// Damage does not say which series it struck, so all are checked again.
     pub(super) fn note_damage(&self) {
         self.inner.lock().marks.spans.values_mut().for_each(|span| span.through = span.over);
     }
@@ -148,19 +148,19 @@ impl Coverage {
             marks.has_forgotten |= marks.first_deadline_ms.is_some_and(|ms| ms < now_ms);
             (marks.spans.clone(), state.clone())
         };
-        for (chain, Span { mut over, .. }) in spans {
+        for (series, Span { mut over, .. }) in spans {
             let is_due =
-                |number: &_| self.deadline_ms(&chain, *number).is_some_and(|ms| ms < now_ms);
+                |number: &_| self.deadline_ms(&series, *number).is_some_and(|ms| ms < now_ms);
             // The steps below may pass it by, and no later proof would make up for that.
-            let tip = state.as_ref().and_then(|state| Some(state.chain(&chain)?.finalized.number));
+            let tip = state.as_ref().map(|state| series.tip(state));
             if let Some(tip) = tip.filter(is_due) {
-                self.note_over(&chain, tip);
+                self.note_over(&series, tip);
                 continue;
             }
             // Steps of every size, so that proofs which are lost everywhere hold nothing up.
             while let Some(number) = (0..32).rev().map(|bit| over + (1 << bit)).find(is_due) {
                 over = number;
-                self.note_over(&chain, number);
+                self.note_over(&series, number);
             }
         }
     }
@@ -188,11 +188,12 @@ fn the_proof_of_a_tip_is_not_pruned_unnoticed() {
         let serial = net.include(&chain(0));
         net.approve(serial);
     }
+    let series = Series::Final(chain(0));
     let deadlines = [(1, 20), (2, 20), (3, 10)];
-    let index = deadlines.map(|(number, ms)| (key(&Query::Final(chain(0), number)), ms));
+    let index = deadlines.map(|(number, ms)| (key(&series.query(number)), ms));
     let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))));
     coverage.follow(Arc::new(net.state.clone()));
-    (1..=3).for_each(|number| coverage.note_here(&chain(0), number));
+    (1..=3).for_each(|number| coverage.note_here(&series, number));
     coverage.note_pruning(15);
-    assert!(coverage.is_over(&chain(0), 3));
+    assert!(coverage.is_over(&series, 3));
 }

@@ -175,9 +175,7 @@ impl PeerServer {
         query: Query,
     ) {
         // "Nothing" would say that the proof has expired, when this validator is merely behind.
-        if let Query::Final(chain, number) = &query
-            && ctx.state.chain(chain).is_none_or(|chain| chain.finalized.number < *number)
-        {
+        if query.place().is_some_and(|(series, number)| series.tip(&ctx.state) < number) {
             return;
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);

@@ -1,6 +1,6 @@
-//! Repair of proofs: every validator keeps the proof of every final block, for longer than its chunk.
+//! Repair of proofs: every validator keeps the proof of every block's end, for longer than its chunk.
 //!
-//! The relay chain says how many blocks each chain has, so no inventory is needed. The lacking
+//! The relay chain says how many rulings each series has, so no inventory is needed. The lacking
 //! numbers are looked up, newest first, down to those that have had their life. A new disk cannot
 //! tell those by any clock, and liars can serve proofs back to genesis. So it takes the word of
 //! `faulty` + 1 peers, of whom one is honest and has kept them for long enough.
@@ -12,10 +12,10 @@ use crate::{
     BlockRecord,
     bucket::Bucket,
     context::{Context, Job},
-    wire::{Message, Query},
+    wire::{Message, Query, Series},
 };
 use lattice_net::To;
-use lattice_protocol::{ChainName, Signers, ValidatorIndex};
+use lattice_protocol::{Signers, ValidatorIndex};
 use lattice_relay::MAX_CHAINS;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,10 +28,10 @@ const PRICE_MS: u64 = 10;
 const FAILURE_PRICE_MS: u64 = 100;
 const BURST_MS: u64 = 200;
 const MOST_OPEN: usize = 32;
-/// Looks into the index, for all chains together in one tick.
+/// Looks into the index, for all series together in one tick.
 const MOST_STEPS: u64 = 2048;
 
-/// One pass down a chain's unchecked numbers.
+/// One pass down a series' unchecked numbers.
 struct Walk {
     next: u64,
     open: BTreeSet<u64>,
@@ -41,27 +41,27 @@ struct Walk {
 
 #[derive(Default)]
 pub struct Proofs {
-    walks: BTreeMap<ChainName, Walk>,
+    walks: BTreeMap<Series, Walk>,
     open: usize,
     budget: Bucket,
     is_checking: bool,
     ask_at: u64,
     /// The peers that have yet to say which proofs are over, and what the others have said.
     awaited: Signers,
-    said_over: BTreeMap<ChainName, Vec<u64>>,
+    said_over: BTreeMap<Series, Vec<u64>>,
 }
 
 impl Proofs {
     /// Numbers that a walk has yet to reach count as missing.
     pub fn missing(&self, ctx: &Context) -> u64 {
-        let of_chain = |(chain, numbers): (ChainName, RangeInclusive<u64>)| {
-            let walk = self.walks.get(&chain);
+        let of_series = |(series, numbers): (Series, RangeInclusive<u64>)| {
+            let walk = self.walks.get(&series);
             let (next, behind) = walk.map_or((*numbers.end(), 0), |walk| {
                 (walk.next, walk.open.len() as u64 + walk.failed)
             });
             ((next + 1).saturating_sub(*numbers.start()) + behind).max(1)
         };
-        let missing: u64 = ctx.proofs.unchecked().into_iter().map(of_chain).sum();
+        let missing: u64 = ctx.proofs.unchecked().into_iter().map(of_series).sum();
         missing.max(ctx.proofs.is_damaged().into())
     }
 
@@ -69,7 +69,7 @@ impl Proofs {
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
         self.believe_peers(ctx);
         let unchecked = ctx.proofs.unchecked();
-        self.walks.retain(|chain, _| unchecked.contains_key(chain));
+        self.walks.retain(|series, _| unchecked.contains_key(series));
         let is_wanting = !unchecked.is_empty() || ctx.proofs.is_damaged();
         let wants_a_check = ctx.synced() && is_wanting || ctx.proofs.is_unsaved();
         if wants_a_check && !std::mem::replace(&mut self.is_checking, true) {
@@ -81,25 +81,25 @@ impl Proofs {
         if ctx.now >= self.ask_at {
             self.ask_at = ctx.now + ctx.policy.silence_ms;
             self.awaited = ctx.thresholds().indices().collect();
-            self.said_over = unchecked.keys().map(|chain| (chain.clone(), Vec::new())).collect();
+            self.said_over = unchecked.keys().map(|series| (series.clone(), Vec::new())).collect();
             ctx.send(To::Others, &Message::AskExpired);
         }
         let steps = MOST_STEPS.div_ceil(unchecked.len().max(1) as u64);
-        let mut chains = Vec::from_iter(unchecked);
-        // Chains take turns, so that a long one holds no other up.
-        chains.sort_by_key(|(chain, _)| self.walks.get(chain).map(|walk| walk.moved_at));
-        chains.iter().flat_map(|(chain, numbers)| self.walk(ctx, chain, numbers, steps)).collect()
+        let mut all = Vec::from_iter(unchecked);
+        // The series take turns, so that a long one holds no other up.
+        all.sort_by_key(|(series, _)| self.walks.get(series).map(|walk| walk.moved_at));
+        all.iter().flat_map(|(series, numbers)| self.walk(ctx, series, numbers, steps)).collect()
     }
 
     fn walk(
         &mut self,
         ctx: &Context,
-        chain: &ChainName,
+        series: &Series,
         numbers: &RangeInclusive<u64>,
         steps: u64,
     ) -> Vec<Query> {
         let new = || Walk { next: *numbers.end(), open: BTreeSet::new(), failed: 0, moved_at: 0 };
-        let walk = self.walks.entry(chain.clone()).or_insert_with(new);
+        let walk = self.walks.entry(series.clone()).or_insert_with(new);
         let is_rested = walk.open.is_empty() && ctx.now >= walk.moved_at + ctx.policy.answer_ms;
         if walk.next < *numbers.start() && is_rested {
             *walk = new();
@@ -107,13 +107,13 @@ impl Proofs {
         let mut queries = Vec::new();
         for number in (*numbers.start()..=walk.next).rev().take(steps as usize) {
             // The check stops at the first, also if only a part of its record is lost.
-            if number == *numbers.start() || !ctx.proofs.seems_here(chain, number) {
+            if number == *numbers.start() || !ctx.proofs.seems_here(series, number) {
                 if self.open >= MOST_OPEN || !self.budget.take(ctx.now, PRICE_MS, BURST_MS) {
                     break;
                 }
                 self.open += 1;
                 walk.open.insert(number);
-                queries.push(Query::Final(chain.clone(), number));
+                queries.push(series.query(number));
             }
             (walk.next, walk.moved_at) = (number - 1, ctx.now);
         }
@@ -121,9 +121,9 @@ impl Proofs {
     }
 
     pub fn on_found(&mut self, ctx: &mut Context, query: Query, record: Option<BlockRecord>) {
-        let Query::Final(chain, number) = query else { return };
+        let Some((series, number)) = query.place() else { return };
         self.open -= 1;
-        if let Some(walk) = self.walks.get_mut(&chain) {
+        if let Some(walk) = self.walks.get_mut(&series) {
             walk.open.remove(&number);
             walk.failed += u64::from(record.is_none());
         }
@@ -138,25 +138,25 @@ impl Proofs {
     }
 
     /// It needs no nonce, since a proof that has had its life stays over.
-    pub fn on_expired(&mut self, from: ValidatorIndex, over: Vec<(ChainName, u64)>) {
+    pub fn on_expired(&mut self, from: ValidatorIndex, over: Vec<(Series, u64)>) {
         if !self.awaited.contains(from) {
             return;
         }
         self.awaited.remove(from);
-        for (chain, number) in BTreeMap::from_iter(over.into_iter().take(MAX_CHAINS)) {
-            self.said_over.entry(chain).and_modify(|numbers| numbers.push(number));
+        for (series, number) in BTreeMap::from_iter(over.into_iter().take(MAX_CHAINS + 1)) {
+            self.said_over.entry(series).and_modify(|numbers| numbers.push(number));
         }
     }
 
     fn believe_peers(&mut self, ctx: &Context) {
         let faulty = ctx.thresholds().faulty();
-        for (chain, numbers) in self.said_over.iter_mut().filter(|(_, all)| all.len() > faulty) {
+        for (series, numbers) in self.said_over.iter_mut().filter(|(_, all)| all.len() > faulty) {
             let (_, &mut number, _) = numbers.select_nth_unstable_by(faulty, |a, b| b.cmp(a));
             // Only the highest can matter again.
             numbers.truncate(faulty);
-            let tip = ctx.state.chain(chain).map_or(0, |chain| chain.finalized.number);
+            let tip = series.tip(&ctx.state);
             if number.min(tip) > 0 {
-                ctx.proofs.note_over(chain, number.min(tip));
+                ctx.proofs.note_over(series, number.min(tip));
             }
         }
     }

@@ -85,7 +85,6 @@ fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
 }
 
 #[test]
-#[should_panic(expected = "the ruling is lost")] // Open bug 5.
 fn replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     let mut stage = Ok(Stage::Invalid);
@@ -107,4 +106,34 @@ fn replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block() {
     })
     .unwrap();
     assert_eq!(stage, Ok(Stage::Invalid), "the ruling is lost");
+}
+
+/// One new disk restores it, and a later one learns that it is over and does not wait for it.
+#[test]
+fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(79, 7) }, async |world| {
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        proofs::grow_old(world, 30).await;
+        world.net().surrender(|packet| match message_of(packet) {
+            Some(Message::Found(_)) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        wipe(world, 6);
+        world.run_for(60_000).await;
+        assert_eq!(world.handle(6).unwrap().status().repair.missing, 1);
+        world.net().release();
+        world.expect("repair is done", 60_000, |world| is_done(world, 6)).await;
+        assert_eq!(world.handle(6).unwrap().block(truth.id()).await.unwrap().stage, Stage::Invalid);
+
+        // The new disk has given it a whole life.
+        proofs::grow_old(world, 52).await;
+        wipe(world, 5);
+        world.expect("repair is done", 120_000, |world| is_done(world, 5)).await;
+        assert!(world.handle(5).unwrap().block(truth.id()).await.is_err(), "it is kept for ever");
+    })
+    .unwrap();
 }

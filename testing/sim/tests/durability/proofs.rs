@@ -6,7 +6,7 @@ use lattice_protocol::BlockId;
 use lattice_sim::{Setup, fuzz::get, simulate};
 use lattice_validator::{
     BlockRecord,
-    wire::{Found, Query},
+    wire::{Found, Query, Series},
 };
 
 fn setup(seed: u64) -> Setup {
@@ -63,7 +63,7 @@ fn repair_is_not_done_while_a_proof_is_missing() {
         let chain = truth.header.body.chain.clone();
         let send = forge(world, move |from, to, message| match (from, to, message) {
             (3, 0, Message::AskExpired) => {
-                Forgery::Reply(Message::Expired(vec![(chain.clone(), 1)]))
+                Forgery::Reply(Message::Expired(vec![(Series::Final(chain.clone()), 1)]))
             }
             (_, 3, Message::Found(_)) => Forgery::Loss,
             _ => Forgery::None,

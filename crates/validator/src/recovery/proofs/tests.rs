@@ -40,10 +40,10 @@ fn proofs_are_over_only_on_the_word_of_a_third_and_one() {
     assert!(matches!(h.sent()[..], [(_, Message::AskExpired)]));
     let mut over_after = |peers: RangeInclusive<ValidatorIndex>, number| {
         for from in peers.clone().chain(peers) {
-            proofs.on_expired(from, vec![(chain(0), number); 2]);
+            proofs.on_expired(from, vec![(Series::Final(chain(0)), number); 2]);
         }
         proofs.on_tick(&mut h.ctx);
-        (1..=5).filter(|&number| h.ctx.proofs.is_over(&chain(0), number)).count()
+        (1..=5).filter(|&number| h.ctx.proofs.is_over(&Series::Final(chain(0)), number)).count()
     };
     assert_eq!(over_after(1..=faulty, u64::MAX), 0);
     assert_eq!(over_after(11..=11, 2), 2, "one honest peer has let two go");

@@ -61,7 +61,7 @@ fn liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over() {
     };
     let records = [finalize(), finalize()];
     h.follow();
-    h.ctx.proofs.note_over(&chain(0), 1);
+    h.ctx.proofs.note_over(&crate::wire::Series::Final(chain(0)), 1);
     let stored = records.map(|record| is_known_stored(&mut h, &mut recovery, record.known(None)));
     assert_eq!(stored, [false, true]);
 }
