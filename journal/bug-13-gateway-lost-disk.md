@@ -1,6 +1,6 @@
 # Bug 13: a wiped or rolled-back gateway signed a sibling of its own saved block
 
-**Fixed in part.**
+**Fixed in part.** What is left takes a change of key as well, and no fix for it is possible.
 
 **How it showed.** By reading, and then in the tests below. A gateway that had reported a block as saved lost its disk before the
 block was included. It started from the included tip, and signed another child of it. Only one of the two can be final.
@@ -14,34 +14,42 @@ producer's signature, so liars can add only what a producer signed. While one of
 (`gateway/src/recover.rs`). It has the bundle rebuilt, runs the rules, and puts the block back in its queue. A block that is proven unsaved, or is invalid, is passed over.
 This also covers a final block that the third and one who gave the tip had not seen yet.
 
+**In doubt, it waits.** Take four validators. A holds a chunk, B lacks it, C says that it lacks it, and D is silent. Either C lies and D is slow, and A, C and D saved the block.
+Or D lies, and only A ever had it. The gateway sees the same in both cases. At first it went on after 30 s. But a fault may cost time and never a right answer, so now it waits
+until the block is rebuilt, denied or posted again. Its 503 names the block. [An operator](../docs/operating.md#a-gateway-that-waits) can take the risk for one number, with `--force-block`.
+
+**A list must leave out no saved block.** Three roads to that were closed last.
+
+- A restarted validator read back only 4,096 chunks of blocks that are not final, and hostile chains can have that many stored in minutes. Now it reads them all.
+  An index on disk would be quicker, but needs a second synced write before every availability vote.
+- A validator on a new disk gave its list before repair had ended. Now a disk that is not whole gives none.
+- Repair writes old blocks after new ones, so after a restart 64 old blocks of the same chain hid the saved one. Now headers whose numbers are final make room first.
+
 **What cannot be fixed.**
 
-- *A block whose rebuild neither works nor is denied.* Take four validators. A holds a chunk, B lacks it, C says that it lacks it, and D is silent.
-  Either C lies and D is slow, and A, C and D saved the block. Or D lies, and only A ever had it. The gateway sees the same in both cases.
-  If it waits, one silent liar stops the chain for as long as the chunk lasts; if it goes on, it may sign a sibling. It waits for 30 s in which the relay chain moves, logs a warning, and goes on.
-- *A block that got 200 and had not left the machine.* The lost disk had its only trace.
+- *A block that a retired key signed first.* Key A has a block spread, A is retired, and the gateway has the same block saved under key B. Availability votes name only the id, so with two lying backers
+  no honest validator ever sees B's signature. After the loss of its disk the gateway then sees just what it would see if a thief of A had made the block. It must not adopt a thief's block.
+  Nor can it wait for every header by a key that is no producer's, since a liar can sign any number of those. Honest backers give the same result today, since a holder keeps the first signature.
+- *A block that got 200 and had not left the machine.* The lost disk had its only trace. It was never called saved.
 
-**What could still be done.** A restarted validator reads back only its newest 4,096 chunks or 256 MiB of blocks that are not final. Hostile chains can have that many stored
-in minutes. An older saved block is then missed, if every honest holder in the quorum has restarted since. An index on disk would close that.
-A validator whose disk was replaced lists a block only once repair has restored it, and until then counts as faulty here. And a block is listed with the first signature
-that came, so it is passed over if that key was retired and another had it saved. These last two are known by reading, and have no test.
+In both cases only one sibling becomes final, and a saved one can be fetched for its 24 hours.
 
-In all these cases only one sibling becomes final, and the saved one can be fetched for its 24 hours.
+**Tests.** `gateway/tests/gateway/lost_disks.rs`. The first has 600 validators, of whom 399 list nothing, and failed before the fix. The last shows the retired key, and is expected to fail.
+The test with holders out of reach was replaced, since it demanded an answer while they never came back. It now demands 503 for 50 s, and then the saved block as the parent.
+`cli/tests/lost_gateway.rs` has real processes: a block is saved and cannot be included, and the gateway and every validator are killed. The lists are tested in `validator/src/held/tests.rs` and `sim/repair`.
 
-**Tests.** `gateway/tests/gateway/lost_disks.rs`. The first has 600 validators, of whom 399 list nothing, and failed before the fix. The last shows the first open case, and is expected to fail.
-`cli/tests/lost_gateway.rs` has real processes: a block is saved and cannot be included, and the gateway and every validator are killed.
-
-**Cost.** A new route, and about 30 kB of each validator's memory for each chain. A gateway starts only once a quorum's APIs have answered, where a third and one sufficed.
-A block that was half spread when its disk was lost can hold it up for 30 s or so.
+**Cost.** A new route, and about 30 kB of each validator's memory for each chain. A gateway starts only once a quorum with whole disks has answered, where any third and one sufficed.
+So validators in repair count with those that are down. If a block was half spread when the disk was lost, silent validators can hold the gateway up until its chunks expire, or an operator acts.
+A validator's first list after a start waits for the reading of its chunks that are not final. That is next to nothing as a rule, and at most about 22 GB if 59 chains of the brief's load have filled a day with them.
 
 ## The second reading
 
 Three roads to a sibling needed no liar. Each has a test that failed first.
 
-- **An outage used up the patience.** The 30 s ran while the network was stalled or the gateway cut off, so it gave up a block that everybody held. Now they run only while
-  the relay chain moves (`an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block`).
+- **An outage used up the patience.** The 30 s ran while the network was stalled or the gateway cut off, so it gave up a block that everybody held. Now there is
+  no such limit (`an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block`).
 - **Other chains' final blocks hid a saved one** from a restarted validator: among four validators, a hundred large blocks sufficed. Final blocks now have a budget of their own, and the whole index is walked.
-  That costs up to 256 MiB more of reading, once after a start. What is left has a test that is expected to fail. Both are in `validator/src/held/tests.rs`.
+  That costs up to 256 MiB more of reading, once after a start. The test is in `validator/src/held/tests.rs`.
 - **A chunk that repair restored was not listed.** Every chunk of a block that is not final is now noted where it is stored. So a replayed final block displaces nothing either.
 
 These held, by reading. A replayed header is passed over unless it is a child of the newest block, and valid. A loser that is alive on an old disk ends first, and the saved block is then rebuilt.

@@ -146,6 +146,7 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
             data: site.root.join(format!("chains/{chain}/gateway")),
             chain,
             token: None,
+            force_block: None,
         };
         tasks.spawn(async {
             lattice_gateway::serve(config, listener).await.context("a gateway failed")

@@ -43,6 +43,9 @@ impl Gateway {
             return self.again(&terms, child, parent, post).await;
         }
         self.may_build_on(&terms, parent)?;
+        if let Some(draft) = self.repeated(&terms, parent, &post).await {
+            return self.enqueue(draft).await;
+        }
         self.has_room(&terms, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());

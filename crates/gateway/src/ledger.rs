@@ -21,6 +21,14 @@ pub(super) fn disk_fails() -> Problem {
     Code::Unavailable.because("the gateway cannot use its disk, which may be full")
 }
 
+/// Why block `number` may not be signed yet, and the operator's way out.
+pub(super) fn waits_for(what: &str, number: u64) -> Problem {
+    Code::NotSynced.because(format!(
+        "the gateway waits for {what}; restarted with --force-block {number} it would go on, and \
+         might sign a sibling of a saved block"
+    ))
+}
+
 pub(super) struct Alive {
     pub header: Header,
     pub id: BlockId,
@@ -120,8 +128,10 @@ impl Ledger {
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
-        if !self.held_children().is_empty() {
-            return Err(Code::NotSynced.because("the gateway is rebuilding a block that it lacks"));
+        if let Some(SignedHeader { body, .. }) = self.held_children().first() {
+            let what =
+                format!("block {}, which it lacks, to be rebuilt or posted again", body.id());
+            return Err(waits_for(&what, body.number));
         }
         if !self.is_moving() {
             return Err(Code::Unavailable

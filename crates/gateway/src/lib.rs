@@ -39,6 +39,9 @@ pub struct Config {
     pub data: PathBuf,
     /// What every request must carry as `Authorization: Bearer`.
     pub token: Option<String>,
+    /// An operator's leave to sign a block with this number, although another may be saved there.
+    /// It counts only if that is the next number at the start.
+    pub force_block: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +79,7 @@ pub fn serve(config: Config, listener: TcpListener) -> BoxFuture<'static, Result
 }
 
 async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
-    let Config { validator_set, chain, producer, data, token } = config;
+    let Config { validator_set, chain, producer, data, token, force_block } = config;
     let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
@@ -100,7 +103,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
     gateway.start_deliveries(None);
     tokio::select! {
         never = server::serve(listener, routes::router(&gateway, token)) => match never {},
-        never = gateway.follow() => match never {},
+        never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
     }
 }

@@ -3,23 +3,36 @@
 //! Such a block may not be on the relay chain yet. But two thirds signed for its chunks, so any
 //! quorum has an honest validator that lists its header. The gateway signs nothing in that place
 //! until it has the block back in its queue, or knows that the block is unsaved or invalid.
+//!
+//! Silent liars can keep that in doubt until the block's chunks expire, and a block whose holders
+//! are out of reach looks the same. So no timer ends the wait. Only an operator may take the risk.
 
-use super::Gateway;
+use super::{Gateway, accept::Post, ledger::waits_for};
 use futures::{StreamExt, stream::FuturesUnordered};
-use lattice_client::{Code, Draft, Error, RunError, blocking, wire::ChainInfo};
-use lattice_protocol::{SignedHeader, ValidatorIndex};
+use lattice_client::{Code, Draft, Error, RunError, blocking, describes, wire::ChainInfo};
+use lattice_protocol::{SignedHeader, Tip, ValidatorIndex};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const RETRY: Duration = Duration::from_millis(500);
 const LIST_TIME: Duration = Duration::from_secs(30);
 const LIST_BYTES: usize = 128 << 10;
-/// Silent liars can keep it in doubt for a day whether a block was saved. The chain must go on.
-const PATIENCE: Duration = Duration::from_secs(30);
+const WARN_EVERY: Duration = Duration::from_secs(30);
 
 impl Gateway {
     /// The headers above the final tip that any of a quorum holds, and that a producer has signed.
-    pub(super) async fn held_headers(&self, terms: &ChainInfo) -> Vec<SignedHeader> {
+    pub(super) async fn held_headers(
+        &self,
+        terms: &ChainInfo,
+        force_block: Option<u64>,
+    ) -> Vec<SignedHeader> {
+        let next = self.ledger.borrow().newest(terms).unwrap_or(terms.included).number + 1;
+        if force_block == Some(next) {
+            tracing::warn!(number = next, "forced: the next block may be a sibling of a saved one");
+            return Vec::new();
+        }
+        let lists = "a quorum of validators with whole disks to list the blocks that they hold";
+        self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
         let validator_set = self.client.validator_set();
         let (thresholds, after) = (validator_set.thresholds(), terms.finalized.number);
         let lists: FuturesUnordered<_> =
@@ -84,23 +97,40 @@ impl Gateway {
 
     /// The block, if it is saved and valid.
     async fn rebuild(&self, header: &SignedHeader) -> Option<Draft> {
-        let mut waited = Duration::ZERO;
+        let mut warned = Instant::now();
         loop {
-            let (began, was_moving) = (Instant::now(), self.ledger.borrow().is_moving());
             match self.try_rebuild(header).await {
                 Ok(draft) => return draft,
-                Err(error) if waited > PATIENCE => {
-                    let block = header.body.id();
-                    tracing::warn!(%block, %error, "going on without a block that may be saved");
-                    return None;
+                Err(error) if warned.elapsed() > WARN_EVERY => {
+                    let (block, number) = (header.body.id(), header.body.number);
+                    tracing::warn!(%block, number, %error, "waiting for a block that may be saved");
+                    warned = Instant::now();
                 }
-                Err(_) => sleep(RETRY).await,
+                Err(_) => {}
             }
-            // In an outage no block can be rebuilt, and the gateway could take no post anyway.
-            if was_moving && self.ledger.borrow().is_moving() {
-                waited += began.elapsed();
-            }
+            sleep(RETRY).await;
         }
+    }
+
+    /// The block that is being rebuilt, if `post` repeats it. That ends the wait without a risk.
+    pub(super) async fn repeated(
+        &self,
+        terms: &ChainInfo,
+        parent: Tip,
+        post: &Post,
+    ) -> Option<Draft> {
+        // Of two, the other may be the one that is saved.
+        let [header] = self.ledger.borrow().held_children().try_into().ok()?;
+        let draft = Draft { header, bundle: post.bundle.clone(), chain_updates: None };
+        let (validator_set, head) = (self.client.validator_set().clone(), post.head);
+        let same = move |Draft { header: SignedHeader { body, .. }, bundle, .. }: &Draft| {
+            body.extends(&parent)
+                && head.is_none_or(|head| head == body.head)
+                && describes(&validator_set, body, bundle)
+        };
+        let draft = blocking(move || Some(draft).filter(same)).await?;
+        self.change(|ledger| ledger.resumed = ledger.resumed.max(draft.header.body.number));
+        Some(draft.built_from(terms))
     }
 
     async fn try_rebuild(&self, signed: &SignedHeader) -> Result<Option<Draft>, Error> {

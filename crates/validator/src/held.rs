@@ -4,7 +4,7 @@
 //! that has lost its disk has no ids, so it asks for these, and signs no sibling of such a block.
 
 use crate::{
-    Handle,
+    Handle, Missing,
     chunks::{Chunks, Stored},
 };
 use lattice_protocol::{BlockId, ChainName, SignedHeader, WINDOW};
@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A window that is on its way, and three that an asker who lags may not know to be final.
 const KEPT: usize = 4 * WINDOW as usize;
-/// How much of an earlier run's chunks is read, once. Final blocks are counted apart from the rest,
-/// as the heaviest load makes this many in minutes.
+/// How much of an earlier run's final blocks is read, once. Only the newest can be news to an asker.
+/// All other chunks are read, since nothing but its header tells whether one is a saved block's.
 const READ_CHUNKS: usize = 4096;
 const READ_BYTES: usize = 256 << 20;
 
@@ -32,8 +32,9 @@ struct Reading {
     page: VecDeque<BlockId>,
     next_page: Option<u64>,
     is_last_page: bool,
-    /// The chunks and the bytes that were read, by whether their blocks are final.
-    spent: [(usize, usize); 2],
+    /// The chunks and the bytes of final blocks that were read.
+    final_chunks: usize,
+    final_bytes: usize,
 }
 
 impl Reading {
@@ -46,41 +47,55 @@ impl Reading {
     }
 }
 
-impl HeldHeaders {
+/// Where a header goes among its chain's.
+enum Age {
+    Newest,
+    Oldest,
+}
+
+impl Chunks {
     /// Call it before the availability vote is signed.
-    pub fn note(&self, header: &SignedHeader) {
-        let mut by_chain = self.by_chain.lock();
+    pub(crate) fn note_held(&self, header: &SignedHeader) {
+        self.keep(header, Age::Newest);
+    }
+
+    fn keep(&self, header: &SignedHeader, age: Age) {
+        let mut by_chain = self.headers.by_chain.lock();
         let kept = by_chain.entry(header.body.chain.clone()).or_default();
-        if !kept.contains(header) {
-            kept.drain(..kept.len().saturating_sub(KEPT - 1));
-            kept.push_back(header.clone());
+        match age {
+            _ if kept.contains(header) => return,
+            Age::Newest => kept.push_back(header.clone()),
+            Age::Oldest => kept.push_front(header.clone()),
+        }
+        if kept.len() > KEPT {
+            // Repair writes old blocks after new ones, so those that the chain has passed go first.
+            let lowest = kept.iter().enumerate().min_by_key(|(_, one)| one.body.number);
+            let passed = lowest.filter(|(_, one)| self.is_number_final(&one.body));
+            kept.remove(passed.map_or(0, |(place, _)| place));
         }
     }
 
-    async fn read_earlier(&self, chunks: &Chunks, data_chunks: usize) {
-        let mut reading = self.reading.lock().await;
-        while let Some(block) = reading.next(chunks).await {
-            let (count, bytes) = &mut reading.spent[usize::from(chunks.is_final(&block))];
-            if *count < READ_CHUNKS
-                && *bytes < READ_BYTES
-                && let Some(Stored { header, .. }) = chunks.read(&block).await
+    async fn read_earlier(&self, data_chunks: usize) {
+        let mut reading = self.headers.reading.lock().await;
+        while let Some(block) = reading.next(self).await {
+            let is_final = self.is_final(&block);
+            let has_enough =
+                reading.final_chunks >= READ_CHUNKS || reading.final_bytes >= READ_BYTES;
+            if !(is_final && has_enough)
+                && let Some(Stored { header, .. }) = self.read(&block).await
             {
-                *count += 1;
-                *bytes += header.body.bundle_bytes as usize / data_chunks;
-                let mut by_chain = self.by_chain.lock();
-                let kept = by_chain.entry(header.body.chain.clone()).or_default();
-                if kept.len() < KEPT && !kept.contains(&header) {
-                    kept.push_front(header);
+                if is_final {
+                    reading.final_chunks += 1;
+                    reading.final_bytes += header.body.bundle_bytes as usize / data_chunks;
                 }
+                self.keep(&header, Age::Oldest);
             }
             reading.page.pop_front();
         }
     }
-}
 
-impl Chunks {
     async fn held(&self, chain: &ChainName, after: u64, data_chunks: usize) -> Vec<SignedHeader> {
-        self.headers.read_earlier(self, data_chunks).await;
+        self.read_earlier(data_chunks).await;
         let by_chain = self.headers.by_chain.lock();
         let kept = by_chain.get(chain).into_iter().flatten();
         kept.filter(|header| header.body.number > after).cloned().collect()
@@ -89,8 +104,15 @@ impl Chunks {
 
 impl Handle {
     /// The newest headers of `chain` above number `after` whose chunks were taken here.
-    pub async fn held(&self, chain: &ChainName, after: u64) -> Vec<SignedHeader> {
-        self.0.chunks.held(chain, after, self.validator_set().thresholds().data_chunks()).await
+    ///
+    /// The list denies every block that it leaves out, so a disk that is not whole gives none.
+    pub async fn held(&self, chain: &ChainName, after: u64) -> Result<Vec<SignedHeader>, Missing> {
+        let whole = || self.0.intact.get().then_some(()).ok_or(Missing::Unavailable);
+        whole()?;
+        let data_chunks = self.validator_set().thresholds().data_chunks();
+        let held = self.0.chunks.held(chain, after, data_chunks).await;
+        // The reading may have found damage.
+        whole().map(|()| held)
     }
 }
 

@@ -46,6 +46,29 @@ fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
     world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
 }
 
+/// A gateway would take its list as a denial of the block.
+#[test]
+fn a_wiped_validator_lists_no_headers_until_it_has_the_saved_block_back() {
+    simulate(&Setup::new(8, 4), async |world| {
+        let truth = saved_only(world).await;
+        let chain = &truth.header.body.chain;
+        world.net().surrender(|packet| match to_victim(packet) {
+            Some(Message::Inventory { .. }) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        wipe(world);
+        let is_synced = |world: &World| world.handle(VICTIM).is_some_and(|it| it.status().synced);
+        world.expect("it has caught up", 60_000, is_synced).await;
+        let list = world.handle(VICTIM).unwrap().held(chain, 0).await;
+        world.require(list.is_err(), "it gives no list");
+        world.net().release();
+        world.expect_health(60_000).await;
+        let list = world.handle(VICTIM).unwrap().held(chain, 0).await;
+        world.require(list.is_ok_and(|list| list.contains(&truth.header)), "it lists the block");
+    })
+    .unwrap();
+}
+
 /// For two minutes the wiped validator hears none of the messages that are `lost`.
 fn outlasts_the_loss_of(lost: fn(Message) -> bool) {
     simulate(&Setup::new(8, 4), async |world| {

@@ -28,6 +28,9 @@ pub struct Args {
     // was measured, and no journal entry covers it.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Sign the block with this number, if it is the next, although another may be saved in its place
+    #[arg(long, value_name = "NUMBER")]
+    force_block: Option<u64>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -46,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         producer,
         data: args.data,
         token,
+        force_block: args.force_block,
     };
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await.with_context(|| {

@@ -55,6 +55,7 @@ impl Gateway {
             producer: PRODUCER,
             data,
             token: None,
+            force_block: None,
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         Self { url, chain, _data }

@@ -1,6 +1,6 @@
 //! A gateway that has lost its disk, while a block of its own is saved and not included.
 
-use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no};
+use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no, until};
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -9,7 +9,7 @@ use lattice_client::{
     Code, Draft, Runner,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{Head, SigningKey, Tip};
+use lattice_protocol::{Head, Seed, SignedHeader, SigningKey, Tip};
 use lattice_relay::testing::{chain, rules};
 use std::{
     sync::OnceLock,
@@ -80,7 +80,7 @@ async fn a_block_that_was_never_saved_does_not_hold_a_gateway_up() {
     assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
 }
 
-/// Nobody lies. The network stalls as the rebuild begins, for longer than the gateway's patience.
+/// Nobody lies. The network stalls as the rebuild begins, and stays so for 35 s.
 #[tokio::test]
 async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
     let validators = Validators::start(4).await;
@@ -98,13 +98,69 @@ async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
     assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
 }
 
+/// Returns once the gateway says that it waits for `block`.
+async fn waiting_for(gateway: &Gateway, block: &Draft) {
+    until(async || {
+        let (status, body) = gateway.post("", "next").await;
+        assert_eq!(status, 503, "it signed a sibling: {body}");
+        let reason = body["detail"].as_str()?;
+        (reason.contains(&block.id().to_string()) && reason.contains("--force-block 1"))
+            .then_some(())
+    })
+    .await;
+}
+
 /// It looks the same as a block that was never saved, among liars who keep silent.
 #[tokio::test]
-#[should_panic(expected = "it signed a sibling")] // Open bug 13.
 async fn a_wiped_gateway_signs_no_sibling_of_a_saved_block_whose_holders_are_out_of_reach() {
     let validators = Validators::start(4).await;
     let origin = validators.chain.lock().included;
-    let drafts = vec![draft(&validators, origin, 8)];
-    let gateway = wiped(&validators, drafts, 0, Some(Code::Unavailable)).await;
+    let saved = draft(&validators, origin, 8);
+    let gateway = wiped(&validators, vec![saved.clone()], 0, Some(Code::Unavailable)).await;
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(50) {
+        let (status, body) = gateway.post("", "next").await;
+        assert_eq!(status, 503, "it signed a sibling: {body}");
+    }
+    validators.script(holding(vec![saved.clone()], 0, None));
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
+}
+
+#[tokio::test]
+async fn posting_the_block_again_ends_the_wait_for_it() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let saved = draft(&validators, origin, 8);
+    let gateway = wiped(&validators, vec![saved.clone()], 0, Some(Code::Unavailable)).await;
+    waiting_for(&gateway, &saved).await;
+    assert_eq!(gateway.post_as_is("", "12345678").await.0, 503);
+    assert_eq!(gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await.1["id"], saved.id().to_string());
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
+}
+
+#[tokio::test]
+async fn an_operator_can_force_the_next_block_and_no_other() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let saved = draft(&validators, origin, 8);
+    validators.script(holding(vec![saved.clone()], 0, Some(Code::Unavailable)));
+    for number in [0, 2] {
+        waiting_for(&validators.forced_gateway(Some(number)).await, &saved).await;
+    }
+    let forced = validators.forced_gateway(Some(1)).await;
+    assert_eq!(forced.patiently("", "next").await.1["parent"], ZEROS);
+}
+
+/// A key that is now retired had the block spread first, so its holders list that signature. The
+/// gateway then had the same block saved under its own key.
+#[tokio::test]
+#[should_panic(expected = "it signed a sibling")] // Open bug 13.
+async fn a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let mut saved = draft(&validators, origin, 8);
+    let retired = SigningKey::new(&Seed([2; 32]));
+    saved.header = SignedHeader::new(&validators.set, &retired, saved.header.body);
+    let gateway = wiped(&validators, vec![saved], 0, None).await;
     assert_ne!(gateway.patiently("", "next").await.1["parent"], ZEROS, "it signed a sibling");
 }

@@ -96,6 +96,10 @@ impl Validators {
 
     /// A gateway with an empty disk.
     pub async fn gateway(&self) -> Gateway {
+        self.forced_gateway(None).await
+    }
+
+    pub async fn forced_gateway(&self, force_block: Option<u64>) -> Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let data = tempfile::tempdir().unwrap();
@@ -105,6 +109,7 @@ impl Validators {
             producer: PRODUCER,
             data: data.path().into(),
             token: None,
+            force_block,
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(100));
@@ -133,7 +138,11 @@ impl Gateway {
 
     /// It names a head, so that no rules are run.
     pub async fn post(&self, query: &str, bundle: &'static str) -> Answer {
-        let url = format!("{}/v1/chains/chain-0/blocks?head={ZEROS}&{query}", self.url);
+        self.post_as_is(&format!("head={ZEROS}&{query}"), bundle).await
+    }
+
+    pub async fn post_as_is(&self, query: &str, bundle: &'static str) -> Answer {
+        let url = format!("{}/v1/chains/chain-0/blocks?{query}", self.url);
         send(self.http.post(url).body(bundle)).await
     }
 

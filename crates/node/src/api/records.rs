@@ -56,7 +56,9 @@ pub async fn held(
     Query(After { after }): Query<After>,
 ) -> Result<Response, Problem> {
     api.state()?;
-    large(&api, json(&api.validator.held(&name, after.unwrap_or(0)).await))
+    let held = api.validator.held(&name, after.unwrap_or(0)).await;
+    let not_whole = |_| Code::Unavailable.because("this validator's disk is not whole yet");
+    large(&api, json(&held.map_err(not_whole)?))
 }
 
 /// Every validator, as this one sees it.

@@ -14,6 +14,8 @@ use lattice_store::{Config, SegmentStore};
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
     Saved,
+    /// Like `Saved`, at a number above all of the final blocks.
+    SavedAhead,
     /// More blocks than are read or kept, of the chain with this index.
     Final(usize),
     NeverRuled(usize),
@@ -26,7 +28,7 @@ fn is_listed_after(steps: &[Step]) -> bool {
     deterministic::Runner::default().start(async |context| {
         let mut net = Net::new(4, 2);
         let serials = [0, 1].map(|index| net.include(&chain(index)));
-        let headers = serials.map(|serial| net.block(serial).header.clone());
+        let mut headers = serials.map(|serial| net.block(serial).header.clone());
         let applied = net.approve(serials[1]);
         let open = async |name: &'static str| {
             let config =
@@ -43,6 +45,10 @@ fn is_listed_after(steps: &[Step]) -> bool {
         for &step in steps {
             match step {
                 Step::Saved => _ = chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap(),
+                Step::SavedAhead => {
+                    headers[0].body.number = 2 * KEPT as u64;
+                    chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap();
+                }
                 Step::Final(index) | Step::NeverRuled(index) => {
                     for number in 0..2 * KEPT as u64 {
                         let (mut header, mut proof) =
@@ -74,8 +80,13 @@ fn a_saved_block_that_repair_restores_is_listed_and_the_final_ones_do_not_displa
 }
 
 #[test]
-#[should_panic(expected = "the saved block is hidden")] // Open bug 13.
 fn blocks_that_never_become_final_hide_no_saved_block_from_a_restarted_validator() {
     let steps = [Step::Saved, Step::NeverRuled(1), Step::Restart];
     assert!(is_listed_after(&steps), "the saved block is hidden");
+}
+
+/// Repair restores the newest blocks first, so the oldest are the last on the disk.
+#[test]
+fn its_own_chains_restored_blocks_hide_no_saved_block_from_a_restarted_validator() {
+    assert!(is_listed_after(&[Step::SavedAhead, Step::Final(0), Step::Restart]));
 }
