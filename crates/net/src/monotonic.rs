@@ -1,7 +1,7 @@
 //! A clock for timers. The runtime's own is the wall clock, which can be set at any moment.
 
 use commonware_runtime::{deterministic, tokio};
-use lattice_store::disk::WithDisk;
+use lattice_store::{WithRoom, disk::WithDisk};
 use std::{
     sync::LazyLock,
     time::{Instant, SystemTime, UNIX_EPOCH},
@@ -41,6 +41,16 @@ impl Monotonic for deterministic::Context {
 
 /// A simulated machine's skew moves only its wall clock.
 impl<E: Monotonic, D> Monotonic for WithDisk<E, D> {
+    fn monotonic_ms(&self) -> u64 {
+        self.inner().monotonic_ms()
+    }
+
+    fn unslewed_ms(&self) -> u64 {
+        self.inner().unslewed_ms()
+    }
+}
+
+impl<E: Monotonic> Monotonic for WithRoom<E> {
     fn monotonic_ms(&self) -> u64 {
         self.inner().monotonic_ms()
     }

@@ -15,12 +15,14 @@ mod index;
 mod record;
 mod recover;
 mod register;
+mod room;
 mod scrub;
 mod store;
 mod twins;
 mod writer;
 
 pub use register::Register;
+pub use room::{Claim, MeasureSpace, Room, Space, WithRoom};
 pub use store::SegmentStore;
 
 /// The name of a record.

@@ -98,6 +98,7 @@ impl RelayFollower {
         shared.verdicts.prune(&pending, shared.ages.promised_until_ms(), horizon_ms).await?;
         shared.archive.save_milestones().await?;
         shared.archive.prune().await?;
+        shared.room.tend(shared.chunks.bytes()).await;
         Ok(())
     }
 }

@@ -63,9 +63,9 @@ fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
 
 /// `chains` is what the validator says is registered. Without it, the genesis's are counted.
 pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<ChainInfo>>) -> Finding {
-    let advice = "add room; a validator whose disk is full stops";
-    let free = match rustix::fs::statvfs(place(data)) {
-        Ok(disk) => disk.f_bavail.saturating_mul(disk.f_frsize),
+    let advice = "add room; a validator whose disk is nearly full refuses new chunks";
+    let free = match crate::data::space(place(data)) {
+        Ok(space) => space.free_bytes,
         Err(error) => return Finding::new("space", Grade::Warn, error.to_string(), advice),
     };
     let founding = validator_set.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));

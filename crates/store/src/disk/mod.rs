@@ -12,6 +12,7 @@ mod storage;
 pub use context::{Dial, Overseer, Skew, WithDisk};
 pub use storage::SimBlob;
 
+use crate::Space;
 use file::File;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -109,7 +110,7 @@ impl SimDisk {
     /// Flips one random bit in the partitions whose names start with `prefix`.
     pub fn flip_bit_in(&self, prefix: &str) -> bool {
         let mut state = self.state.lock();
-        let bits = 8 * state.used_bytes(prefix);
+        let bits = 8 * state.bytes_in(prefix);
         let bit = state.rng.random_range(0..bits.max(1));
         state.flip(prefix, bit)
     }
@@ -123,7 +124,7 @@ impl SimDisk {
     /// `prefix`. A copy of the disk still has its bytes.
     pub fn spoil_sector_in(&self, prefix: &str) -> bool {
         let mut state = self.state.lock();
-        let bytes = state.used_bytes(prefix);
+        let bytes = state.bytes_in(prefix);
         let byte = state.rng.random_range(0..bytes.max(1));
         state.spoil(prefix, byte)
     }
@@ -166,6 +167,13 @@ impl SimDisk {
         self.state.lock().capacity_bytes = bytes;
     }
 
+    /// `None` if it has no limit.
+    pub fn space(&self) -> Option<Space> {
+        let state = self.state.lock();
+        let total_bytes = state.capacity_bytes?;
+        Some(Space { free_bytes: total_bytes.saturating_sub(state.used_bytes()), total_bytes })
+    }
+
     /// Makes every sync first await `pause()`, such as a sleep on the runtime's clock.
     pub fn set_sync_latency<F>(&self, pause: impl Fn() -> F + Send + Sync + 'static)
     where
@@ -184,7 +192,7 @@ impl SimDisk {
 
     /// The total length of all files.
     pub fn used_bytes(&self) -> u64 {
-        self.state.lock().used_bytes("")
+        self.state.lock().used_bytes()
     }
 
     /// How many operations it has begun.

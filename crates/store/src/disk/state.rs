@@ -1,6 +1,7 @@
 //! A simulated disk's files and pending faults.
 
 use super::{Pause, file::File};
+use crate::room::BALLAST;
 use commonware_runtime::Error;
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -86,11 +87,17 @@ impl State {
         self.check_alive(run)
     }
 
+    /// Without the ballast. Nobody reads it, so a fault that struck it would test nothing.
     fn files_in(&self, prefix: &str) -> impl Iterator<Item = &Arc<Mutex<File>>> {
-        self.files.iter().filter(move |(name, _)| name.0.starts_with(prefix)).map(|(_, file)| file)
+        let counts = move |name: &Name| name.0.starts_with(prefix) && name.0 != BALLAST;
+        self.files.iter().filter(move |(name, _)| counts(name)).map(|(_, file)| file)
     }
 
-    pub fn used_bytes(&self, prefix: &str) -> u64 {
+    pub fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.lock().contents().len() as u64).sum()
+    }
+
+    pub fn bytes_in(&self, prefix: &str) -> u64 {
         self.files_in(prefix).map(|file| file.lock().contents().len() as u64).sum()
     }
 

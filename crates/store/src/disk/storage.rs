@@ -80,7 +80,7 @@ impl SimBlob {
     fn change(&self, change: Change) -> Result<u64, Error> {
         let mut state = self.disk.state.lock();
         state.begin(self.disk.run)?;
-        let room = state.capacity_bytes.map(|bytes| bytes.checked_sub(state.used_bytes("")));
+        let room = state.capacity_bytes.map(|bytes| bytes.checked_sub(state.used_bytes()));
         // A file system that copies on write needs room even to overwrite.
         if room == Some(None) && matches!(change, Change::Write { .. }) {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());

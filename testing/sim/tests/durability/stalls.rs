@@ -198,7 +198,6 @@ fn is_finalize(packet: &Packet) -> bool {
 
 /// Its chunks' day ends while its disk is full, so it could free them and go on by itself.
 #[test]
-#[should_panic(expected = "no storage space")] // Open bug 33.
 fn a_validator_whose_disk_is_full_goes_on_once_its_chunks_are_old() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(66, 4) }, async |world| {
         world.finalize_one(0).await;
