@@ -1,6 +1,6 @@
 //! What the deliveries of one client know about each other's blocks.
 
-use super::machine::State;
+use super::machine::{Backlog, State};
 use lattice_protocol::BlockId;
 use std::collections::BTreeMap;
 use tokio::sync::watch;
@@ -8,7 +8,7 @@ use tokio::sync::watch;
 /// How far a block has come, as its child needs to know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
-    UnderWay(State),
+    UnderWay(State, Backlog),
     /// No delivery here is following it. It may be final.
     Unknown,
     RefusedByTerms,
@@ -38,7 +38,7 @@ impl Own {
 
 impl Drop for Own {
     fn drop(&mut self) {
-        let is_under_way = matches!(*self.0.borrow(), Fate::UnderWay(_));
+        let is_under_way = matches!(*self.0.borrow(), Fate::UnderWay(..));
         if is_under_way {
             self.reach(Fate::Unknown);
         }

@@ -2,6 +2,7 @@
 //! and `diagnosis` holds every ending but the block's own proof.
 
 mod backers;
+mod backlog;
 mod diagnosis;
 mod driver;
 mod lineage;

@@ -1,4 +1,4 @@
-use super::machine::{Event, Machine, State, Step, View};
+use super::machine::{Backlog, Event, Machine, State, Step, View};
 use crate::{Code, Config};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
@@ -20,7 +20,14 @@ impl Play {
         let parent = State::Included;
         Self {
             machine: Machine::new(Config::default()),
-            view: View { validators: 600, group: &GROUP, parent, round_trip_ms: 0, saving_ms: 250 },
+            view: View {
+                validators: 600,
+                group: &GROUP,
+                parent,
+                backlog: Backlog::default(),
+                round_trip_ms: 0,
+                saving_ms: 250,
+            },
             rng: StdRng::seed_from_u64(0),
             now: 0,
             frozen: Vec::new(),
@@ -281,4 +288,43 @@ fn eight_liars_in_a_group_of_ten_cannot_keep_the_honest_two_waiting_beyond_four_
             machine.note(event, now);
         }
     }
+}
+
+/// How many copies each block of a queue sends, if all fall due at once. A block is saved when its
+/// turn has lasted `turn_ms`, which is told how many have been sent. Returns when the last was, too.
+fn queue(turn_ms: impl Fn(usize) -> u64) -> (Vec<usize>, u64) {
+    let (mut backlog, mut began_ms, mut copies) = (Backlog::default(), 10, Vec::new());
+    for _ in 0..16 {
+        let mut play = Play::new();
+        let sent_until = |play: &mut Play, end| -> usize {
+            play.until(end).iter().map(|(_, to)| to.len()).sum()
+        };
+        (play.view.parent, play.view.saving_ms) = (State::HandingIn, 4000);
+        let mut sent = sent_until(&mut play, began_ms);
+        (play.view.parent, play.view.backlog) = (State::Saved, backlog);
+        while play.now < began_ms + turn_ms(sent) {
+            let end = play.now + 10;
+            sent += sent_until(&mut play, end);
+        }
+        play.note(Event::Saved(10));
+        (backlog, began_ms) = (play.machine.backlog(), play.now);
+        copies.push(sent);
+    }
+    (copies, began_ms)
+}
+
+/// Liars give way only when everybody has been asked, so no record of who was quick can help.
+#[test]
+fn however_long_liars_make_a_turn_they_cost_a_queue_only_four_steps() {
+    for liars_ms in [1000, 2000, 3900, 4100, 7900, 11_900, 100_000] {
+        let (_, last_ms) = queue(|sent| if sent < GROUP.len() { liars_ms } else { 500 });
+        assert!(last_ms <= 16_010 + 16 * 500, "{liars_ms}: {last_ms}");
+    }
+}
+
+#[test]
+fn a_congested_queue_tries_the_whole_group_once_and_a_quick_one_never() {
+    let tries = |(copies, _): (Vec<usize>, _)| copies.iter().filter(|&&sent| sent == 10).count();
+    assert_eq!(tries(queue(|sent| 700 * sent as u64)), 1);
+    assert_eq!(tries(queue(|_| 900)), 0);
 }

@@ -81,7 +81,6 @@ async fn eight_idle_backers_in_a_group_of_ten_delay_a_whole_window_only_once() {
 
 /// Three liars are idle, and two more save each block just before it would be overdue again.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the waits add up")] // Open bug 39.
 async fn backers_who_are_always_just_in_time_delay_a_whole_window_only_once() {
     let late = |number: usize| Duration::from_millis(250 * number.min(14) as u64);
     let last = last_saved(vec![([3, 4], late), ([5, 6], |_| Duration::ZERO)]).await;

@@ -1,0 +1,67 @@
+//! When a queued block asks its whole group at once.
+//!
+//! A chain's queued blocks take turns, each from its parent's certificate to its own. Liars can make
+//! every turn take seconds, and a producer cannot tell them from a thin link or a busy network. But
+//! asking the whole group cures only the first, and makes the others worse. So a queue that has lost
+//! much time tries it, and goes on with it only while that saves each block within one step.
+
+use crate::Config;
+
+/// A block alone has asked its whole group after this many steps. No queued block does so sooner.
+const STEPS_ALONE: u64 = 4;
+/// Turns may take this many steps in all. A queue that an outage left behind mostly needs less.
+const STEPS_ALLOWED: u64 = 3;
+
+/// What a saved block passes on to a child that has waited for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// The length of the queue's turns so far.
+    spent_ms: u64,
+    /// The whole group was slow too, so more copies do not help this queue.
+    is_congested: bool,
+}
+
+/// One block's turn.
+#[derive(Default)]
+pub(super) struct Turn {
+    is_queued: bool,
+    /// When it began, and what the parent passed on.
+    began: Option<(u64, Backlog)>,
+    asked_all_ms: Option<u64>,
+}
+
+impl Turn {
+    pub fn wait_for_parent(&mut self) {
+        self.is_queued = true;
+    }
+
+    /// Call it once the parent has a certificate. Only the first call counts.
+    pub fn begin(&mut self, backlog: Backlog, now_ms: u64) {
+        if self.is_queued {
+            self.began.get_or_insert((now_ms, backlog));
+        }
+    }
+
+    /// When the whole group is to be asked, if that is still to come.
+    pub fn ask_all_at(&self, config: &Config) -> Option<u64> {
+        let (began_ms, backlog) = self.began?;
+        let left_ms = (STEPS_ALLOWED * config.longest_pause_ms).saturating_sub(backlog.spent_ms);
+        let at_ms = (began_ms + left_ms).max(STEPS_ALONE * config.longest_pause_ms);
+        (self.asked_all_ms.is_none() && !backlog.is_congested).then_some(at_ms)
+    }
+
+    pub fn ask_all(&mut self, now_ms: u64) {
+        self.asked_all_ms = Some(now_ms);
+    }
+
+    /// Call it at the block's first certificate.
+    pub fn end(&mut self, config: &Config, now_ms: u64) -> Backlog {
+        let Self { began, asked_all_ms, .. } = std::mem::take(self);
+        let Some((began_ms, before)) = began else { return Backlog::default() };
+        let was_slow = asked_all_ms.is_some_and(|ms| now_ms > ms + config.longest_pause_ms);
+        Backlog {
+            spent_ms: before.spent_ms + now_ms.saturating_sub(began_ms),
+            is_congested: before.is_congested || was_slow,
+        }
+    }
+}
