@@ -8,6 +8,7 @@ use crate::{
 };
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
+use lattice_http::pass::{PASS_HEADER, SignedPass};
 use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
 use reqwest::{Method, Response, header};
 use tokio::{sync::watch, time::timeout};
@@ -15,6 +16,7 @@ use tokio::{sync::watch, time::timeout};
 impl Client {
     /// Hands a block to one backer, and returns the verified certificate that it is saved. `backers`
     /// are all who are being asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
+    /// This shows no pass, so it shares its places at the backer with whoever replays the header.
     /// The certificate may be an old one, which [`Client::confirm_recent`] tells.
     pub async fn hand_in(
         &self,
@@ -23,7 +25,7 @@ impl Client {
         backers: &[ValidatorIndex],
         bundle: Bytes,
     ) -> Result<Candidate, Error> {
-        self.hand_in_watched(to, header, backers, bundle, || ()).await
+        self.hand_in_watched(to, header, None, backers, bundle, || ()).await
     }
 
     /// Calls `heard` at each sign of life.
@@ -31,6 +33,7 @@ impl Client {
         &self,
         to: ValidatorIndex,
         header: &SignedHeader,
+        pass: Option<SignedPass>,
         backers: &[ValidatorIndex],
         bundle: Bytes,
         heard: impl Fn(),
@@ -39,12 +42,14 @@ impl Client {
         let _under_way = self.0.hand_ins.clone();
         let team = backers.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         let signed = hex::encode(encode(header));
+        let pass = pass.map(|pass| hex::encode(encode(&pass))).unwrap_or_default();
         let take_ahead = || self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
         let mut is_warm = false;
         let attempt = async {
             if let Some(Ahead { block, mut answer, .. }) = take_ahead() {
                 // `block` lives until the outcome, or the connection would cool during the check.
-                let _ = block.try_send([format!("{team} {signed}\n").into(), bundle.clone()]);
+                let line = format!("{team} {signed} {pass}\n");
+                let _ = block.try_send([line.into(), bundle.clone()]);
                 // If that request breaks unanswered, the block goes the usual way.
                 if let Some(Ok(response @ Ok(_))) = self.unless_silent(answer.join_next()).await? {
                     is_warm = true;
@@ -55,6 +60,7 @@ impl Client {
             let request = self
                 .request(Method::POST, to, &format!("/v1/hand-in?backers={team}"))
                 .header(SIGNED_HEADER, signed)
+                .header(PASS_HEADER, pass)
                 .header(header::CONTENT_LENGTH, bundle.len())
                 .body(upload(bundle, config.unasked_bytes, accepted.subscribe()))
                 .timeout(config.transfer_time);

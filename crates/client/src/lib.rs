@@ -28,7 +28,7 @@ pub use chain_updates::Basis;
 pub use config::Config;
 pub use deliver::{Progress, Undelivered, is_saved, machine};
 pub use draft::{Draft, describes};
-pub use lattice_http::{Code, Problem, wire};
+pub use lattice_http::{Code, Problem, pass, wire};
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
 

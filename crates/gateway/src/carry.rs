@@ -27,6 +27,7 @@ impl Gateway {
             Some(draft) => draft,
             None => self.insist(header.clone(), |disk, header| disk.load(header)).await,
         };
+        let draft = Draft { key: Some(self.key.clone()), ..draft };
         match self.deliver(&draft).await {
             Ok(proof) => {
                 tracing::debug!(target: "lattice::block", block = %header.id(), "final");

@@ -173,7 +173,7 @@ impl Disk {
         });
         let (header, bundle, chain_updates) =
             whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
-        Ok(Draft { header, bundle, chain_updates })
+        Ok(Draft { header, bundle, chain_updates, key: None })
     }
 }
 

@@ -121,7 +121,7 @@ impl Gateway {
     ) -> Option<Draft> {
         // Of two, the other may be the one that is saved.
         let [header] = self.ledger.borrow().held_children().try_into().ok()?;
-        let draft = Draft { header, bundle: post.bundle.clone(), chain_updates: None };
+        let draft = Draft { header, bundle: post.bundle.clone(), chain_updates: None, key: None };
         let (validator_set, head) = (self.client.validator_set().clone(), post.head);
         let same = move |Draft { header: SignedHeader { body, .. }, bundle, .. }: &Draft| {
             body.extends(&parent)
@@ -145,7 +145,7 @@ impl Gateway {
         match blocking(move || client.runner().run(&rules, start, input)).await {
             Ok(ran) if ran.head == header.head => {
                 let chain_updates = Some(self.ledger.borrow().terms.clone()?.chain_updates());
-                Ok(Some(Draft { header: signed.clone(), bundle, chain_updates }))
+                Ok(Some(Draft { header: signed.clone(), bundle, chain_updates, key: None }))
             }
             Ok(_) | Err(RunError::Invalid(_)) => Ok(None),
             Err(fault @ RunError::Fault(_)) => Err(Code::Unavailable.because(fault).into()),

@@ -136,6 +136,12 @@ impl SigningKey {
     }
 }
 
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SigningKey(secret)")
+    }
+}
+
 /// All of a validator's secrets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ValidatorKeys {

@@ -1,7 +1,8 @@
 //! A validator's HTTP server, in front of a simulated network.
 
+use lattice_client::pass::{Pass, SignedPass};
 use lattice_net::Lane;
-use lattice_protocol::{decode, encode};
+use lattice_protocol::{Seed, SigningKey, decode, encode};
 use lattice_sim::{Conduct, Fate, Setup, Truth, World, fuzz::Server, simulate};
 use lattice_validator::wire::Message;
 use std::{
@@ -68,26 +69,83 @@ fn every_warning_shows_when_blocks_wait_although_the_relay_chain_moves() {
     .unwrap();
 }
 
-fn hand_in_head(truth: &Truth) -> Vec<u8> {
+fn hand_in_head(truth: &Truth, pass: Option<&SignedPass>) -> Vec<u8> {
+    let pass = pass.map(|pass| format!("lattice-pass: {}\r\n", hex::encode(encode(pass))));
+    let pass = pass.unwrap_or_default();
     let (header, length) = (hex::encode(encode(&truth.header)), truth.bundle.len());
     let head = format!(
         "POST /v1/hand-in?backers=0,1 HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\
-         lattice-header: {header}\r\nContent-Length: {length}\r\n\r\n"
+         lattice-header: {header}\r\n{pass}Content-Length: {length}\r\n\r\n"
     );
     head.into()
 }
 
 async fn hand_in(world: &mut World, server: &Server, truth: &Truth, bundle: &[u8]) -> String {
-    server.ask(world, [&hand_in_head(truth), bundle].concat(), u64::MAX).await.unwrap()
+    server.ask(world, [&hand_in_head(truth, None), bundle].concat(), u64::MAX).await.unwrap()
+}
+
+/// The status that a request gets at once. Its connection stays open.
+fn begin(server: &Server, request: &[u8], open: &mut Vec<TcpStream>) -> String {
+    let (mut stream, mut status) = (TcpStream::connect(server.address).unwrap(), [0; 12]);
+    stream.write_all(request).unwrap();
+    stream.read_exact(&mut status).unwrap();
+    open.push(stream);
+    String::from_utf8_lossy(&status[9..]).into()
+}
+
+#[test]
+fn only_a_producers_pass_for_this_block_and_this_backer_opens_its_own_places() {
+    simulate(&Setup::new(2, 4), async |world| {
+        world.run_heights(1).await;
+        let (server, producer) = (Server::new(world).unwrap(), &world.producers[0]);
+        let (truth, open) = (producer.make(producer.tip(), None), &mut Vec::new());
+        let right = producer.sign(Pass { block: truth.id(), backer: 0 });
+        let stranger = SigningKey::new(&Seed([9; 32]));
+        let strangers = SignedPass::new(world.validator_set(), &stranger, right.body.clone());
+        let wrong = [
+            producer.sign(Pass { backer: 1, ..right.body }),
+            producer.sign(Pass { block: truth.header.body.parent, ..right.body }),
+            SignedPass { key: right.key, ..strangers.clone() },
+            strangers,
+        ];
+        for _ in 0..lattice_validator::CHAIN_REQUESTS {
+            assert_eq!(begin(&server, &hand_in_head(&truth, None), open), "200");
+        }
+        // One may get in by taking a place that has had its fair time, so the producer's are counted.
+        for pass in &wrong {
+            begin(&server, &hand_in_head(&truth, Some(pass)), open);
+        }
+        let [header, pass] = [encode(&truth.header), encode(&right)].map(hex::encode);
+        let ahead = format!(
+            "POST /v1/hand-in/ahead HTTP/1.1\r\nHost: here\r\nContent-Length: 99999\r\n\r\n\
+             0,1 {header} {pass}\n"
+        );
+        assert_eq!(begin(&server, ahead.as_bytes(), open), "200");
+        for _ in 1..lattice_validator::CHAIN_REQUESTS {
+            assert_eq!(begin(&server, &hand_in_head(&truth, Some(&right)), open), "200");
+        }
+    })
+    .unwrap();
 }
 
 #[test]
 fn hand_ins_whose_bundles_never_come_leave_connections_for_others() {
+    stalled_hand_ins_leave_connections_for_others(false);
+}
+
+#[test]
+fn so_do_those_with_a_pass() {
+    stalled_hand_ins_leave_connections_for_others(true);
+}
+
+fn stalled_hand_ins_leave_connections_for_others(has_pass: bool) {
     simulate(&Setup { chains: vec![Conduct::Honest; 64], ..Setup::new(2, 4) }, async |world| {
         world.run_heights(1).await;
         let (server, mut stalled) = (Server::new(world).unwrap(), Vec::new());
         for producer in &world.producers {
-            let head = hand_in_head(&producer.make(producer.tip(), None));
+            let truth = producer.make(producer.tip(), None);
+            let pass = has_pass.then(|| producer.sign(Pass { block: truth.id(), backer: 0 }));
+            let head = hand_in_head(&truth, pass.as_ref());
             for _ in 0..32 {
                 let (mut stream, mut status) =
                     (TcpStream::connect(server.address).unwrap(), [0; 12]);

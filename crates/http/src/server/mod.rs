@@ -5,6 +5,7 @@ mod body;
 mod events;
 mod extract;
 mod limits;
+mod line;
 mod permits;
 mod routes;
 mod serve;

@@ -5,9 +5,12 @@
 //! otherwise after a fair time. Whatever is cut off this way can be asked for again.
 //!
 //! Permits can also be shared between tenants, which the server knows and numbers, in place of
-//! addresses.
+//! addresses. Room for one bundle then goes by a [`Line`], so that every tenant gets its turn.
 
-use super::Caller;
+use super::{
+    Caller,
+    line::{Line, TURN_SIZE},
+};
 use crate::{Code, Problem};
 use parking_lot::Mutex;
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
@@ -26,6 +29,7 @@ struct Terms {
 #[derive(Default)]
 struct Room {
     accounts: BTreeMap<Account, Holding>,
+    line: Line,
     next: u64,
     taken: usize,
     refused: usize,
@@ -81,9 +85,41 @@ impl Room {
         Some(sitter)
     }
 
+    /// Unseats a permit whose holder has had its turn.
+    fn end_turn(&mut self, place: Place) {
+        if let (Some(Sitter { size: 1.., .. }), Account::Tenant(tenant)) =
+            (self.unseat(place), place.0)
+        {
+            self.line.send_back(tenant);
+        }
+    }
+
+    /// What `account` would hold with `size` more.
+    fn wanted(&self, account: Account, size: usize) -> usize {
+        self.accounts.get(&account).map_or(0, |own| own.taken) + size
+    }
+
+    /// The place in the line of a tenant that wants no more than a turn is good for.
+    fn claim(&self, asker: Account, size: usize) -> Option<u64> {
+        let Account::Tenant(tenant) = asker else { return None };
+        (self.wanted(asker, size) <= TURN_SIZE).then(|| self.line.place(tenant))
+    }
+
+    /// The oldest permit of the tenant that is furthest behind `claim`.
+    fn behind(&self, claim: u64) -> Option<Place> {
+        let holders = self.accounts.iter().filter_map(|(&account, holding)| {
+            let Account::Tenant(tenant) = account else { return None };
+            let (&number, _) = holding.admitted.iter().find(|(_, sitter)| sitter.size > 0)?;
+            Some((self.line.place(tenant), (account, number)))
+        });
+        holders.max().filter(|(place, _)| *place > claim).map(|(_, last)| last)
+    }
+
     /// Who must leave so that `asker` can have `size` more, if anyone.
     fn to_evict(&self, asker: Account, size: usize, fair_time: Duration) -> Option<Place> {
-        let wanted = self.accounts.get(&asker).map_or(0, |own| own.taken) + size;
+        let wanted = self.wanted(asker, size);
+        let is_tenant = matches!(asker, Account::Tenant(_));
+        let fair = if is_tenant { wanted.max(TURN_SIZE) } else { wanted };
         let callers = self.accounts.iter().filter(|(account, _)| **account != Account::Reserved);
         let oldest = callers.filter_map(|(&account, holding)| {
             let (&number, sitter) = holding.admitted.iter().find(|(_, sitter)| sitter.size > 0)?;
@@ -91,7 +127,7 @@ impl Room {
             Some((held, Reverse(number), account, sitter.since))
         });
         let gives_way =
-            |&(held, .., since): &(_, _, _, Instant)| held > wanted || since.elapsed() >= fair_time;
+            |&(held, .., since): &(_, _, _, Instant)| held > fair || since.elapsed() >= fair_time;
         let (_, Reverse(number), account, _) = match asker {
             // Many tenants that each hold a little must not keep out one that needs more for ever.
             Account::Tenant(_) => oldest.filter(gives_way).max()?,
@@ -124,11 +160,14 @@ impl Permits {
 
     fn make_room(&self, room: &mut Room, asker: Account, size: usize) -> Result<(), Problem> {
         while room.taken + size > self.0.capacity {
-            let Some(place) = room.to_evict(asker, size, self.0.fair_time) else {
+            if let Some(place) = room.to_evict(asker, size, self.0.fair_time) {
+                room.end_turn(place);
+            } else if let Some(place) = room.claim(asker, size).and_then(|it| room.behind(it)) {
+                room.unseat(place);
+            } else {
                 room.refused += 1;
                 return Err(self.full("there is no room"));
-            };
-            room.unseat(place);
+            }
             room.evicted += 1;
         }
         Ok(())
@@ -145,6 +184,9 @@ impl Permits {
 
     fn take_on(&self, account: Account, size: usize) -> Result<Permit, Problem> {
         let mut room = self.0.room.lock();
+        if let Account::Tenant(tenant) = account {
+            room.line.join(tenant);
+        }
         self.make_room(&mut room, account, size)?;
         let (stay, leave) = watch::channel(());
         let place = room.admit_last(account, Sitter { since: Instant::now(), size, _stay: stay });
@@ -180,7 +222,13 @@ impl Permit {
 
     fn grow_alone(&self, by: usize) -> Result<(), Problem> {
         let (place, room) = (*self.place.lock(), &mut *self.permits.0.room.lock());
-        self.permits.make_room(room, place.0, by)?;
+        if let Err(problem) = self.permits.make_room(room, place.0, by) {
+            if room.claim(place.0, by).is_some() {
+                // That was no turn, so its end must not count as one.
+                room.unseat(place);
+            }
+            return Err(problem);
+        }
         let sitter = room.unseat(place).ok_or_else(|| self.evicted())?;
         room.permit(place, Sitter { size: sitter.size + by, ..sitter });
         Ok(())
@@ -222,6 +270,6 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.permits.0.room.lock().unseat(*self.place.get_mut());
+        self.permits.0.room.lock().end_turn(*self.place.get_mut());
     }
 }

@@ -1,6 +1,6 @@
 //! What producers and owners send to a validator.
 
-use super::{Api, padded::Padded, problems};
+use super::{Api, padded::Padded, places::Sender, problems};
 use axum::{
     Extension,
     body::Body,
@@ -13,6 +13,7 @@ use futures::{TryFutureExt, stream};
 use lattice_client::is_saved;
 use lattice_http::{
     Code, Problem,
+    pass::{PASS_HEADER, Pass, SignedPass},
     server::{Binary, Caller, Connection, Query, declared_length, receive, receive_on},
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
@@ -48,6 +49,26 @@ fn decode_header(hex: &[u8]) -> Result<SignedHeader, Problem> {
     bytes.and_then(|bytes| decode(&bytes).ok()).ok_or_else(|| Code::BadRequest.because(malformed()))
 }
 
+/// A hand-in's head, by whichever route it came.
+struct Head<'a> {
+    header: SignedHeader,
+    backers: &'a str,
+    /// Hex, and empty if there is none.
+    pass: &'a [u8],
+}
+
+/// A pass that is wrong counts as none, since its key may just have been retired.
+fn sender(api: &Api, header: &SignedHeader, pass: &[u8]) -> Sender {
+    let pass = hex::decode(pass).ok().and_then(|bytes| decode::<SignedPass>(&bytes).ok());
+    let (validator, state) = (&api.validator, api.validator.state());
+    let is_good = |pass: SignedPass| {
+        pass.body == Pass { block: header.body.id(), backer: validator.index() }
+            && state.chain(&header.body.chain).is_some_and(|it| it.producers.contains(&pass.key))
+            && pass.check(validator.validator_set()).is_ok()
+    };
+    if pass.is_some_and(is_good) { Sender::Producer } else { Sender::Anybody }
+}
+
 fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
     let thresholds = api.validator.validator_set().thresholds();
     let parse = |index: &str| index.parse().ok().filter(|&index| thresholds.contains(index));
@@ -60,7 +81,8 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
 
 /// Hands a block to a backer. The answer begins at once, and has one JSON value on each line.
 #[utoipa::path(post, path = "/v1/hand-in",
-    params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header")),
+    params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header"),
+        ("lattice-pass" = Option<String>, Header, description = "Hex of a pass for this backer")),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses((status = 200, description = "Heartbeats, then the outcome", body = HandInStep,
@@ -73,14 +95,15 @@ pub async fn hand_in(
     body: Body,
 ) -> Result<Response, Problem> {
     let header = signed_header(&headers)?;
-    answer(api, header, &backers, connection, body).await
+    let pass = headers.get(PASS_HEADER).map_or(&[][..], |value| value.as_bytes());
+    answer(api, Head { header, backers: &backers, pass }, connection, body).await
 }
 
 /// A hand-in that is begun before its block exists, to keep TCP's window open.
 #[utoipa::path(post, path = "/v1/hand-in/ahead",
     request_body(content = Binary, content_type = "application/octet-stream",
-        description = "A line with the backers, a space and the hex of the signed header, and then \
-            the bundle. Zero bytes before and after those are dropped."),
+        description = "A line with the backers, the hex of the signed header and that of any pass, \
+            with spaces between, and then the bundle. Zero bytes before and after those are dropped."),
     responses((status = 200, description = "As for a hand-in", body = HandInStep,
         content_type = "application/x-ndjson")))]
 pub async fn ahead(
@@ -91,15 +114,15 @@ pub async fn ahead(
     let mut padded = Padded::new(body);
     let line = padded.line().await?.ok_or_else(|| Code::BadRequest.because("no block came"))?;
     let (backers, header) = line.split_once(' ').unwrap_or_default();
+    let (header, pass) = header.split_once(' ').unwrap_or((header, ""));
     let header = decode_header(header.as_bytes())?;
     let bundle = padded.bundle(header.body.bundle_bytes as usize);
-    answer(api, header, backers, connection, bundle).await
+    answer(api, Head { header, backers, pass: pass.as_bytes() }, connection, bundle).await
 }
 
 async fn answer(
     api: Arc<Api>,
-    header: SignedHeader,
-    backers: &str,
+    Head { header, backers, pass }: Head<'_>,
     connection: Connection,
     body: Body,
 ) -> Result<Response, Problem> {
@@ -107,7 +130,8 @@ async fn answer(
     let (block, chain, number) = (header.body.id(), &header.body.chain, header.body.number);
     tracing::debug!(target: "lattice::block", %block, %chain, number, "handed in");
     let turn = api.header_checks.wait(Caller::current()).await;
-    let work = begin(api, header, backers, connection, body);
+    let sender = sender(&api, &header, pass);
+    let work = begin(api, header, sender, backers, connection, body);
     drop(turn);
     let work = work.inspect_err(|problem| log_refusal(block, problem))?;
     let lines = stream::unfold(Some(work), next_line);
@@ -122,6 +146,7 @@ fn log_refusal(block: BlockId, problem: &Problem) {
 fn begin(
     api: Arc<Api>,
     header: SignedHeader,
+    sender: Sender,
     backers: Vec<ValidatorIndex>,
     connection: Connection,
     body: Body,
@@ -131,16 +156,22 @@ fn begin(
     if declared_length(&body).is_some_and(|declared| declared != u64::from(length)) {
         return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
     }
-    let (waiting, upload) = api.hand_ins.take(&header.body.chain)?;
+    let (waiting, upload) = match sender {
+        Sender::Producer => api.hand_ins.take(&header.body.chain)?,
+        Sender::Anybody => api.hand_ins.take_without_pass(&header.body.chain)?,
+    };
     // Beyond its chain's equal share, the connection is like any other from its address.
     let share = connection.reservable() / api.validator.state().chains().count().max(1);
-    let is_in_share = api.hand_ins.under_way(&header.body.chain) <= share;
+    let share = if sender == Sender::Producer { share - share / 4 } else { share / 4 };
+    let is_in_share = api.hand_ins.under_way(&header.body.chain, sender) <= share;
     let reserved = is_in_share.then(|| connection.reserve());
     let (block, caller) = (header.body.id(), Caller::current());
     let work = async move {
         let _reserved = reserved;
         let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
-        waiting.hold(upload.hold(screen(&api, caller, &header, &bundle))).await???;
+        if sender == Sender::Anybody {
+            waiting.hold(upload.hold(screen(&api, caller, &header, &bundle))).await???;
+        }
         drop(upload);
         let chain = header.body.chain.clone();
         let backed =
@@ -157,8 +188,8 @@ fn begin(
 }
 
 /// The workers charge a bundle to its chain, although anyone can replay a header with other bytes.
-/// So once that has happened, the chain's bundles are first encoded in their senders' turns. Doing
-/// so always would add an encoding to every block's wait.
+/// So once that has happened, the chain's bundles without a pass are first encoded in their senders'
+/// turns.
 async fn screen(
     api: &Arc<Api>,
     caller: Caller,
