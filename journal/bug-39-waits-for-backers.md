@@ -1,6 +1,6 @@
 # Bug 39: a chain's waits for its backers added up
 
-**Fixed in part.** Idle backers now delay a queue once. Five liars who save each block just in time still delay each block.
+**Fixed.** Liars now delay a queue by a few steps, and not each of its blocks.
 
 **How it showed.** Three liars were the first of a chain's group. They took 16 blocks, sent heartbeats and did nothing. The last block waited 72 s, where one alone took 5.5 s.
 
@@ -8,14 +8,29 @@
 
 **Fix.** That time now counts. A block that is overdue when its parent is saved asks two more backers at once, and first those who were not given up on for the parent. The wait is 15.6 s.
 
-**Still open.** The two who are asked then may lie too, and save each block just before it is overdue again. So up to 4 s a block still add up. The cure would be that a block makes up *all* the steps that it missed, whatever its backers said meanwhile.
-That uploads each queued block to as many as ten backers whenever a parent is slow, which is worst on a thin or overloaded link, where parents are slow. It was not built.
+**The second fix.** The two who are asked then may lie too, and save each block just before it is overdue again. A producer cannot tell that from a thin link. No record of who was quick helps, since liars
+can be quick whenever the honest are asked. Asking the whole group cures it, but makes a thin link worse. So the producer tries it (`client/src/deliver/backlog.rs`).
 
-**Tests.** `sim/tests/idle_backers.rs` is the first case. `client/tests/deliveries/queues.rs` has the real client among eight idle backers of ten, and the open part as a test that is expected to fail.
+A queued block's *turn* lasts from its parent's certificate to its own, and each block passes the sum of the turns on to its child. Once that is 12 s, a block that is 16 s old asks all ten at once.
+If such a block then takes over 4 s, more copies do not help, and the rest of that queue goes the usual way. Eight liars now cost 48 to 51 s on five seeds, where they cost 114 s, and five cost 21.5 s.
+Most of the 48 s is the 1.5 s a block after which the honest backers send the chunks that the liars owe.
 
-**Cost.** Behind a slow parent, a block sends two more copies up to 4 s sooner. `sim/congestion` and `sim/overload` pass. The scenario `thin-links` was not played with this change.
+**Tests.** `sim/tests/idle_backers.rs` has three and eight liars. `client/tests/deliveries/queues.rs` has the real client among idle backers, and among those who are just in time.
+`client/src/deliver/tests.rs` plays seven paces of liars, and a congested queue.
 
-## The second reading
+**Cost.** Behind a slow parent, a block sends two more copies up to 4 s sooner. A congested queue sends up to ten copies of a block or two. `sim/congestion` and `sim/overload` pass.
+The late scenarios were played in the simulator, without the second fix and with it, and the differences are noise. They were not played on real processes.
+
+| scenario | seed | longest wait, s | from acceptance, s | blocks that asked all |
+|---|---|---|---|---|
+| `thin-links` | 21 | 100.5, 94.4 | 46.3, 45.5 | 16 of 572 |
+| | 1 | 95.6, 90.5 | 38.8, 39.9 | 16 |
+| | 2 | 92.0, 83.1 | 39.8, 39.4 | 16 |
+| too little CPU | 5 | 138.0, 138.5 | 118.9, 120.4 | 66 of 600 |
+
+**Its limit.** If even the honest backers need over 4 s for one block of a queue, as in an outage, liars can delay the rest of that queue as before. The next queue begins afresh.
+
+## The second reading, before the second fix
 
 With five liars the simulator's test gave 53 s (74 s on an earlier commit), and with eight 114 s. A trace confirmed the cause. Once the honest backers have saved a block, each idle liar adds its own backing to their certificate
 and hands that back. The producer forgives the backers of a certificate, so the next block asks the liars before the honest again, and loses 4 s for each pair.
@@ -23,6 +38,6 @@ and hands that back. The producer forgives the backers of a certificate, so the 
 The simulator's producer forgives for every certificate, and sorts its group only now and then. The real client forgives only for the first, and sorts at each step. With both
 copied into the simulator as a trial, five liars cost 17.5 s and eight 27 s. But two liars who answer before the honest are forgiven by the real client too, so the trial was not kept: it would hide that road.
 With that sorting, forgiving nobody also gave 17.5 s with five. That was not kept either, since an overloaded link makes honest backers overdue, and `thin-links` was not played with it.
-`nor_do_they_among_eight_liars_who_share_in_each_certificate` shows the open bug, with 114 to 116 s on five seeds.
+`nor_do_they_among_eight_liars_who_share_in_each_certificate` showed that, with 114 to 116 s on five seeds.
 
 The scripted validators of `deliveries/queues.rs` now answer for their status, which a report of "saved" needs (bug 15).

@@ -322,9 +322,10 @@ fn however_long_liars_make_a_turn_they_cost_a_queue_only_four_steps() {
     }
 }
 
+/// The first try begins in the middle of a turn, and so may pass for quick.
 #[test]
-fn a_congested_queue_tries_the_whole_group_once_and_a_quick_one_never() {
+fn a_congested_queue_tries_the_whole_group_at_most_twice_and_a_quick_one_never() {
     let tries = |(copies, _): (Vec<usize>, _)| copies.iter().filter(|&&sent| sent == 10).count();
-    assert_eq!(tries(queue(|sent| 700 * sent as u64)), 1);
+    assert!((1..=2).contains(&tries(queue(|sent| 700 * sent as u64))));
     assert_eq!(tries(queue(|_| 900)), 0);
 }
