@@ -238,3 +238,22 @@ fn wrong_keys_and_altered_plans_are_refused() {
         .unwrap();
     assert!(refusal(attend("2/seed.key").output()).contains("no plan with the fingerprint"));
 }
+
+#[test]
+fn a_letter_arrives_although_a_stranger_has_taken_its_name() {
+    let room = Room::new(4);
+    let seed = room.seed(0);
+    let me = room.plan.index_of(&seed.identity().public()).unwrap();
+    let letter = Letter::new(&room.plan, &seed, me, Body::Log(vec![1]));
+    let name = Digest::of("letter file", &lattice_protocol::encode(&letter)[..]);
+    fs::write(room.file(&format!("letter-{name}")), b"").unwrap();
+    room.folder().post(&letter).unwrap();
+    assert_eq!(room.folder().new_letters(&room.plan).unwrap(), [letter]);
+}
+
+#[test]
+fn a_file_of_holes_is_not_read() {
+    let room = Room::new(4);
+    fs::File::create(room.file("choice-0")).unwrap().set_len(160 << 20).unwrap();
+    assert_eq!(room.folder().new_choices().next().map(|bytes| bytes.len()), Some(0));
+}

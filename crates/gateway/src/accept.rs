@@ -12,9 +12,12 @@ use lattice_http::{
 };
 use lattice_protocol::{BlockId, Head, Header, Tip};
 use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 /// How long a post waits for a doubt about its parent to be settled.
 const DOUBT_TIME: Duration = Duration::from_secs(5);
+/// How long it waits to hear that its chain does not exist.
+const DENIAL_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Post {
     pub bundle: Bytes,
@@ -27,9 +30,21 @@ fn doubt() -> Problem {
 }
 
 impl Gateway {
+    /// That the chain is unknown is said only on the network's present word.
+    async fn terms(&self) -> Result<ChainInfo, Problem> {
+        if self.ledger.borrow().terms.is_err()
+            && let Ok(Err(error)) =
+                timeout(DENIAL_TIME, self.client.hasty().certain_chain(&self.chain)).await
+            && error.code() == Some(Code::UnknownChain)
+        {
+            return Err(error.into());
+        }
+        self.ledger.borrow().terms.clone()
+    }
+
     /// Must not be cancelled: the disk and the ledger change together.
     pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
-        let terms = self.ledger.borrow().terms.clone()?;
+        let terms = self.terms().await?;
         self.until(DOUBT_TIME, |ledger| ledger.newest(&terms).is_some()).await;
         let _writing = tokio::select! {
             biased;

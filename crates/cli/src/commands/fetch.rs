@@ -30,7 +30,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         } else {
             waiting(|| "rebuilding the bundle".into(), client.bundle(args.id)).await?.into()
         };
-        let Some(path) = &args.out else { return Ok(std::io::stdout().write_all(&bytes)?) };
+        let Some(path) = &args.out else {
+            // The last bytes stay in a buffer, whose error at the exit would be dropped.
+            let mut stdout = std::io::stdout();
+            return Ok(stdout.write_all(&bytes).and_then(|()| stdout.flush())?);
+        };
         std::fs::write(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
         output.print(
             &json!({"id": args.id, "bytes": bytes.len(), "file": path}),

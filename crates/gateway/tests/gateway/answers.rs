@@ -139,3 +139,24 @@ async fn a_third_sets_neither_the_status_nor_the_readiness() {
     validators.script(move |at, path| lie().filter(|_| at < 199 && path == ["status"]));
     until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_chain_that_was_unknown_is_not_denied_during_a_later_outage() {
+    let validators = Validators::start(4).await;
+    validators.script(|_, path| no(Code::UnknownChain).filter(|_| matches!(path, ["chains", ..])));
+    let gateway = validators.gateway().await;
+    assert_eq!(gateway.patiently("", "one").await.0, 404);
+    validators.script(|_, _| no(Code::NotSynced));
+    assert_eq!(gateway.post("", "one").await.0, 503);
+}
+
+#[tokio::test]
+async fn the_rules_of_a_final_block_are_not_answered_with_those_of_the_next() {
+    let validators = Validators::start(4).await;
+    let tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+    validators.chain.lock().finalized = tip;
+    validators.chain.lock().included = tip;
+    let gateway = validators.gateway().await;
+    let (status, problem) = gateway.get("/v1/chains/chain-0/rules?number=1").await;
+    assert_eq!(status, 409, "{problem}");
+}

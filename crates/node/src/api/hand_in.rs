@@ -305,8 +305,13 @@ struct ChainUpdateSchema {
 pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
     checked(api, body, MAX_CHAIN_UPDATE_BYTES, |api, chain_update: SignedChainUpdate| {
         let state = api.state()?;
-        let verdict = state.check_chain_update(api.validator.validator_set(), &chain_update);
-        verdict.map_err(|why| problems::rejected_chain_update(&state, &chain_update.body, why))?;
+        let validator_set = api.validator.validator_set();
+        state.check_chain_update(validator_set, &chain_update).map_err(|why| {
+            if state.blocks_may_lift(validator_set, &chain_update) {
+                return Code::Busy.because(format!("{why}, which the chain's blocks may change"));
+            }
+            problems::rejected_chain_update(&state, &chain_update.body, why)
+        })?;
         api.validator.consensus().forward(Entry::ChainUpdate(Box::new(chain_update)));
         Ok(())
     })

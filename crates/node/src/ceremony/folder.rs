@@ -1,16 +1,18 @@
 //! The ceremony's only channel: a folder in which anybody may put anything.
 //!
-//! A letter's name is its hash, so nobody can take a name that another founder will need.
+//! A letter's name is its hash. A stranger who reads it while it is written can take that name
+//! first, and it then gets a random ending.
 //! Choices are numbered, and each is offered under the lowest free number.
 
 use super::{Letter, Plan};
 use lattice_files as files;
 use lattice_protocol::{Digest, encode};
+use rustix::fs::{SeekFrom, seek};
 use std::{
     collections::HashSet,
     ffi::OsString,
     fs::{self, OpenOptions},
-    io::{self, Read},
+    io::{self, Read, Seek},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -21,11 +23,16 @@ const MAX_FILE_BYTES: u64 = 160 << 20;
 /// Reads a stranger's file, which may really be a pipe, a link or endless.
 pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
     let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
-    let file = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
+    let mut file = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
     let metadata = file.metadata()?;
     if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    // Holes cost their maker nothing, and nothing that founders write has any.
+    if seek(&file, SeekFrom::Hole(0)).is_ok_and(|hole| hole < metadata.len()) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    file.rewind()?;
     let mut bytes = Vec::new();
     file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
     Ok(bytes)
@@ -55,7 +62,16 @@ impl Folder {
 
     pub fn post(&self, letter: &Letter) -> io::Result<()> {
         let bytes = encode(letter);
-        self.add(&self.path.join(letter_name(&bytes)), &bytes)
+        let mut path = self.path.join(letter_name(&bytes));
+        // Nobody can guess the second name.
+        for _ in 0..2 {
+            self.add(&path, &bytes)?;
+            if read(&path).is_ok_and(|found| found == bytes) {
+                return Ok(());
+            }
+            path.set_extension(format!("{:032x}", rand::random::<u128>()));
+        }
+        Err(io::Error::other("a letter that was written cannot be read back"))
     }
 
     /// Offers a choice of dealers' logs, unless somebody else was quicker.
@@ -73,7 +89,8 @@ impl Folder {
             }
             // A file that is still being copied in is read again next time.
             let bytes = read(&self.path.join(&name)).ok();
-            if let Some(bytes) = bytes.filter(|bytes| *letter_name(bytes) == name) {
+            let stem = Path::new(&name).file_stem().unwrap_or_default();
+            if let Some(bytes) = bytes.filter(|bytes| *letter_name(bytes) == *stem) {
                 letters.extend(Letter::verified(plan, &bytes));
                 self.read.insert(name);
             }

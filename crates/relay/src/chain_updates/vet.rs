@@ -77,6 +77,36 @@ impl State {
         }
     }
 
+    /// Whether the chain's blocks alone can lift the rejection of this chain update. Final blocks
+    /// free the places and the quota of old rules, and an orphaning takes the included tip back.
+    /// Whoever has seen the update could then still have it obeyed.
+    pub fn blocks_may_lift(
+        &self,
+        validator_set: &ValidatorSet,
+        signed: &SignedChainUpdate,
+    ) -> bool {
+        let Some(chain) = self.chain(signed.body.chain()) else { return false };
+        let own = match signed.body {
+            ChainUpdate::Upgrade { from_number, .. }
+            | ChainUpdate::UpgradeToStored { from_number, .. } => Some(from_number),
+            ChainUpdate::SetAllowance { from_number, .. }
+            | ChainUpdate::LowerAllowance { from_number, .. } => from_number,
+            _ => None,
+        };
+        // Nothing changes between two starts of rules. No chain gets near the last number.
+        let starts = chain.schedule().map(|(from, _)| from).chain(own);
+        let mut starts =
+            starts.filter(|from| (chain.finalized.number + 1..u64::MAX / 2).contains(from));
+        self.vet_chain_update(validator_set, signed).is_err()
+            && starts.any(|from| {
+                let mut later = self.clone();
+                let chain = later.edit_chain(&chain.name);
+                (chain.finalized.number, chain.included.number) = (from - 1, from - 1);
+                chain.forget_the_past();
+                later.vet_chain_update(validator_set, signed).is_ok()
+            })
+    }
+
     /// The chain, if it is this signer's turn to give it this chain update.
     fn ordered_chain(
         &self,

@@ -2,6 +2,7 @@
 
 use super::{LimitArgs, carry::carry_out, show};
 use crate::{network::Network, secrets};
+use anyhow::ensure;
 use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey};
 use std::path::PathBuf;
 
@@ -54,7 +55,18 @@ impl SetLimits {
                     from_number,
                 }
             };
-            show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)
+            let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
+            if let Some(number) = from_number {
+                // The relay chain raises only a limit that was at the old allowance.
+                let limits = chain.rules_at(number).limits;
+                ensure!(
+                    self.limits.or(limits) == limits,
+                    "the allowance is in force, but block {number} keeps a lower limit, which its \
+                     owner chose or which an earlier raise ends later. To lift it, set the \
+                     allowance to that limit, and raise it again with --from"
+                );
+            }
+            show(&chain, output)
         })
     }
 }

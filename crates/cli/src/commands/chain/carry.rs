@@ -4,7 +4,7 @@ use crate::output::waiting;
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_client::{Basis, Client, wire::ChainInfo};
 use lattice_protocol::{
-    ChainUpdate, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey,
+    ChainUpdate, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey, Tip,
 };
 use std::time::Duration;
 
@@ -62,6 +62,13 @@ pub async fn carry_out(
             for _ in 0..LOOKS {
                 tokio::time::sleep(LOOK_EVERY).await;
                 let Ok(chain) = client.certain_chain(signed.body.chain()).await else { continue };
+                if let ChainUpdate::Register(new) = &signed.body {
+                    match with_origin(client, chain.clone()).await {
+                        Some(first) if is_registered(new, &first) => return Ok(chain),
+                        Some(_) => {}
+                        None => continue,
+                    }
+                }
                 if is_decided(&signed.body, &chain) {
                     return outcome(&signed.body, basis.chain_updates, chain);
                 }
@@ -102,7 +109,20 @@ fn outcome(
 }
 
 pub fn is_registered(new: &Registration, chain: &ChainInfo) -> bool {
-    chain.owner == new.owner && chain.rules == new.rules.hash()
+    chain.owner == new.owner
+        && chain.producers == new.producers
+        && chain.rules == new.rules.hash()
+        && chain.allowance == new.allowance()
+        && chain.finalized == new.origin()
+}
+
+/// The terms forget the first head once a block is final, and then that block's proof has it.
+async fn with_origin(client: &Client, mut chain: ChainInfo) -> Option<ChainInfo> {
+    if chain.finalized.number > 0 {
+        let first = client.final_block(&chain.name, 1).await.ok()?.header;
+        chain.finalized = Tip { number: 0, id: first.parent, head: first.parent_head };
+    }
+    Some(chain)
 }
 
 /// Whether the chain update's place on the relay chain is taken.

@@ -1,0 +1,67 @@
+//! A command's exit code says no more than is true.
+
+use crate::devnet::{Devnet, text, until};
+use lattice_executor::toy;
+use std::{fs::File, thread::sleep, time::Duration};
+
+/// Whoever has seen it can have it obeyed once a block is final, so it must not be called rejected.
+pub fn an_upgrade_that_waits_for_a_place_is_not_rejected(net: &Devnet, chain: &str) {
+    let upgrade = |from: u64, variant| {
+        let module = net.file(&format!("waits-{from}"), &toy::padded(variant, 2000));
+        let from = format!("--from={from}");
+        net.command(&["chain", "upgrade", chain, &module, "--key", net.key(chain), &from])
+    };
+    assert!(upgrade(2, 2).status().unwrap().success());
+    assert!(upgrade(3, 3).status().unwrap().success());
+    let mut third = upgrade(5, 5).spawn().unwrap();
+    sleep(Duration::from_secs(2));
+    net.json(&["submit", chain, &net.file("waits.bundle", &[0; 8]), "--key", net.key(chain)]);
+    assert!(third.wait().unwrap().success());
+    let module = net.file("waits-1", &toy::padded(1, 2000));
+    let past = ["chain", "upgrade", chain, &module, "--key", net.key(chain), "--from=1"];
+    net.refuses(&past, "rejected");
+}
+
+pub fn a_registration_is_resumed_only_with_the_same_terms(net: &Devnet, _: &str) {
+    let (registrar, key) = (text(&net.notice["registrar"]), net.prints(&["keygen", "cut.key"]));
+    let module = net.file("cut", &toy::padded(1, 600_000));
+    let register = ["chain", "register", "cut", &module, "--producer", &key, "--key", registrar];
+    let mut first = net.command(&register).spawn().unwrap();
+    until("the chain exists", || {
+        net.command(&["chain", "show", "cut"]).output().unwrap().status.success().then_some(())
+    });
+    first.kill().unwrap();
+    first.wait().unwrap();
+    for other in [["--first-head", &"22".repeat(32)], ["--burst", "3"]] {
+        net.refuses(&[&register[..], &other].concat(), "already");
+    }
+}
+
+pub fn a_bundle_that_was_not_written_was_not_fetched(net: &Devnet, chain: &str) {
+    let Ok(full) = File::options().write(true).open("/dev/full") else { return };
+    let bundle = net.file("unwritten.bundle", &[0; 8]);
+    let block = net.json(&["submit", chain, &bundle, "--key", net.key(chain)]);
+    let fetched = net.command(&["fetch", text(&block["id"])]).stdout(full).output().unwrap();
+    assert!(String::from_utf8_lossy(&fetched.stderr).contains("No space"), "{fetched:?}");
+    assert_eq!(fetched.status.code(), Some(1));
+}
+
+pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
+    let registrar = text(&net.notice["registrar"]);
+    let limits =
+        |more: &[&'static str]| [&["chain", "limits", chain, "--key", registrar], more].concat();
+    let low = limits(&["--bundle-bytes=1000", "--from=1"]);
+    let high = limits(&["--bundle-bytes=5000", "--from=1"]);
+    net.prints(&low);
+    net.prints(&limits(&["--bundle-bytes=5000"]));
+    net.refuses(&high, "keeps a lower limit");
+    net.prints(&low);
+    assert_eq!(net.json(&high)["limits"]["bundle_bytes"], 5000);
+}
+
+/// A backer's refusal or silence proves nothing about the block.
+pub fn backers_cannot_show_that_a_block_is_not_saved(net: &Devnet, chain: &str) {
+    let (bundle, head) = (net.file("unsure.bundle", &[0; 8]), "11".repeat(32));
+    let submit = ["submit", chain, &bundle, "--key", net.key(chain), "--head", &head];
+    net.refuses(&[&submit[..], &["--backers=0,1"]].concat(), "may be saved");
+}

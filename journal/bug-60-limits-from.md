@@ -1,0 +1,13 @@
+# Bug 60: `chain limits --from N` exited with 0 though block N kept a lower limit
+
+**Fixed.**
+
+**How it showed.** A tester of the clients found it on real processes. The registrar raised a limit from block 17, and then again with `--from 1`. Block 1 still got 413.
+
+**The cause.** The relay chain raises only a limit that is at the old allowance, and takes any other for the owner's choice. The command looked only at the allowance.
+
+**The fix.** The command also looks at block N. If that keeps a lower limit, it exits with 1 and says how to lift it. The relay chain's rule is unchanged, since it cannot tell a waiting raise from an owner's plan.
+
+**The test.** `limits_are_said_to_start_only_where_they_do` in `cli/tests/clients/exits.rs` failed before. It also tries that advice. In the tester's case the command now exits with 1.
+
+**The cost.** Bringing a raise forward takes two commands.
