@@ -65,9 +65,7 @@ impl<E: Storage + Clock> Files<E> {
 
     /// Opens or creates a file. A segment store that was just dropped gets time to let go of it.
     pub async fn open(&self, file: File) -> Result<(Arc<E::Blob>, u64), Error> {
-        // The runtime keeps this in each file's header, under a checksum, so damage cannot pass
-        // for another version.
-        let version = BlobVersion::new(u16::from_be_bytes([LAYOUT_VERSION, self.version]));
+        let version = self.blob_version();
         let mut tries = 0;
         loop {
             match self
@@ -94,9 +92,45 @@ impl<E: Storage + Clock> Files<E> {
         }
     }
 
-    pub async fn remove(&self, file: File) -> Result<(), Error> {
-        self.context.remove(&self.partition, Some(&file.name())).await
+    /// Whether a segment that is open could be opened again. Only an opening reads the file's own
+    /// header, and the runtime does that before it says that the file is open already.
+    pub async fn reopens(&self, number: u32) -> Result<bool, Error> {
+        let (name, version) = (File::Segment(number).name(), self.blob_version());
+        match self.context.open_versioned(&self.partition, &name, version..=version).await {
+            Err(Error::BlobAlreadyOpen(..)) => Ok(true),
+            Err(cause) if !is_damage(&cause) => Err(cause),
+            // If it opens, the runtime has taken it for a new file.
+            _ => Ok(false),
+        }
     }
+
+    /// The runtime keeps this in each file's header, under a checksum, so damage cannot pass for
+    /// another version.
+    fn blob_version(&self) -> BlobVersion {
+        BlobVersion::new(u16::from_be_bytes([LAYOUT_VERSION, self.version]))
+    }
+
+    /// The file may have been lost already.
+    pub async fn remove(&self, file: File) -> Result<(), Error> {
+        match self.context.remove(&self.partition, Some(&file.name())).await {
+            Err(cause @ (Error::BlobMissing(..) | Error::PartitionMissing(_))) => {
+                // The runtime says this of any removal that fails.
+                if self.list().await?.contains(&file) { Err(cause) } else { Ok(()) }
+            }
+            removed => removed,
+        }
+    }
+}
+
+/// Whether a file that is known to be of this version could not be opened because of its header.
+pub fn is_damage(cause: &Error) -> bool {
+    matches!(
+        cause,
+        Error::BlobCorrupt(..)
+            | Error::ReadFailed
+            | Error::BlobVersionMismatch { .. }
+            | Error::BlobLayoutMismatch { .. }
+    )
 }
 
 /// A blob of any runtime, for reading.

@@ -5,7 +5,7 @@ use crate::{
     Cursor, Key,
     extensions::Extensions,
     files::Source,
-    record::{HEADER_BYTES, Header, Kind, Position},
+    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position},
 };
 use hashbrown::HashTable;
 use std::{
@@ -56,6 +56,15 @@ pub struct Found {
     pub source: Arc<dyn Source>,
 }
 
+/// How far the examination of a segment with damage has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Suspicion {
+    Due,
+    UnderWay,
+    /// The disk failed, so it waits for the next pruning.
+    Stuck,
+}
+
 #[derive(Default)]
 pub struct Index {
     /// Oldest first.
@@ -67,6 +76,8 @@ pub struct Index {
     lost: BTreeMap<Key, u64>,
     /// The keys that expired or were lost, with the segment that still holds their last record.
     forgotten: BTreeMap<Key, u32>,
+    /// The segments of which an opening might not find every live record.
+    pub suspects: BTreeMap<u32, Suspicion>,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
     pub extensions: Extensions,
@@ -95,7 +106,7 @@ impl Index {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.is_marked_whole && self.lost.is_empty()
+        self.is_marked_whole && self.lost.is_empty() && self.suspects.is_empty()
     }
 
     pub fn lost(&self) -> impl ExactSizeIterator<Item = &Key> {
@@ -253,9 +264,15 @@ impl Index {
         last
     }
 
-    pub fn live_in_oldest(&self) -> Vec<Found> {
-        let oldest = self.segments.front().into_iter();
-        oldest.flat_map(|segment| segment.live().map(|entry| segment.found(entry))).collect()
+    pub fn live_in(&self, number: u32) -> Vec<Found> {
+        let segment = self.segments.iter().filter(|segment| segment.number == number);
+        segment.flat_map(|segment| segment.live().map(|entry| segment.found(entry))).collect()
+    }
+
+    /// A segment's file, and where its records end.
+    pub fn source_of(&self, number: u32) -> Option<(Arc<dyn Source>, u32)> {
+        let segment = self.segments.iter().find(|segment| segment.number == number)?;
+        Some((segment.source.clone(), FIRST_OFFSET + segment.bytes as u32))
     }
 
     /// Drops the oldest segment, and returns its length.
@@ -263,6 +280,7 @@ impl Index {
         let Some(oldest) = self.segments.pop_front() else { return 0 };
         assert_eq!(oldest.live_bytes, 0, "a retired segment holds nothing alive");
         self.forgotten.retain(|_, segment| *segment > oldest.number);
+        self.suspects.remove(&oldest.number);
         oldest.bytes
     }
 
@@ -318,9 +336,12 @@ impl Found {
     /// The record's value, or `None` if it is damaged.
     pub async fn read(&self) -> Result<Option<bytes::Bytes>, commonware_runtime::Error> {
         let record = self.source.read_if_sound(self.at.offset, self.bytes).await?;
-        let Some(record) = record else { return Ok(None) };
+        Ok(record.and_then(|record| self.value_in(&record)))
+    }
+
+    pub fn value_in(&self, record: &bytes::Bytes) -> Option<bytes::Bytes> {
         let value = record.slice(HEADER_BYTES..);
-        let header = Header::decode(&record, self.at);
-        Ok(header.filter(|header| header.key == self.key && header.matches(&value)).map(|_| value))
+        let header = Header::decode(record, self.at);
+        header.filter(|header| header.key == self.key && header.matches(&value)).map(|_| value)
     }
 }

@@ -5,7 +5,7 @@
 use crate::{
     Key,
     bounds::BoundsFile,
-    files::{File, Files, Source, Unreadable},
+    files::{File, Files, Source, Unreadable, is_damage},
     index::Index,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
     writer::OpenSegment,
@@ -120,12 +120,8 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
             replay.lose_segment(number);
             continue;
         };
-        let listed =
-            if indexed.contains(&number) { read_index(files, number, len).await? } else { None };
-        let mut contents = match listed {
-            Some(contents) => contents,
-            None => read_segment(&*blob, number, len).await?,
-        };
+        let index = if indexed.contains(&number) { open_index(files, number).await? } else { None };
+        let mut contents = read_sealed(&*blob, index, number, len).await?;
         // A segment holds a record, and is synced to its end, before the next one is made.
         contents.synced = contents.synced.max(len).max(FIRST_OFFSET + 1);
         replay.index.add_segment(number, blob);
@@ -204,21 +200,57 @@ async fn begin_segment<E: Storage + Clock>(
     Ok(OpenSegment::new(number, blob, []))
 }
 
-/// A sealed segment's records, if its index file accounts for every byte of it.
-async fn read_index<E: Storage + Clock>(
+/// An index file and its length.
+type IndexFile = (Arc<dyn Source>, u64);
+
+/// What an opening has to go by, of one segment.
+pub struct SegmentFiles {
+    pub number: u32,
+    /// `None` if the file is gone, or its own header is damaged.
+    pub source: Option<Arc<dyn Source>>,
+    pub len: u32,
+    pub index: Option<IndexFile>,
+}
+
+impl SegmentFiles {
+    /// Where the records that an opening would find end.
+    pub async fn legible_end(self) -> Result<u32, Error> {
+        let Some(source) = self.source else { return Ok(0) };
+        Ok(read_sealed(&*source, self.index, self.number, self.len).await?.end)
+    }
+}
+
+/// `None` if the file's own header is damaged.
+pub async fn open_index<E: Storage + Clock>(
     files: &Files<E>,
+    segment: u32,
+) -> Result<Option<IndexFile>, Error> {
+    match files.open(File::Index(segment)).await {
+        Ok((blob, len)) => Ok(Some((blob, len))),
+        Err(cause) if is_damage(&cause) => Ok(None),
+        Err(cause) => Err(cause),
+    }
+}
+
+async fn read_sealed(
+    source: &dyn Source,
+    index: Option<IndexFile>,
+    segment: u32,
+    len: u32,
+) -> Result<Contents, Error> {
+    match read_index(index, segment, len).await? {
+        Some(contents) => Ok(contents),
+        None => read_segment(source, segment, len).await,
+    }
+}
+
+/// A sealed segment's records, if its index file accounts for every byte of it.
+async fn read_index(
+    index: Option<IndexFile>,
     segment: u32,
     segment_len: u32,
 ) -> Result<Option<Contents>, Error> {
-    let (blob, len) = match files.open(File::Index(segment)).await {
-        Err(
-            Error::BlobCorrupt(..)
-            | Error::ReadFailed
-            | Error::BlobVersionMismatch { .. }
-            | Error::BlobLayoutMismatch { .. },
-        ) => return Ok(None),
-        opened => opened?,
-    };
+    let Some((blob, len)) = index else { return Ok(None) };
     let bytes = blob.read_if_sound(0, len.min(segment_len.into()) as u32).await?;
     let Some(bytes) = bytes else { return Ok(None) };
     let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);

@@ -3,9 +3,17 @@
 //! Each pruning starts one *turn*, which reads a share of the records, one at a time. Neither the
 //! pruning nor any write waits for it. The turns go from the newest record to the oldest: the other
 //! way round they would keep pace with expiry, and check only what is about to go.
+//!
+//! A running store reads by its index, but an opening must find its way from header to header. So one
+//! bad header can cost the rest of a segment, long after its own record was restored. Each segment is
+//! therefore also *examined*: read as an opening would read it. What that does not reach is copied
+//! forward while it can still be read. This is done once in each pass, and whenever a read fails.
 
-use crate::{SegmentStore, record::HEADER_BYTES, store::Shared, writer::Request};
+use crate::{
+    Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, store::Shared, writer::Request,
+};
 use std::{
+    collections::BTreeSet,
     future::poll_fn,
     sync::{Arc, atomic::Ordering},
     task::Poll,
@@ -20,26 +28,77 @@ const PAGE: usize = 16;
 /// Never ends. It must be polled after the writer, in the writer's task: the request that starts a
 /// turn has woken that task, so this needs no waker and no timer of its own.
 pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>) {
-    let mut cursor = None;
+    let store = || Some(SegmentStore { shared: shared.clone(), requests: requests.upgrade()? });
+    let (mut cursor, mut examined) = (None, BTreeSet::new());
     loop {
-        let is_due = || shared.is_scrub_due.swap(false, Ordering::Relaxed);
+        let is_due = || shared.is_scrub_due.load(Ordering::Relaxed) || next_due(&shared).is_some();
         poll_fn(|_| if is_due() { Poll::Ready(()) } else { Poll::Pending }).await;
-        let pages = shared.index.lock().len().div_ceil(TURNS * PAGE);
+        let mut pages = 0;
+        if shared.is_scrub_due.swap(false, Ordering::Relaxed) {
+            let mut index = shared.index.lock();
+            index.suspects.values_mut().for_each(|suspicion| *suspicion = Suspicion::Due);
+            pages = index.len().div_ceil(TURNS * PAGE);
+        }
+        examine_suspects(&shared, store()).await;
         for _ in 0..pages {
             let (keys, next) = shared.index.lock().list(cursor, PAGE);
+            let mut segments = BTreeSet::new();
             for key in keys {
+                let found = shared.index.lock().find(&key);
+                let (Some(found), Some(store)) = (found, store()) else { continue };
                 // The index holds all of a record that has no value, so dropping one would only
                 // lose what is still known.
-                let found = shared.index.lock().find(&key);
-                let has_value = found.is_some_and(|found| found.bytes as usize > HEADER_BYTES);
-                if has_value && let Some(requests) = requests.upgrade() {
-                    _ = SegmentStore { shared: shared.clone(), requests }.get(key).await;
+                if found.bytes as usize > HEADER_BYTES {
+                    _ = store.get(key).await;
                 }
+                segments.insert(found.at.segment);
             }
+            for segment in segments.into_iter().filter(|segment| examined.insert(*segment)) {
+                examine(&shared, store().as_ref(), segment).await;
+            }
+            examine_suspects(&shared, store()).await;
             cursor = next;
             if cursor.is_none() {
+                examined.clear();
                 break;
             }
         }
     }
+}
+
+fn next_due(shared: &Shared) -> Option<u32> {
+    let index = shared.index.lock();
+    index.suspects.iter().find(|(_, it)| **it == Suspicion::Due).map(|(segment, _)| *segment)
+}
+
+async fn examine_suspects(shared: &Shared, store: Option<SegmentStore>) {
+    while let Some(segment) = next_due(shared) {
+        examine(shared, store.as_ref(), segment).await;
+    }
+}
+
+/// Without a `store`, which has then been closed, a suspect stays one.
+async fn examine(shared: &Shared, store: Option<&SegmentStore>, segment: u32) {
+    shared.index.lock().suspects.entry(segment).and_modify(|it| *it = Suspicion::UnderWay);
+    let Some(store) = store else { return };
+    let is_safe = make_safe(store, segment).await == Ok(true);
+    let suspicion = shared.index.lock().suspects.get(&segment).copied();
+    match suspicion {
+        Some(Suspicion::UnderWay) if is_safe => {
+            shared.index.lock().suspects.remove(&segment);
+            _ = store.ask(|reply| Request::Settle { reply }).await;
+        }
+        Some(_) if !is_safe => _ = shared.index.lock().suspects.insert(segment, Suspicion::Stuck),
+        // It was never suspect, or has been suspected again meanwhile.
+        _ => {}
+    }
+}
+
+/// Whether an opening would now find every record that was alive in the segment.
+async fn make_safe(store: &SegmentStore, segment: u32) -> Result<bool, Error> {
+    let files = store.ask(|reply| Request::Probe { segment, reply }).await?;
+    let Some(files) = files else { return Ok(true) };
+    let len = files.len;
+    let end = files.legible_end().await.map_err(|_| Error::Closed)?;
+    Ok(end >= len || store.ask(|reply| Request::Rescue { segment, end, reply }).await?)
 }

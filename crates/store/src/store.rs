@@ -3,7 +3,7 @@
 use crate::{
     Config, Cursor, Error, Key, MAX_VALUE_BYTES,
     files::Files,
-    index::{Found, Index},
+    index::{Found, Index, Suspicion},
     record::Kind,
     recover::{Recovered, recover},
     scrub::scrub,
@@ -42,6 +42,15 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Has the segment examined, once the writer's task next wakes.
+    fn suspect(&self, segment: u32) {
+        let mut index = self.index.lock();
+        let suspicion = index.suspects.entry(segment).or_insert(Suspicion::Due);
+        if *suspicion == Suspicion::UnderWay {
+            *suspicion = Suspicion::Due;
+        }
+    }
+
     /// Forgets a damaged record, unless a newer one has taken its place.
     pub fn drop_damaged(&self, found: &Found) {
         let mut index = self.index.lock();
@@ -128,6 +137,8 @@ impl SegmentStore {
         let Some(found) = self.shared.index.lock().find(&key) else { return Ok(None) };
         let value = found.read().await.map_err(|cause| Error::disk(&self.shared.name, &cause))?;
         if value.is_none() {
+            // First, so that the store is at no moment whole because the record is back.
+            self.shared.suspect(found.at.segment);
             self.shared.drop_damaged(&found);
             // So that a restart does not forget it. If this fails, so does the next write.
             let record = Some(QueuedRecord::new(Kind::Doubt, key, Bytes::new(), 0));
@@ -231,6 +242,12 @@ impl SegmentStore {
         (index.lost().take(limit).copied().collect(), index.lost().len())
     }
 
+    /// How many segments have damage that might cost more records at the next opening. The segment
+    /// store copies those forward by itself, and is not whole until it has.
+    pub fn suspect_segments(&self) -> usize {
+        self.shared.index.lock().suspects.len()
+    }
+
     /// Says that a lost key is not wanted back.
     pub async fn write_off(&self, key: Key) -> Result<(), Error> {
         self.shared.index.lock().write_off(&key);
@@ -260,7 +277,10 @@ impl SegmentStore {
         self.ask(|reply| Request::Append { record, sync, reply }).await.map(drop)
     }
 
-    async fn ask<T>(&self, request: impl FnOnce(Reply<T>) -> Request) -> Result<T, Error> {
+    pub(crate) async fn ask<T>(
+        &self,
+        request: impl FnOnce(Reply<T>) -> Request,
+    ) -> Result<T, Error> {
         let (reply, answer) = oneshot::channel();
         self.requests.send(request(reply)).await.map_err(|_| Error::Closed)?;
         answer.await.map_err(|_| Error::Closed)?

@@ -1,11 +1,14 @@
 //! The one task that changes a segment store's files. Whatever queues up during a sync shares the
 //! next.
 
+mod rescue;
+
 use crate::{
     Config, Error, Key,
     bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, MARK_BYTES, Position, encode_mark},
+    recover::SegmentFiles,
     store::Shared,
 };
 use bytes::Bytes;
@@ -36,6 +39,10 @@ pub enum Request {
     /// Retires the oldest segment unless it comes after `through`, and answers with the bytes
     /// freed.
     Retire { through: u32, reply: Reply<Option<u64>> },
+    /// Answers with a segment's files as an opening would find them.
+    Probe { segment: u32, reply: Reply<Option<SegmentFiles>> },
+    /// Copies forward the records from `end` on, and answers whether none is left.
+    Rescue { segment: u32, end: u32, reply: Reply<bool> },
 }
 
 pub struct QueuedRecord {
@@ -238,6 +245,15 @@ impl<E: Storage + Clock> Writer<E> {
                 self.commit(batch).await;
                 _ = reply.send(self.attempt(async move |w| w.retire(through).await).await);
             }
+            Request::Probe { segment, reply } => {
+                // It changes nothing, so its failure stops nothing.
+                let probed = self.probe(segment).await;
+                _ = reply.send(probed.map_err(|cause| Error::disk(&self.config.name, &cause)));
+            }
+            Request::Rescue { segment, end, reply } => {
+                self.commit(batch).await;
+                _ = reply.send(self.attempt(async move |w| w.rescue(segment, end).await).await);
+            }
         }
     }
 
@@ -348,7 +364,7 @@ impl<E: Storage + Clock> Writer<E> {
         if oldest == self.open.number {
             self.seal().await?;
         }
-        let live = self.shared.index.lock().live_in_oldest();
+        let live = self.shared.index.lock().live_in(oldest);
         let mut batch = Batch::default();
         let mut moved_bytes = 0;
         for found in live {

@@ -11,7 +11,8 @@ pub trait Index: Send + Sync {
 
     fn count(&self) -> usize;
 
-    /// Up to `most` of the records that damage has taken, and how many there are.
+    /// Up to `most` of the records that damage has taken, and how many there are. A segment
+    /// whose damage may take more counts as one.
     fn lost(&self, _most: usize) -> (Vec<Key>, usize) {
         (Vec::new(), 0)
     }
@@ -27,7 +28,8 @@ impl Index for SegmentStore {
     }
 
     fn lost(&self, most: usize) -> (Vec<Key>, usize) {
-        self.lost(most)
+        let (keys, count) = self.lost(most);
+        (keys, count + self.suspect_segments())
     }
 }
 

@@ -1,0 +1,71 @@
+//! The writer's part in [examining](crate::scrub) a segment: whatever must not race with pruning.
+
+use super::{Batch, QueuedRecord, Writer};
+use crate::{
+    files::File,
+    index::Suspicion,
+    record::{HEADER_BYTES, Kind},
+    recover::{SegmentFiles, open_index},
+};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Error as DiskError, Storage};
+
+/// After this many failed reads in a row the disk may be out for a moment only. The rest are not
+/// given up, but left for the next pruning.
+const MOST_UNREADABLE: usize = 16;
+
+impl<E: Storage + Clock> Writer<E> {
+    /// What an opening would be given of a segment, unless it has been retired.
+    pub(super) async fn probe(&self, number: u32) -> Result<Option<SegmentFiles>, DiskError> {
+        let Some((source, len)) = self.shared.index.lock().source_of(number) else {
+            return Ok(None);
+        };
+        let listed = self.files.list().await?;
+        let opens = listed.contains(&File::Segment(number)) && self.files.reopens(number).await?;
+        let index = match opens && listed.contains(&File::Index(number)) {
+            true => open_index(&self.files, number).await?,
+            false => None,
+        };
+        Ok(Some(SegmentFiles { number, source: opens.then_some(source), len, index }))
+    }
+
+    /// Copies forward the live records of a segment that an opening could read only up to `end`, and
+    /// writes no more to it. False if some are left.
+    pub(super) async fn rescue(&mut self, number: u32, end: u32) -> Result<bool, DiskError> {
+        let mut live = self.shared.index.lock().live_in(number);
+        live.retain(|found| found.at.offset >= end);
+        if live.is_empty() && number != self.open.number {
+            return Ok(true);
+        }
+        tracing::warn!(store = self.config.name, number, "moving records out of a damaged segment");
+        self.shared.index.lock().suspects.insert(number, Suspicion::UnderWay);
+        if number == self.open.number {
+            self.seal().await?;
+        }
+        let (mut batch, mut unreadable) = (Batch::default(), 0);
+        for found in live {
+            // The index holds all of a record that has no value.
+            let value = if found.bytes as usize == HEADER_BYTES {
+                Some(Bytes::new())
+            } else {
+                let record = found.source.read_if_sound(found.at.offset, found.bytes).await?;
+                unreadable = if record.is_some() { 0 } else { unreadable + 1 };
+                record.and_then(|record| found.value_in(&record))
+            };
+            match value {
+                Some(value) => {
+                    batch.push(QueuedRecord::new(Kind::Copy, found.key, value, found.deadline_ms));
+                }
+                None => self.shared.drop_damaged(&found),
+            }
+            if unreadable == MOST_UNREADABLE {
+                break;
+            }
+            if batch.is_full(&self.config) {
+                self.append(&std::mem::take(&mut batch).records, true).await?;
+            }
+        }
+        self.append(&batch.records, true).await?;
+        Ok(unreadable < MOST_UNREADABLE)
+    }
+}

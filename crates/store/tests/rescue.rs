@@ -1,0 +1,150 @@
+//! Damage that a running store has found costs nothing more at its next opening.
+
+mod common;
+
+use common::{key, open, simulate, value};
+use commonware_runtime::{Clock, Runner, Storage, Supervisor, deterministic::Context, tokio};
+use lattice_store::{Config, Error, SegmentStore, disk::SimDisk};
+use std::{fs, os::unix::fs::FileExt, time::Duration};
+
+const VALUE_BYTES: usize = 3000;
+const RECORD_BYTES: u64 = 57 + VALUE_BYTES as u64;
+/// All keys in the open segment, and three in each.
+const SEGMENT_BYTES: [u64; 2] = [1 << 20, 3 * RECORD_BYTES];
+
+async fn fill(store: &SegmentStore, keys: std::ops::Range<u64>) {
+    for n in keys {
+        store.put(key(n), value(n, VALUE_BYTES), 10).await.unwrap();
+    }
+}
+
+async fn expect_all(store: &SegmentStore, keys: std::ops::Range<u64>) {
+    for n in keys {
+        assert!(store.get(key(n)).await == Ok(Some(value(n, VALUE_BYTES))), "{n} is lost");
+    }
+}
+
+async fn scrub(context: &Context, store: &SegmentStore) {
+    store.prune(0).await.unwrap();
+    context.sleep(Duration::from_secs(1)).await;
+}
+
+#[test]
+fn a_bad_header_that_was_made_good_takes_no_later_record_at_the_next_opening() {
+    for segment_bytes in SEGMENT_BYTES {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, segment_bytes).await.unwrap();
+            store.mark_whole(true).await.unwrap();
+            fill(&store, 0..6).await;
+            assert!(disk.spoil_sector_at("test", 16));
+            assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+            fill(&store, 0..1).await;
+            fill(&store, 6..9).await;
+            while !store.is_whole() {
+                context.sleep(Duration::from_millis(1)).await;
+            }
+            disk.crash();
+            expect_all(&open(&context, &disk, segment_bytes).await.unwrap(), 0..9).await;
+        });
+    }
+}
+
+#[test]
+fn the_store_is_not_whole_until_the_rest_of_the_segment_is_safe() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        store.mark_whole(true).await.unwrap();
+        fill(&store, 0..6).await;
+        assert!(disk.spoil_sector_at("test", 16));
+        let clock = context.child("reads");
+        disk.set_read_latency(move || clock.sleep(Duration::from_secs(1)));
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        fill(&store, 0..1).await;
+        assert!(!store.is_whole());
+        context.sleep(Duration::from_secs(60)).await;
+        assert!(store.is_whole());
+    });
+}
+
+/// Nothing ever reads that header, and a verdict has no value to read.
+#[test]
+fn the_bad_header_of_a_replaced_record_is_found() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        fill(&store, 0..1).await;
+        fill(&store, 0..6).await;
+        store.put(key(9), Vec::new().into(), 10).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 16));
+        scrub(&context, &store).await;
+        disk.crash();
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        expect_all(&store, 0..6).await;
+        assert!(store.contains(key(9)));
+    });
+}
+
+#[test]
+fn the_records_of_a_file_that_is_deleted_under_a_running_store_are_saved() {
+    for segment_bytes in SEGMENT_BYTES {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, segment_bytes).await.unwrap();
+            fill(&store, 0..6).await;
+            disk.remove("test", Some(&[0; 5])).await.unwrap();
+            scrub(&context, &store).await;
+            fill(&store, 6..9).await;
+            // The missing file does not stop the pruning.
+            scrub(&context, &store).await;
+            disk.crash();
+            expect_all(&open(&context, &disk, segment_bytes).await.unwrap(), 0..9).await;
+        });
+    }
+}
+
+#[test]
+fn a_bad_header_is_found_once_the_index_file_that_made_it_harmless_is_gone() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        fill(&store, 0..1).await;
+        fill(&store, 0..360).await;
+        assert!(disk.spoil_sector_at("test", 16));
+        disk.remove("test", Some(&[0, 0, 0, 0, 1])).await.unwrap();
+        for _ in 0..24 {
+            scrub(&context, &store).await;
+        }
+        disk.crash();
+        expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 0..360).await;
+    });
+}
+
+/// Only real files have a header of their own. This also pins that the runtime reads it first.
+#[test]
+fn a_files_own_bad_header_is_found_and_a_sound_file_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let runner = || tokio::Runner::new(tokio::Config::new().with_storage_directory(folder.path()));
+    let open = async |context: &tokio::Context| {
+        let config =
+            Config { name: "test".into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1000 };
+        SegmentStore::open(context.child("store"), config).await.unwrap()
+    };
+    runner().start(async |context| {
+        let store = open(&context).await;
+        fill(&store, 0..6).await;
+        store.prune(0).await.unwrap();
+        context.sleep(Duration::from_millis(200)).await;
+        assert_eq!(store.bytes(), 6 * RECORD_BYTES);
+        let file = fs::File::options().write(true).open(folder.path().join("test/0000000000"));
+        file.unwrap().write_all_at(&[0; 512], 0).unwrap();
+        for _ in 0..3000 {
+            if store.bytes() < 12 * RECORD_BYTES {
+                store.prune(0).await.unwrap();
+                context.sleep(Duration::from_millis(20)).await;
+            }
+        }
+    });
+    runner().start(async |context| expect_all(&open(&context).await, 0..6).await);
+}
