@@ -2,7 +2,7 @@
 
 use super::{
     Gateway,
-    ledger::{QUEUE, disk_fails},
+    ledger::{QUEUE, disk_fails, terms_are_old},
 };
 use bytes::Bytes;
 use lattice_client::{Draft, RunError, blocking, describes};
@@ -11,7 +11,10 @@ use lattice_http::{
     wire::{BlockStatus, ChainInfo, Stage},
 };
 use lattice_protocol::{BlockId, Head, Header, Tip};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::time::timeout;
 
 /// How long a post waits for a doubt about its parent to be settled.
@@ -23,6 +26,7 @@ pub(super) struct Post {
     pub bundle: Bytes,
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
+    pub arrived: Instant,
 }
 
 fn doubt() -> Problem {
@@ -52,7 +56,10 @@ impl Gateway {
             // A burial keeps the lock until it is on disk.
             _ = self.until(Duration::MAX, |ledger| ledger.disk_faults > 0) => return Err(disk_fails()),
         };
-        let terms = self.ledger.borrow().terms.clone()?;
+        let (terms, is_fresh) = {
+            let ledger = self.ledger.borrow();
+            (ledger.terms.clone()?, ledger.is_fresh_for(post.arrived))
+        };
         let parent = self.parent(&terms, post.parent).await?;
         if let Some(child) = self.child_of(parent).await? {
             return self.again(&terms, child, parent, post).await;
@@ -61,7 +68,7 @@ impl Gateway {
         if let Some(draft) = self.repeated(&terms, parent, &post).await {
             return self.enqueue(draft).await;
         }
-        self.has_room(&terms, parent, &post)?;
+        self.has_room(&terms, is_fresh, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
@@ -202,15 +209,23 @@ impl Gateway {
         }
     }
 
-    fn has_room(&self, terms: &ChainInfo, parent: Tip, post: &Post) -> Result<(), Problem> {
-        // The terms of a gateway that is cut off are old, so nothing is refused by them.
+    fn has_room(
+        &self,
+        terms: &ChainInfo,
+        is_fresh: bool,
+        parent: Tip,
+        post: &Post,
+    ) -> Result<(), Problem> {
+        // The terms of a gateway that was cut off or paused are old, so nothing is decided by them.
         let turn_away = |problem| {
             self.change(|ledger| ledger.counts.turned_away += 1);
             problem
         };
         let waiting = {
             let ledger = self.ledger.borrow();
-            ledger.readiness().map(|_| ledger.alive.len())
+            ledger
+                .readiness()
+                .and_then(|_| is_fresh.then(|| ledger.alive.len()).ok_or_else(terms_are_old))
         };
         let (waiting, producer) = (waiting.map_err(turn_away)?, self.key.public());
         if !terms.producers.contains(&producer) {
@@ -239,7 +254,9 @@ impl Gateway {
         let head = match head {
             Some(head) => head,
             None => {
-                let rules = self.client.rules(&self.chain, number, hash).await?;
+                let rules = self.client.rules(&self.chain, number, hash).await;
+                // A denial says only that the chain has moved on since the terms were read.
+                let rules = rules.map_err(|error| Code::Unavailable.because(error))?;
                 let (client, bundle) = (self.client.clone(), bundle.clone());
                 match blocking(move || client.runner().run(&rules, parent.head, bundle)).await {
                     Ok(ran) => ran.head,

@@ -8,7 +8,7 @@ use lattice_http::{
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::task::AbortHandle;
 
@@ -16,6 +16,15 @@ use tokio::task::AbortHandle;
 pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
+
+/// A post is decided by a look at the chain that began at most this long before it arrived.
+const POST_LOOK_AGE: Duration = Duration::from_secs(2);
+/// Without a look that began so lately, the gateway is not ready. Two slow looks fit into it.
+const READY_LOOK_AGE: Duration = Duration::from_secs(10);
+
+pub(super) fn terms_are_old() -> Problem {
+    Code::Unavailable.because("the gateway has not heard of its chain lately")
+}
 
 pub(super) fn disk_fails() -> Problem {
     Code::Unavailable.because("the gateway cannot use its disk, which may be full")
@@ -57,6 +66,9 @@ pub(super) struct Ledger {
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
+    /// When the newest look began that gave or confirmed `terms`. A pause can fall inside a look, so
+    /// its end says nothing.
+    looked_at: Option<Instant>,
     /// After this the network counts as unable to finalize.
     pub moving_until: Option<Instant>,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
@@ -76,6 +88,7 @@ impl Ledger {
             tips: BTreeMap::new(),
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
+            looked_at: None,
             moving_until: None,
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
@@ -138,7 +151,23 @@ impl Ledger {
                 .because("the network cannot finalize now")
                 .retry_in(2000));
         }
+        if self.has_lapsed() {
+            return Err(terms_are_old());
+        }
         Ok(terms)
+    }
+
+    pub fn note_look(&mut self, began: Instant) {
+        self.looked_at = self.looked_at.max(Some(began));
+    }
+
+    pub fn has_lapsed(&self) -> bool {
+        self.looked_at.is_none_or(|at| at.elapsed() > READY_LOOK_AGE)
+    }
+
+    /// Whether the terms may decide a post that arrived then.
+    pub fn is_fresh_for(&self, arrived: Instant) -> bool {
+        self.looked_at.is_some_and(|at| at + POST_LOOK_AGE >= arrived)
     }
 
     pub fn is_moving(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The gateway's one route of its own, and its guard.
 
-use super::{Gateway, accept::Post};
+use super::{Gateway, accept::Post, ledger::Ledger};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -10,6 +10,7 @@ use axum::{
     response::Response,
     routing::post,
 };
+use futures::{FutureExt, future::join};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Connection, Path, Query, Site, receive},
@@ -17,13 +18,18 @@ use lattice_http::{
 };
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
 use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::timeout;
 use utoipa::{
     IntoParams, OpenApi, ToSchema,
     openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
 
-/// How long a post waits for a gateway that has just started.
+/// How long a post waits for a gateway that has just started, or whose terms are old.
 const START_TIME: Duration = Duration::from_secs(5);
 /// How long a post waits to hear of a new tip or new rules.
 const LOOK_TIME: Duration = Duration::from_millis(500);
@@ -121,17 +127,17 @@ async fn post_block(
     let waiting = gateway.limits.waits.take(1)?;
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
-    let look = tokio::time::timeout(LOOK_TIME, gateway.catch_up());
+    let arrived = Instant::now();
+    let look = gateway.catch_up(arrived);
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
     let (bundle, upload) = received?;
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    upload.hold(gateway.until(START_TIME, |ledger| ledger.terms.is_ok())).await?;
     let turn = upload.hold(gateway.turn.clone().lock_owned()).await?;
     let (post, taker) =
-        (Post { bundle, parent: options.parent, head: options.head }, gateway.clone());
+        (Post { bundle, parent: options.parent, head: options.head, arrived }, gateway.clone());
     let accepted = tokio::spawn(async move {
         let _held = (turn, upload);
         taker.accept(post).await
@@ -162,8 +168,19 @@ async fn post_block(
 
 impl Gateway {
     /// A chain update or a recovery that the poster has just seen must not be news to the gateway.
-    async fn catch_up(&self) {
-        let _ = tokio::join!(self.look(), self.until(LOOK_TIME, |l| l.readiness().is_ok()));
+    async fn catch_up(&self, arrived: Instant) {
+        let mut look = pin!(self.look().fuse());
+        let ready = self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok());
+        let _ = timeout(LOOK_TIME, join(&mut look, ready)).await;
+        // In an outage the answer is 503 whatever the terms are.
+        let may_answer = |ledger: &Ledger| {
+            ledger.terms.is_ok() && (ledger.is_fresh_for(arrived) || !ledger.is_moving())
+        };
+        let mut answerable = pin!(self.until(START_TIME, may_answer));
+        futures::select! {
+            _ = look => drop(answerable.await),
+            _ = answerable.as_mut().fuse() => {}
+        }
     }
 
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {

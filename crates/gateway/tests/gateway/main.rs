@@ -3,4 +3,5 @@
 mod answers;
 mod disks;
 mod lost_disks;
+mod old_terms;
 mod stand_in;
