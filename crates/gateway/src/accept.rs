@@ -98,12 +98,12 @@ impl Gateway {
 
     /// Only its header is taken from the network, and an end that is proven.
     async fn parent(&self, terms: &ChainInfo, named: Option<BlockId>) -> Result<Tip, Problem> {
-        let (newest, known) = {
+        let (newest, finalized, known) = {
             let ledger = self.ledger.borrow();
-            (ledger.newest(terms), named.and_then(|id| ledger.status(id)))
+            (ledger.newest(terms), ledger.final_tip(terms), named.and_then(|id| ledger.status(id)))
         };
         let Some(id) = named else { return newest.ok_or_else(doubt) };
-        if let Some(tip) = newest.into_iter().chain([terms.finalized]).find(|tip| tip.id == id) {
+        if let Some(tip) = newest.into_iter().chain([finalized]).find(|tip| tip.id == id) {
             return Ok(tip);
         }
         if id == BlockId::ZERO {
@@ -131,7 +131,7 @@ impl Gateway {
                 Err(Code::WrongParent.because(format!("the parent is {dead}")))
             }
             // The final tip was looked for above.
-            Stage::Expired if status.number >= self.ledger.borrow().final_number() => {
+            Stage::Expired if status.number >= finalized.number => {
                 Err(Code::WrongParent.because("the parent does not lead to the chain's final tip"))
             }
             _ => Ok(status.header.tip()),

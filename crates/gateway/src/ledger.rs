@@ -131,6 +131,11 @@ impl Ledger {
         self.finalized.is_some_and(|tip| header.number - 1 <= tip.number && !header.extends(&tip))
     }
 
+    /// The tip in `terms` may be older, since the gateway's own blocks are no news to it.
+    pub fn final_tip(&self, terms: &ChainInfo) -> Tip {
+        self.finalized.unwrap_or(terms.finalized)
+    }
+
     pub fn final_number(&self) -> u64 {
         self.finalized.map_or(0, |tip| tip.number)
     }
@@ -182,7 +187,7 @@ impl Ledger {
 
     /// The newest block on the relay chain, unless that is one of those alive here.
     fn foundation(&self, terms: &ChainInfo) -> Tip {
-        let finalized = self.finalized.unwrap_or(terms.finalized);
+        let finalized = self.final_tip(terms);
         let included = terms.included;
         let foreign = included.number > finalized.number && self.is_foreign(included.id);
         if foreign { included } else { finalized }

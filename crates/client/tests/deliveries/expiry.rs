@@ -66,7 +66,11 @@ impl Gateway {
     }
 
     async fn post(&self) -> BlockStatus {
-        let url = format!("{}/chains/chain-0/blocks?head={}", self.url, "ab".repeat(32));
+        self.post_with("").await
+    }
+
+    async fn post_with(&self, query: &str) -> BlockStatus {
+        let url = format!("{}/chains/chain-0/blocks?head={}{query}", self.url, "ab".repeat(32));
         loop {
             let answer = Self::http().post(&url).body("bundle").send().await.unwrap();
             if answer.status() != 503 {
@@ -109,4 +113,14 @@ async fn the_gateway_carries_on_from_a_rival_whose_proof_has_expired() {
         assert_eq!(gateway.stage(block.id, 60_000).await, Stage::Expired);
     }
     assert_eq!(gateway.post().await.parent, rival.id);
+}
+
+#[tokio::test]
+async fn a_post_on_an_expired_block_that_is_the_final_tip_can_be_repeated() {
+    let gateway = Gateway::start().await;
+    let parent = gateway.post().await;
+    gateway.finalize(parent.header.tip());
+    assert_eq!(gateway.stage(parent.id, 60_000).await, Stage::Expired);
+    let on_it = format!("&parent={}", parent.id);
+    assert_eq!(gateway.post_with(&on_it).await.id, gateway.post_with(&on_it).await.id);
 }
