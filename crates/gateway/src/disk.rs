@@ -1,4 +1,5 @@
-//! The gateway's data directory. Each file appears whole or not at all, and is synced.
+//! The gateway's data directory. Each file appears whole or not at all, and is synced. All but
+//! `owner` end in a checksum, since what they say is believed over the network.
 //!
 //! | file | holds |
 //! |---|---|
@@ -163,10 +164,9 @@ impl Disk {
         Ok(whole)
     }
 
-    /// The signature and the chunk root serve as checksums.
     fn read(&self, path: &Path) -> Result<Draft, DiskError> {
         let parts: Option<(SignedHeader, bytes::Bytes, Option<u64>)> =
-            decode(&fs::read(path).map_err(at(path))?).ok();
+            unsealed(&fs::read(path).map_err(at(path))?).and_then(|bytes| decode(bytes).ok());
         let whole = parts.filter(|(header, bundle, _)| {
             header.check(&self.validator_set).is_ok()
                 && describes(&self.validator_set, &header.body, bundle)
@@ -198,7 +198,19 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    lattice_files::replace(path, bytes, lattice_files::PRIVATE).map_err(at(path))
+    let sealed = [bytes, checksum(bytes).as_bytes()].concat();
+    lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
+}
+
+/// A line of its own, so that a file of JSON stays text.
+fn checksum(bytes: &[u8]) -> String {
+    format!("\n{}\n", blake3::hash(bytes).to_hex())
+}
+
+/// What was written, unless it is damaged.
+fn unsealed(file: &[u8]) -> Option<&[u8]> {
+    let (bytes, sum) = file.split_at(file.len().checked_sub(checksum(&[]).len())?);
+    (sum == checksum(bytes).as_bytes()).then_some(bytes)
 }
 
 fn sync(folder: &Path) -> Result<(), DiskError> {
@@ -217,7 +229,11 @@ fn json(value: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
-    serde_json::from_slice(&fs::read(path).ok()?).ok()
+    let value = unsealed(&fs::read(path).ok()?).and_then(|json| serde_json::from_slice(json).ok());
+    if value.is_none() {
+        tracing::warn!(path = %path.display(), "a damaged file is ignored");
+    }
+    value
 }
 
 #[cfg(test)]

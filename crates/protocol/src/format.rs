@@ -14,7 +14,7 @@ pub const KEY_FILE: Format = Format::new("key file", 1);
 pub const CEREMONY: Format = Format::new("ceremony", 1);
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 1);
-pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 1);
+pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
 pub const SNAPSHOT: Format = Format::new("snapshot", 1);

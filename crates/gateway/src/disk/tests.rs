@@ -86,6 +86,39 @@ fn a_failed_write_of_the_final_tip_does_not_remove_it() {
     assert!(machine.start().1.finalized.is_some());
 }
 
+/// Starts a gateway's disk once for each byte of `path`, with a bit of that byte flipped.
+fn with_each_flip(machine: &Machine, path: &Path, check: impl Fn(Result<Found, DiskError>)) {
+    let sound = fs::read(path).unwrap();
+    for at in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 4;
+        fs::write(path, damaged).unwrap();
+        let opened = Disk::open(machine.root.path(), machine.net.validator_set.clone(), &chain(0));
+        check(opened.map(|(_, found)| found));
+    }
+    fs::write(path, sound).unwrap();
+}
+
+#[test]
+fn no_flipped_bit_is_believed() {
+    let machine = Machine::new();
+    let [last, dead, queued] = ["last", "dead", "queued"].map(|bundle| machine.draft(bundle));
+    let ((disk, _), queued) = (machine.start(), Draft { chain_updates: Some(0), ..queued });
+    disk.finalize(&last.header.body).unwrap();
+    disk.bury(&[BlockStatus::new(&dead.header.body, Stage::Dropped)]).unwrap();
+    disk.accept(&queued).unwrap();
+    let paths = [disk.path("dead", &dead.header.body), disk.path("queue", &queued.header.body)];
+    drop(disk);
+    let tip = machine.folder("final");
+    with_each_flip(&machine, &tip, |found| assert_eq!(found.unwrap().finalized, None));
+    with_each_flip(&machine, &paths[0], |found| assert!(found.unwrap().dead.is_empty()));
+    with_each_flip(&machine, &paths[1], |found| {
+        assert!(matches!(found, Err(DiskError::Damaged(_))))
+    });
+    let found = machine.start().1;
+    assert_eq!((found.finalized, found.dead.len(), found.queue.len()), (Some(last.tip()), 1, 1));
+}
+
 #[test]
 fn a_directory_of_another_version_is_refused_as_such() {
     let root = tempfile::tempdir().unwrap();
