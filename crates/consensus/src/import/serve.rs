@@ -4,6 +4,7 @@ use super::{
     block::Block,
     catch_up::{NEAR_HEIGHTS, PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
     context::{Context, Done},
+    propagation::is_small,
     requests::{BYTES_PER_SECOND, Request, Requests},
     route::Shape,
     tree::Tree,
@@ -111,10 +112,17 @@ impl BlockServer {
         match unfinalized.or_else(|| self.finals.iter().find(|block| block.digest == digest)) {
             Some(block) if usize::from(others) >= enough(block) => {}
             Some(block) if self.piece_budgets.wait_ms(peer, now_ms) == 0 => {
-                let piece = block.piece(validator_set, index.into());
-                self.piece_budgets.charge(peer, piece.chunk.data.len() as u64);
-                let message = ConsensusMessage::Piece { piece, relay: false };
-                ctx.shared.send_consensus(To::One(peer), &message);
+                // A block that goes out whole has no relayers. If it was lost, only its leader has
+                // any piece, and single pieces would not reach a quorum within the view.
+                let (bytes, first) = (block.bytes.len(), usize::from(index));
+                let is_whole = is_small(&ctx.shared, bytes);
+                let count = if is_whole { Shape::of(validator_set, bytes).needed } else { 1 };
+                for index in first..first + count {
+                    let piece = block.piece(validator_set, index);
+                    self.piece_budgets.charge(peer, piece.chunk.data.len() as u64);
+                    let message = ConsensusMessage::Piece { piece, relay: false };
+                    ctx.shared.send_consensus(To::One(peer), &message);
+                }
             }
             Some(_) => _ = ctx.shared.counters.refused.inc(),
             None if ctx.shared.archive.has_block(digest) => {
