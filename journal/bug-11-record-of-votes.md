@@ -1,6 +1,6 @@
 # Bug 11: damage to the last write of both files made a validator sign two blocks in one view
 
-**Fixed in part.** Zeros, a cut and bad sectors are told from a torn write. Rare damage to both files still is not.
+**Fixed in part.** Zeros, a cut, bad sectors and a flipped bit in each file are told from a torn write. No layout can tell all damage, and what is left is an old disk, as in bug 12.
 
 ## How it showed
 
@@ -44,9 +44,24 @@ The format changed (layout 2). A vote still takes one sync's time. About every 6
 Writing the two files one after the other is simpler, and proves more. It was not built, because it doubles the syncs in a row of every view, which
 `a_block_is_synced_while_its_votes_travel` forbids.
 
-With one sync, damage to the last write still passes for a torn write if, at each damaged byte, one of the files looks blank. For one random flipped bit in each copy, that is
-about once in 16,000 times. `flips_in_two_bytes_that_look_blank_are_reported` shows it, and is expected to fail. The validator is then on a disk that is one write old, so what
-it may still contradict is what bug 12 leaves. Blanks put back in both files are exactly a torn write, and no reading can tell.
+At first, damage passed for a torn write if, at each damaged byte, one of the files looked blank. For one random flipped bit in each copy, that was about once in 16,000 times.
+It could even undo many writes, if it hit an earlier record. The reader now does three more things, with the same layout and still one sync:
+
+- It puts the two files together, taking each byte from one that is not blank. That mends blanks in different places.
+- It reports a whole record that lies behind one that is not, since only the last write can be torn.
+- If the files differ in up to twelve bytes, it tries every choice between them, and if in one, every value of it. After a torn write each byte that is not blank is right.
+  So a record with a good checksum that turns up in this way proves damage.
+
+No flipped bit in each file undoes a write any more: `no_flipped_bit_in_each_file_undoes_a_write` tries every pair, on values that are chosen to look blank. That test, the two beside it in `twins.rs`
+and `flips_in_two_bytes_that_look_blank_are_reported` failed before. The cost is a false fence after at most one in a million of the power cuts that tear both files within twelve bytes of each other.
+
+**No layout can tell all damage from a power cut, with any number of syncs.** Take the disk just before the last sync of a write. A power cut can leave it so, and must fence nobody, or a blackout
+would stop the network for good. Damage that puts the bytes of that sync back leaves the same disk. If the value can be read from it, take the sync before, and so on to the first, before which it cannot.
+A second sync only raises the number of bytes that must be put back.
+
+What still passes here must hit the last write of both files, and make each damaged byte look blank in one of them or the same in both. It must also either hit the same byte in both files,
+or over twelve bytes. Blanks in the same byte of both are exactly a torn write. The other cases are not always so, but need such a coincidence too. In all of them the validator is on a disk that is one write old,
+and [R11](bug-12-old-disks.md) keeps it from contradicting what it has forgotten, as on any old disk.
 
 A power cut during the very first write, in `lattice init`, reads as damage. That command has then written no configuration, so the validator cannot start. Empty its data directory, and run it again.
 

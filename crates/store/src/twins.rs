@@ -8,6 +8,9 @@
 //! A torn write leaves each byte as written or blank. So where neither file is blank, the two agree.
 //! Zeros in both never agree, and a byte that is cut off or unreadable counts as zero. Damage to one
 //! file does no harm, since a confirmed record is whole in the other.
+//!
+//! Damage can also leave a byte looking blank, or hit one that was written so. So the reader puts
+//! the two files together, and then looks for a whole record that no torn write can have left.
 
 use crate::record::Position;
 use bytes::{Buf, BufMut, Bytes};
@@ -20,6 +23,8 @@ const HEADER_BYTES: usize = 12;
 const LEAST_FILE_BYTES: usize = 64 << 10;
 /// A file has room for at least this many records like its first.
 const LEAST_RECORDS: usize = 4;
+/// Each further byte doubles the search in [`hides_a_record`], and its odds of a false alarm.
+const MOST_DOUBTFUL_BYTES: usize = 12;
 
 pub struct Contents {
     /// The last one that is legible.
@@ -79,7 +84,10 @@ fn decode(generation: u32, offset: usize, file: &[u8]) -> Option<(&[u8], usize)>
 /// Judges two files as they are on the disk. One that is missing is given as empty.
 pub fn read(generation: u32, first: &[u8], second: &[u8]) -> Contents {
     let second: Vec<_> = second.iter().zip(0..).map(|(byte, at)| unscramble(at, *byte)).collect();
-    let at = |offset| [first, &second].into_iter().find_map(|f| decode(generation, offset, f));
+    let written = |(&one, &other)| if one == BLANK { other } else { one };
+    let merged: Vec<_> = first.iter().zip(&second).map(written).collect();
+    let files = [first, &second, &merged];
+    let at = |offset| files.into_iter().find_map(|file| decode(generation, offset, file));
     let (mut last, mut end) = (None, 0);
     while let Some((value, file_bytes)) = at(end) {
         (last, end) = (Some((value, file_bytes)), end + HEADER_BYTES + value.len());
@@ -91,6 +99,82 @@ pub fn read(generation: u32, first: &[u8], second: &[u8]) -> Contents {
         let other = second.get(at).copied().unwrap_or(unscramble(at, 0));
         one == other || one == BLANK || other == BLANK
     };
-    let is_damaged = !(end..file_bytes).all(could_be_torn);
+    // Only the last write can be torn.
+    let is_later_record = |offset| at(offset).is_some_and(|(_, len)| len == file_bytes);
+    let is_damaged = !(end..file_bytes).all(could_be_torn)
+        || (end..file_bytes).any(is_later_record)
+        || hides_a_record(generation, end, files);
     Contents { value: Some(Bytes::copy_from_slice(value)), is_damaged }
+}
+
+/// Whether another reading of the few bytes in which the files differ gives a record at `offset`.
+/// After a torn write none does, since every byte that is not blank is then right.
+fn hides_a_record(generation: u32, offset: usize, [first, second, merged]: [&[u8]; 3]) -> bool {
+    let differing = (offset..merged.len()).filter(|&at| first[at] != second[at]);
+    let doubtful: Vec<_> = differing.take(MOST_DOUBTFUL_BYTES + 1).collect();
+    let mut guess = merged.to_vec();
+    match doubtful[..] {
+        // Both files may be damaged in that byte.
+        [at] => (0..=u8::MAX).any(|byte| {
+            guess[at] = byte;
+            decode(generation, offset, &guess).is_some()
+        }),
+        _ if doubtful.len() > MOST_DOUBTFUL_BYTES => false,
+        _ => (0..1 << doubtful.len()).any(|choices: u32| {
+            for (nth, &at) in doubtful.iter().enumerate() {
+                guess[at] = if choices >> nth & 1 == 0 { first[at] } else { second[at] };
+            }
+            decode(generation, offset, &guess).is_some()
+        }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Both files, short for speed, with a record for each value.
+    fn files(values: &[&[u8]]) -> [Vec<u8>; 2] {
+        let mut first = Vec::new();
+        for value in values {
+            first.extend(record(1, first.len(), 128, value));
+        }
+        first.resize(128, BLANK);
+        let second = scramble(0, &first);
+        [first, second]
+    }
+
+    fn is_kept_or_reported([first, second]: &[Vec<u8>; 2], last: &[u8]) -> bool {
+        let Contents { value, is_damaged } = read(1, first, second);
+        is_damaged || value.as_deref() == Some(last)
+    }
+
+    /// The values are blank, or one bit away from looking so in either file.
+    #[test]
+    fn no_flipped_bit_in_each_file_undoes_a_write() {
+        let near = [BLANK, BLANK ^ 1, BLANK ^ spread(1).rotate_right(1), BLANK];
+        let sound = files(&[b"old", &near, &near]);
+        let bits = 8 * (3 * HEADER_BYTES + 3 + 2 * near.len());
+        for flips in (0..bits * bits).map(|both| [both / bits, both % bits]) {
+            let mut damaged = sound.clone();
+            damaged.iter_mut().zip(flips).for_each(|(file, bit)| file[bit / 8] ^= 1 << (bit % 8));
+            assert!(is_kept_or_reported(&damaged, &near), "bits {flips:?}");
+        }
+    }
+
+    #[test]
+    fn blanks_in_different_places_of_the_two_files_are_mended() {
+        let [mut first, mut second] = files(&[b"old", &[7; 60]]);
+        first[15..50].fill(BLANK);
+        second[50..90].copy_from_slice(&scramble(50, &[BLANK; 40]));
+        let Contents { value, is_damaged } = read(1, &first, &second);
+        assert_eq!((value.as_deref(), is_damaged), (Some(&[7; 60][..]), false));
+    }
+
+    #[test]
+    fn blanks_in_an_earlier_record_of_both_files_are_reported() {
+        let [mut first, _] = files(&[b"old", b"newer", b"newest"]);
+        first[15..32].fill(BLANK);
+        assert!(read(1, &first, &scramble(0, &first)).is_damaged);
+    }
 }

@@ -293,7 +293,6 @@ fn a_flipped_bit_in_each_copy_of_the_last_write_is_reported() {
 
 /// Each file is then blank where the other is damaged, just as after a torn write of another value.
 #[test]
-#[should_panic(expected = "it passes for a torn write")] // Open bug 11.
 fn flips_in_two_bytes_that_look_blank_are_reported() {
     let pairs = [[8 * 50, 8 * 60]].into_iter();
     assert!(survives_flips(vec![0xa5; 100].into(), pairs), "it passes for a torn write");
