@@ -1,6 +1,6 @@
 # Bug 43: a corrected or slow clock stalled the network
 
-**Fixed in part.** A validator that *starts* during a stall, with a clock that stays behind, still stalls a bare quorum.
+**Fixed.**
 
 ## How it showed in the relay chain
 
@@ -24,7 +24,7 @@ We did not believe at once a return to an earlier offset. Unless that memory exp
 
 ## Tests
 
-Three in `tests/consensus/corrected_clock.rs` fail without the fix, and a fourth shows what is open. `one_slow_clock_does_not_stop_a_bare_quorum` is the review's test
+Three in `tests/consensus/corrected_clock.rs` fail without the fix. `one_slow_clock_does_not_stop_a_bare_quorum` is the review's test
 that had been left out of the tree, with its limit of 10 s.
 
 ## Cost
@@ -36,6 +36,19 @@ that had been left out of the tree, with its limit of 10 s.
 
 It held, by reading. Each reading of the relay clock starts from a block after its time was accepted, so hostile leaders can keep a lead but not add to it.
 The first cost is wider than it says: liars count towards "most clocks", and an honest leader that *started* during the jump proposes the same time as a hostile one.
+
+## A validator that starts during a stall, with a clock that stays behind
+
+It has seen no block in time, so it could not tell its slow clock from a leader's fast one. It refused every honest block, and a bare quorum stalled until its own turn.
+
+It now asks everybody the time (`import/peers_clocks.rs`), when a block is too early and either nothing has been final for 10 s or a third and one of the leaders have been too early.
+For 10 s it then votes by the time that a third and one have reached. One of those is honest, so liars cannot move it ahead. Each peer tells only its own clock, so no lead is handed round.
+
+`a_bare_quorum_goes_on_although_one_of_it_starts_with_a_clock_that_stays_slow` failed before. Our first try asked only in a stall, and
+`a_bare_quorum_goes_on_although_a_third_starts_with_slow_clocks` broke it: the slow validators' own blocks were final, so there was no stall, and relay time stayed ten minutes behind.
+
+The cost is two new messages, `WantTime` and `Time`. In a stall, a hostile leader can make everybody ask everybody, once in 10 s. A clock that is ahead counts among the faulty third:
+with a full third of liars besides, it can take relay time along.
 
 ## A forward step made every validator call itself stale
 

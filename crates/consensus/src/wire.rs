@@ -76,6 +76,10 @@ pub enum ConsensusMessage {
     WantSnapshot { height: u64, piece: u32 },
     /// A piece of an encoded `(FinalityCertificate, State)`. With no `pieces` the sender has none to give.
     Snapshot { height: u64, piece: u32, pieces: u32, bytes: Bytes },
+    /// "Nothing is final, and a block is ahead of my clock." Answered by `Time`.
+    WantTime,
+    /// The sender's own wall clock.
+    Time { time_ms: u64 },
 }
 
 impl ConsensusMessage {
