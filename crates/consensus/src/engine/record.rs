@@ -22,6 +22,8 @@ use std::collections::BTreeMap;
 
 /// While nothing is finalized, the record reaches back this many notarized views.
 const NOTARIZED_VIEWS: usize = 16;
+/// While views are skipped, it keeps this many, and up to as many again.
+const RECENT_VIEWS: usize = 64;
 
 /// Votes and certificates are in the engine's encoding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -32,6 +34,12 @@ pub struct VoteRecord {
     pub floor: u64,
     pub finalization: Option<Bytes>,
     views: BTreeMap<u64, InView>,
+    /// The nullifications of older views, which are [stored apart](super::skipped).
+    #[borsh(skip)]
+    skipped: BTreeMap<u64, Bytes>,
+    /// Those of them that are not stored yet.
+    #[borsh(skip)]
+    unstored: Vec<(u64, Bytes)>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -64,10 +72,13 @@ impl VoteRecord {
     }
 
     pub fn add_certificate(&mut self, about: About, certificate: &Bytes) {
+        if self.has_certificate(about) {
+            return;
+        }
         let Some(view) = self.at(about.view) else { return };
         if about.kind == Kind::Finalize {
             (self.floor, self.finalization) = (about.view, Some(certificate.clone()));
-            self.views = self.views.split_off(&(about.view + 1));
+            self.forget_before(about.view + 1);
         } else {
             view.certificates.insert(about.kind, certificate.clone());
         }
@@ -83,21 +94,69 @@ impl VoteRecord {
     /// from the newest notarized view, so it is enough never to sign in the forgotten ones again.
     /// Returns the view before which it has forgotten everything.
     pub fn forget_old_views(&mut self) -> u64 {
+        self.set_old_views_apart();
         let mut notarized = self.views.iter().rev().filter(|(_, view)| view.certified);
         let Some((&oldest, _)) = notarized.nth(NOTARIZED_VIEWS - 1) else { return 0 };
-        self.views = self.views.split_off(&oldest);
+        self.forget_before(oldest);
         self.signs_from = self.signs_from.map(|first| first.max(oldest));
         oldest
+    }
+
+    fn forget_before(&mut self, view: u64) {
+        self.views = self.views.split_off(&view);
+        self.skipped = self.skipped.split_off(&view);
+        self.unstored.retain(|(unstored, _)| *unstored >= view);
+    }
+
+    /// Keeps the record short while views are skipped. Old votes go, since it never signs in their
+    /// views again. A proposal needs every nullification since its parent, so those only move.
+    fn set_old_views_apart(&mut self) {
+        if self.views.len() < 2 * RECENT_VIEWS {
+            return;
+        }
+        let oldest = *self.views.keys().nth_back(RECENT_VIEWS - 1).expect("there are that many");
+        for (&number, view) in self.views.range_mut(..oldest) {
+            view.votes.clear();
+            if let Some(nullification) = view.certificates.remove(&Kind::Nullify) {
+                self.skipped.insert(number, nullification.clone());
+                self.unstored.push((number, nullification));
+            }
+        }
+        self.views.retain(|&number, view| number >= oldest || !view.certificates.is_empty());
+        self.signs_from = self.signs_from.map(|first| first.max(oldest));
+    }
+
+    /// The nullifications that must be synced before this record is.
+    pub fn take_unstored(&mut self) -> Vec<(u64, Bytes)> {
+        std::mem::take(&mut self.unstored)
+    }
+
+    /// Takes back the nullifications that were stored apart.
+    pub fn restore_skipped(&mut self, stored: Vec<(u64, Bytes)>) {
+        for (view, nullification) in stored {
+            let about = About { view, kind: Kind::Nullify, payload: None };
+            if view > self.floor && !self.has_certificate(about) {
+                self.skipped.insert(view, nullification);
+            }
+        }
+    }
+
+    /// No nullification that is stored apart is needed before this view.
+    pub fn oldest_skipped(&self) -> u64 {
+        self.skipped.first_key_value().map_or(u64::MAX, |(view, _)| *view)
     }
 
     /// Whether it holds this notarization or nullification.
     pub fn has_certificate(&self, about: About) -> bool {
         self.views.get(&about.view).is_some_and(|view| view.certificates.contains_key(&about.kind))
+            || (about.kind == Kind::Nullify && self.skipped.contains_key(&about.view))
     }
 
+    /// The newest of each kind are among them.
     pub fn certificates(&self) -> Vec<Bytes> {
         let above = self.views.values().flat_map(|view| view.certificates.values());
-        self.finalization.iter().chain(above).cloned().collect()
+        let skipped = self.skipped.values().next_back();
+        self.finalization.iter().chain(skipped).chain(above).cloned().collect()
     }
 
     /// Whether a signature of ours on `about` is no news to this record (R11).
@@ -111,6 +170,13 @@ impl VoteRecord {
     /// What the engine would have journaled above the floor, in an order that it can replay.
     pub fn artifacts(&self, size: usize) -> Option<Vec<(u64, Artifact<Voice, EngineDigest>)>> {
         let mut artifacts = Vec::new();
+        let artifact = |certificate: &Bytes| {
+            Some(match Certificate::decode_cfg(certificate.clone(), &size).ok()? {
+                Certificate::Notarization(signed) => Artifact::Notarization(signed),
+                Certificate::Nullification(signed) => Artifact::Nullification(signed),
+                Certificate::Finalization(signed) => Artifact::Finalization(signed),
+            })
+        };
         for (&number, view) in &self.views {
             let mut add = |artifact| artifacts.push((number, artifact));
             for vote in view.votes.values() {
@@ -121,16 +187,16 @@ impl VoteRecord {
                 });
             }
             for certificate in view.certificates.values() {
-                add(match Certificate::decode_cfg(certificate.clone(), &size).ok()? {
-                    Certificate::Notarization(signed) => Artifact::Notarization(signed),
-                    Certificate::Nullification(signed) => Artifact::Nullification(signed),
-                    Certificate::Finalization(signed) => Artifact::Finalization(signed),
-                });
+                add(artifact(certificate)?);
             }
             if view.certified {
                 add(Artifact::Certification(Round::new(Epoch::zero(), View::new(number)), true));
             }
         }
+        for (&number, nullification) in &self.skipped {
+            artifacts.push((number, artifact(nullification)?));
+        }
+        artifacts.sort_by_key(|(number, _)| *number);
         Some(artifacts)
     }
 }
@@ -197,7 +263,6 @@ fn a_record_forgets_only_views_in_which_it_will_never_sign_again() {
 /// They belong in a file that is appended to.
 #[cfg(test)]
 #[test]
-#[should_panic(expected = "each vote rewrites")] // Open bug 33.
 fn a_record_stays_short_through_a_day_of_skipped_views() {
     let (mut record, signed) = (VoteRecord::first(), Bytes::from_static(&[0; 60]));
     for view in 1..=8640 {
