@@ -61,7 +61,7 @@ A second sync only raises the number of bytes that must be put back.
 
 What still passes here must hit the last write of both files, and make each damaged byte look blank in one of them or the same in both. It must also either hit the same byte in both files,
 or over twelve bytes. Blanks in the same byte of both are exactly a torn write. The other cases are not always so, but need such a coincidence too. In all of them the validator is on a disk that is one write old,
-and [R11](bug-12-old-disks.md) keeps it from contradicting what it has forgotten, as on any old disk.
+so what it may still contradict is what [bug 12](bug-12-old-disks.md) leaves. `a_blank_in_the_same_byte_of_both_files_is_reported` shows it, and is expected to fail.
 
 A power cut during the very first write, in `lattice init`, reads as damage. That command has then written no configuration, so the validator cannot start. Empty its data directory, and run it again.
 

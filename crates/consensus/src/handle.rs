@@ -18,7 +18,7 @@ use lattice_protocol::{
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 use tokio::sync::mpsc;
 
@@ -56,6 +56,7 @@ pub struct Shared {
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
     pub certified_height: AtomicU64,
+    pub lacks_a_quorum: AtomicBool,
     pub counters: Counters,
 }
 
@@ -107,6 +108,7 @@ impl Shared {
             schedule,
             archived,
             certified_height: AtomicU64::new(0),
+            lacks_a_quorum: AtomicBool::new(false),
             counters,
         }
     }
@@ -165,6 +167,11 @@ impl Consensus {
     /// Since its start, this validator has voted to finalize no block above this height.
     pub fn certified_height(&self) -> u64 {
         self.shared.certified_height.load(Ordering::Relaxed)
+    }
+
+    /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).
+    pub fn lacks_a_quorum(&self) -> bool {
+        self.shared.lacks_a_quorum.load(Ordering::Relaxed)
     }
 
     /// A final block of the last hour. One that is damaged or missing is fetched for next time.

@@ -297,3 +297,14 @@ fn flips_in_two_bytes_that_look_blank_are_reported() {
     let pairs = [[8 * 50, 8 * 60]].into_iter();
     assert!(survives_flips(vec![0xa5; 100].into(), pairs), "it passes for a torn write");
 }
+
+/// A power cut can leave exactly these bytes, so no reading can tell.
+#[test]
+#[should_panic(expected = "it passes for a torn write")] // Open bug 11.
+fn a_blank_in_the_same_byte_of_both_files_is_reported() {
+    let at = LAST_WRITE.start + 50..LAST_WRITE.start + 51;
+    // The second is a blank as the second file holds it in an even place.
+    let blanks = [0xa5, 0x4b ^ 0x4b_u8.rotate_left(1) ^ 0x4b_u8.rotate_left(5) ^ 0xff];
+    let [first, second] = blanks.map(|blank| Harm::Fill(at.clone(), blank));
+    assert!(is_reported([&first, &second]), "it passes for a torn write");
+}

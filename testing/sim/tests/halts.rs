@@ -4,7 +4,7 @@ use lattice_adversary::Behaviour::{NeverFinalize, ReplayNonces};
 use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
 use lattice_protocol::Entry;
-use lattice_sim::{Machine, Setup, World, simulate};
+use lattice_sim::{Machine, Setup, World, fuzz::Server, simulate};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -61,6 +61,42 @@ fn a_liar_who_replays_nonces_fences_nobody() {
         world.require(replayed.load(Relaxed), "the liar replays two old nonces");
         let number = world.handle(1).map(|handle| handle.state().nonce_number(6));
         world.require(number == Some(3), "the newest nonce stands");
+    })
+    .unwrap();
+}
+
+/// Two of four have lost their disks, so the network has stopped for good.
+#[test]
+fn a_stopped_network_still_serves_its_bundles_and_proofs_after_restarts() {
+    simulate(&Setup::new(4, 4), async |world| {
+        let truth = world.finalize_one(0).await;
+        let (id, chain) = (truth.id(), truth.header.body.chain.clone());
+        world.run_heights(2).await;
+        for machine in &mut world.machines[2..] {
+            machine.kill();
+            machine.disk.wipe();
+            machine.start();
+        }
+        world.run_for(30_000).await;
+        world.expect_intact(0, &truth).await;
+        assert!(world.handle(0).unwrap().block(id).await.unwrap().proof.is_some());
+        assert!(world.handle(2).unwrap().consensus().lacks_a_quorum());
+
+        world.machines.iter_mut().for_each(Machine::crash);
+        world.machines.iter_mut().for_each(Machine::start);
+        world.run_for(5000).await;
+        let server = Server::new(world).unwrap();
+        for (path, status) in [
+            (format!("/v1/blocks/{id}/proof"), 200),
+            (format!("/v1/blocks/{id}/bundle"), 200),
+            (format!("/v1/chains/{chain}/final/1"), 200),
+            (format!("/v1/chains/{chain}/final/2"), 503),
+            ("/readyz".into(), 503),
+        ] {
+            let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
+            let answer = server.ask(world, request.into(), 12).await.unwrap();
+            assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{path}: {answer}");
+        }
     })
     .unwrap();
 }

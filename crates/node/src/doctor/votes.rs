@@ -80,12 +80,12 @@ fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStat
         "starting" => (
             Grade::Fail,
             "it signs nothing until a quorum has shown it its newest signatures (R11)".into(),
-            "this takes seconds, unless connected peers are frozen",
+            "this takes seconds, unless peers are frozen, or its log says that a third are fenced",
         ),
         "fenced" => (
             Grade::Warn,
             "it lost its record, and signs nothing until its nonce is final (R12)".into(),
-            "wait; this needs a quorum of the others to be voting",
+            "wait; this needs a quorum of the others to be voting, and its log says if a third are fenced",
         ),
         "behind" => (
             Grade::Warn,
