@@ -30,13 +30,40 @@ answers are the same in both. In the second, the view can end only if the victim
 that is a contradiction. A fork would also need a
 full third that lies or is on old disks, since a finalization and a nullification share a third and one of their signers.
 
-This holds while a vote to finalize leaves in its own view. **One fix is left to try:** hold it back until there is a
-certificate two views later, which puts its view below V. That adds two views to the finality of every relay block.
+The same can happen in a view that an answer shows to be notarized, since a starting validator still skips that if it cannot get the block.
+
+So the vote itself must wait until any quorum can show that its view is over. [That is built and works](#the-fix-that-was-tried), but it breaks one fault test's limit.
 
 **2. More than `faulty` are lying or on old disks together.** The victim, a third that lies and an honest third go on, while the
 other honest third is cut off. The victim is restored, and hears only from the liars, who deny everything, and from those who
 were cut off. That looks exactly like an honest network with a third down, in which its votes are needed. No rule can serve both.
 So a validator on an old disk still counts among `faulty` until it has passed the views that it forgot.
+
+## The fix that was tried
+
+We had planned to hold the vote back until there is a certificate two views later. Every block would then wait for the next two leaders, and a whole deadline for each
+that lies or is down. [The patch](../experiments/intents/README.md) does better, and waits for no leader.
+
+- A validator syncs the notarization and its vote to finalize as before, but sends an *intent* in the vote's place, which contradicts nothing. It takes the vote's road, with its collectors and retries.
+  The sum of a quorum's intents lets the vote leave. So does any certificate of a later view. Either way an honest validator in every quorum then shows V at or above that view.
+- A starting validator never votes to skip V or an earlier view.
+- So a notarized block must not be lost, and a vote to notarize waits until its block is synced. That runs beside the sync of the record.
+
+With it the victim of case 1 contradicts nothing, and the random seeds pass with a checker that excuses no vote. So do all tests of `consensus`, of which the patch changes two.
+When a third of 16 skip their views and forge intents, every notarized block is final within half a deadline.
+
+| | without | with |
+|---|---|---|
+| the gate's mean wait, healthy | 2.53 s | 2.73 s |
+| the same, with a quarter down | 3.04 s | 3.31 s |
+| the gate's messages, healthy | 54.6 | 60.8 |
+| the longest wait in `disputes_one_after_another_do_not_add_up`, whose limit is 40 s | 30.0 s | **43.9 s** |
+
+The gate's figures without it are the recorded ones, from an earlier commit. In the last test a chain makes a block every second while liars skip their views and dispute its blocks. The chain reached its limit of 16 open blocks, and the slowest block had
+waited 16 s before it was taken. One run cannot say how much of that is the extra round, and how much is the luck of the leaders.
+The other 17 long tests in `stalls` passed. `late_scenarios` was not run.
+
+**What is left to try:** play that test on several seeds, with and without the patch, and shorten the chain's wait for its disputes (see [bug 23](bug-23-late-accusations.md)) until the patch fits.
 
 ## Tests
 
