@@ -1,5 +1,6 @@
 """Producers and readers. They judge nothing: they act, on the record."""
 
+import itertools
 import math
 import random
 import time
@@ -16,7 +17,7 @@ class Producer:
         net.register(chain, *options, interval_ms=interval_ms)
         self.net, self.chain, self.gap_s, self.sizes = net, chain, gap_s, sizes
         self.gateway, self.rng = net.gateway(chain), random.Random(f"{net.seed} {chain}")
-        self.waiting, self.taken, self.count = [], [], 0  # Pieces of work: not yet taken, and not yet final.
+        self.waiting, self.taken, self.numbers = [], [], itertools.count(1)  # Pieces of work: not yet taken, and not yet final.
         self.base, self.base_number = rules.ZERO, 0  # The newest block that is known to be final.
         self.finished, self.stopped = [], False
         net.thread(self.schedule)
@@ -25,10 +26,10 @@ class Producer:
     def due(self, count=1, size=None):
         low, high = self.sizes
         for _ in range(count):
-            self.count += 1
-            self.net.add("due", chain=self.chain, work=self.count)
+            work = next(self.numbers)  # Several threads call this.
+            self.net.add("due", chain=self.chain, work=work)
             length = size or round(math.exp(self.rng.uniform(math.log(low), math.log(high))))
-            self.waiting.append(dict(work=self.count, recipe=rules.recipe(self.rng, length), in_doubt=False))
+            self.waiting.append(dict(work=work, recipe=rules.recipe(self.rng, length), in_doubt=False))
 
     def schedule(self):
         while not self.net.over.wait(self.rng.expovariate(1 / self.gap_s) if self.gap_s else 0.1) and not self.stopped:
@@ -147,6 +148,8 @@ def listen(net, chain, for_s):
 
 
 def watch_everything(net):
+    for server in net.honest[:1] + net.gateways[:1]:
+        net.ask(server, "/openapi.json")
     for server in net.honest + net.gateways:
         net.thread(read, net, server)
     for chain in {gateway.chain for gateway in net.gateways}:
@@ -169,12 +172,12 @@ def audit(net, holders, for_s=30):
         v.kill()
         v.start()
         v.whole(30)
-    deadline = net.now() + for_s
+    deadline, names = net.now() + for_s, " ".join(v.name for v in holders)
 
     def fetch(block):
         for again in range(3):
             if net.now() - net.saved_at[block[2]] < net.retention_s and net.now() < deadline:
-                if net.ask(random.choice(holders), f"/v1/blocks/{block[2]}/bundle", audit=again, timeout=22)["status"] in (200, 404, 410):
+                if net.ask(random.choice(holders), f"/v1/blocks/{block[2]}/bundle", audit=again, holders=names, timeout=22)["status"] in (200, 404, 410):
                     return
                 time.sleep(0.5)
 

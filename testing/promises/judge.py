@@ -153,7 +153,7 @@ def bytes_(h):
 
 @rule
 def kept(h):
-    last = {e["block"]: e for e in h.reads if "audit" in e}
+    last = {(e["block"], e.get("holders")): e for e in h.reads if "audit" in e}
     yield from (f"{show(e)} in the audit" for e in last.values() if e["status"] != 200 and h.young(e["block"], e["t"]))
 
 
@@ -282,6 +282,8 @@ def no(h):
             yield f"false invalid: {show(e)}"
         elif stage == "dropped" and not any(u.get("update") and u["chain"] == status["chain"] and u["t0"] < e["t"] for u in h.of["cli"]):
             yield f"dropped, though its chain's terms never changed: {show(e)}"
+        elif stage == "dropped" and h.final.get(block, math.inf) < e["t0"] - BEHIND_S and h.young(block, e["t"], 2) and h.settled(e):
+            yield f"dropped, though it is final: {show(e)}, {e['t0'] - h.final[block]:.1f} s after it was final"
         elif stage == "expired" and h.young(block, e["t"], 2):
             yield f"false expired: {show(e)}, {e['t'] - h.sent[block]:.1f} s after it was sent"
     children = collections.defaultdict(set)
@@ -296,7 +298,9 @@ def no(h):
             yield f"false refusal: {show(e)}"
         if "repeats" in e and e["status"] in (404, 409, 422):
             yield f"a retry of a final block is refused: {show(e)}, {e['t0'] - h.final[e['repeats']]:.0f} s after it was final"
-        elif code == "unknown-parent" and h.saved.get(e["parent"], math.inf) < e["t0"] and h.young(e["parent"], e["t"]):
+        elif "repeats" in e and e["status"] == 410 and h.young(e["repeats"], e["t"], 2) and h.young(e["parent"], e["t"], 2):
+            yield f"a retry of a young final block is refused: {show(e)}"
+        elif code in ("unknown-parent", "no-record") and h.saved.get(e["parent"], math.inf) < e["t0"] and h.young(e["parent"], e["t"]):
             yield f"false refusal: {show(e)}"
 
 
@@ -331,7 +335,8 @@ def taken(h):
     ended = {status["id"] for _, status in h.statuses if status["stage"] in ("refused", "invalid", "orphaned", "expired", "dropped")}
     for e in h.reads:
         post = took.get((e["at"], e["block"]))
-        if post and e["part"] == "status" and e["status"] == 404 and post["t"] < e["t0"] and e["block"] not in ended | h.final.keys():
+        unknown = e["status"] == 404 or (e["got"] or {}).get("code") == "no-record"
+        if post and e["part"] == "status" and unknown and post["t"] < e["t0"] and e["block"] not in ended | h.final.keys():
             if not h.troubled(e["at"], post["t0"], e["t"], "lost"):
                 yield f"{show(e)}, though it took that block at {post['t']:.1f} s and told of no end"
 
@@ -475,6 +480,85 @@ def errors(h):
             yield f"internal error: {show(e)}"
         if "wait=saved" in e["path"] and e["status"] == 200 and e["got"]["stage"] not in SAVED:
             yield f"{show(e)} did not come as far as was asked"
+
+
+@rule
+def freed(h):
+    """An act notes a disk's use once all large bundles are long past their retention, and only small ones have come since."""
+    for e in h.of["usage"]:
+        if e["old_files"] or e["chunks"] > e["peak"] / 10 + 500 * e["small"]:
+            yield f"{e['at']} still has {e['chunks']} bytes of chunks and {e['old_files']} old files at {e['t']:.0f} s, after a peak of {e['peak']}"
+    for e in h.reads:
+        if e.get("over") and e["status"] != 410:
+            yield f"not expired: {show(e)}, {e['t0'] - h.final[e['block']]:.0f} s after it was final"
+
+
+@rule
+def siblings(h):
+    """A gateway signs no sibling of a block that it called saved, even after it has lost its disk."""
+    saved, ended = {}, {status["id"] for _, status in h.statuses if status["stage"] in ("invalid", "orphaned", "dropped", "expired")}
+    for e, status in h.statuses:
+        if status["stage"] in SAVED and status["id"] not in ended:
+            saved.setdefault((e["at"], status["parent"]), (e["t"], status["id"]))
+    for e in taken_blocks(h):
+        t, block = saved.get((e["at"], e["got"]["parent"]), (math.inf, None))
+        if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final":
+            yield f"{show(e)} is a sibling of {block[:8]}, which it called saved at {t:.1f} s"
+
+
+@rule
+def unfenced(h):
+    """A torn, unsynced tail is not damage."""
+    for e in statuses(h) if h.of["power"] else ():
+        if (e["got"]["validator"] or {}).get("mode") == "fenced" and not h.troubled(e["at"], e["t0"], e["t"], "lost"):
+            yield f"{show(e)} is fenced after a power cut"
+
+
+KINDS = dict(object=dict, array=list, string=str, integer=int, number=(int, float), boolean=bool, null=type(None))
+
+
+def misfit(value, schema, named):
+    """Where this value does not fit this schema, if anywhere. A member that the schema lacks does not fit."""
+    if "$ref" in schema:
+        return misfit(value, named[schema["$ref"].rsplit("/", 1)[1]], named)
+    if "oneOf" in schema:
+        return " fits no choice" if all(misfit(value, choice, named) for choice in schema["oneOf"]) else None
+    kinds = [schema["type"]] if isinstance(schema.get("type"), str) else schema.get("type", KINDS)
+    if not isinstance(value, tuple(KINDS[kind] for kind in kinds)) or value not in schema.get("enum", [value]):
+        return f" is {value!r:.40}"
+    if isinstance(value, str) and not re.search(schema.get("pattern", ""), value):
+        return " does not fit its pattern"
+    parts = [("[]", part, schema["items"]) for part in value] if isinstance(value, list) and schema.get("items") else []
+    if isinstance(value, dict) and "properties" in schema:
+        if odd := (set(schema.get("required", ())) - value.keys()) | (value.keys() - schema["properties"].keys()):
+            return f" lacks or adds {sorted(odd)}"
+        parts = [(f".{name}", part, schema["properties"][name]) for name, part in value.items()]
+    return next((name + wrong for name, part, its in parts if (wrong := misfit(part, its, named))), None)
+
+
+@rule
+def schema(h):
+    """Each answer is as the /openapi.json of its kind of server says."""
+    documents = {e["at"][0]: e["got"] for e in h.http if e["path"] == "/openapi.json" and e["status"] == 200}
+    routes = {kind: [(re.compile(re.sub(r"{\w+}", "[^/]+", path)), path) for path in sorted(document["paths"])] for kind, document in documents.items()}
+    for e in h.http:
+        if e["status"] and (document := documents.get(e["at"][0])) and e["path"] != "/openapi.json":
+            path = next((path for pattern, path in routes[e["at"][0]] if pattern.fullmatch(e["path"].split("?")[0])), None)
+            answers = document["paths"].get(path, {}).get("post" if "recipe" in e else "get", {}).get("responses", {})
+            answer = answers.get(str(e["status"]), answers.get("default"))
+            if not answer:
+                yield f"{e['at'][0]} {path}: {e['status']} is not listed"
+            elif e["got"] is not None:
+                schemas = [content.get("schema", {}) for kind, content in answer.get("content", {}).items() if "json" in kind]
+                if wrong := misfit(e["got"], schemas[0], document["components"]["schemas"]) if schemas else " is JSON":
+                    yield f"{e['at'][0]} {path}: {e['status']}'s body{wrong}"
+
+
+@rule
+def heights(h):
+    """Liars give heights that are a million too great."""
+    top = max([e["got"]["height"] for e in statuses(h) if e["at"] in h.honest], default=math.inf)
+    yield from (f"{show(e)} gives the height {e['got']['height']}" for e in statuses(h) if e["got"]["height"] > top + 100_000)
 
 
 def judge(record, only=None):

@@ -22,7 +22,7 @@ sys.path.append(str(HERE.parent / "outside"))
 import rules  # noqa: E402  The project's test chain, and its twin.
 from wires import Wires  # noqa: E402
 
-DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5)
+DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7)
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 # A tied process dies with the thread that started it, so one lasting thread starts them all.
 STARTER = concurrent.futures.ThreadPoolExecutor(1)
@@ -40,7 +40,7 @@ class Server:
     def __init__(self, net, name, port, home, command):
         self.net, self.name, self.port, self.home, self.command = net, name, port, home, command
         self.data, self.process, self.lock = home / "data", None, threading.RLock()
-        self.troubles, self.log_from = set(), 0
+        self.troubles, self.log_from, self.env = set(), 0, {}
         (home / "faults").write_bytes(bytes(16))
 
     def fail(self, why, **notes):
@@ -54,7 +54,7 @@ class Server:
             self.net.add("mend", at=self.name, why=why)
 
     def start(self):
-        env = dict(os.environ, LD_PRELOAD=str(self.net.folder / "faults.so"), FAULTS=str(self.home / "faults"))
+        env = {**os.environ, **self.net.env, "LD_PRELOAD": str(self.net.folder / "faults.so"), "FAULTS": str(self.home / "faults"), **self.env}
         with self.lock, open(self.home / "log", "a") as log:
             self.note_exit()
             if not self.process:
@@ -129,6 +129,13 @@ class Server:
             self.note_exit()
             self.mend("disk")
 
+    def name_server(self, how):
+        """Lookups of this validator's name are "silent", "refused" or "sound", for everybody."""
+        self.net.add("name", at=self.name, how=how)
+        for fault in ("silent", "refused"):
+            mark = self.net.folder / f"h{self.port - 18100}.test.{fault}"
+            mark.touch() if fault == how else mark.unlink(missing_ok=True)
+
     def wipe(self):
         self.kill()
         self.fail("lost", how="wipe")
@@ -167,6 +174,16 @@ class Server:
                 for at in [rng.randrange(size) for _ in range(flips * (how == "flip"))]:
                     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << rng.randrange(8)]), at)
 
+    def lose(self, *patterns, which=slice(None)):
+        """Removes whole folders, or some of a folder's files."""
+        self.kill()
+        self.fail("lost", how=f"lose {patterns}")
+        for pattern in patterns:
+            paths = sorted(self.data.glob(pattern))[which]
+            assert paths, f"nothing fits {pattern}"
+            for path in paths:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+
     def whole(self, limit_s=95):
         """Waits, as operating.md tells an operator to, until it votes and lacks no chunk."""
         deadline = time.monotonic() + limit_s
@@ -188,6 +205,8 @@ class Net:
         self.genesis = str(folder / "genesis.json")
         self.file, self.lock, self.began = open(folder / "record.jsonl", "w"), threading.Lock(), time.monotonic()
         self.v, self.gateways, self.chains, self.liars, self.wires, self.far = [], [], [], [], None, None
+        self.env = {}  # For servers and commands.
+        self.others = []  # Floods and lying servers.
         self.saved, self.saved_at, self.over, self.skipped_s = [], {}, threading.Event(), 0
 
     def now(self):
@@ -267,7 +286,7 @@ class Net:
         arguments, t0 = list(map(str, arguments)), self.now()
         command = [*TIED, LATTICE, *arguments, "--json", "--genesis", self.genesis]
         try:
-            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, cwd=self.folder)
+            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, cwd=self.folder, env={**os.environ, **self.env})
             got = json.loads(done.stdout.splitlines()[-1]) if done.stdout.strip() else None
             result = dict(code=done.returncode, got=got, said=done.stderr[-600:])
         except subprocess.TimeoutExpired:
@@ -275,15 +294,18 @@ class Net:
         self.note_saved(result["got"])
         return self.add("cli", t0=t0, at="cli", arguments=arguments, **result, **notes)
 
-    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False):
+    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False, named=False):
         """By the ceremony. It has no option for the retention, so that is then set in the genesis, as `devnet` sets it."""
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.folder / "faults.so", HERE / "faults.c", "-ldl"], check=True)
         everyone, api = range(self.n), 17900 if far else 18100
         if far:
             command = [*TIED, sys.executable, HERE / "far.py", self.host, "17900", "18100", str(self.n)]
             self.far = STARTER.submit(subprocess.Popen, command).result()
+        if named:
+            self.env = dict(LD_PRELOAD=str(self.folder / "faults.so"), NAMES=str(self.folder), NAMES_HOST=self.host)
         for i in everyone:
-            card = self.must("keygen", f"h{i}/seed.key", "--validator", f"{self.host}:{18000 + i}", "--api", f"http://{self.host}:{api + i}")
+            host = f"h{i}.test" if named else self.host
+            card = self.must("keygen", f"h{i}/seed.key", "--validator", f"{host}:{18000 + i}", "--api", f"http://{host}:{api + i}")
             (self.folder / f"h{i}/card").write_text(card)
         self.keys = {name: self.must("keygen", f"{name}.key") for name in ("registrar", "owner", "a", "b")}
         plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *(f"h{i}/card" for i in everyone))
@@ -333,6 +355,12 @@ class Net:
         thread.start()
         return thread
 
+    def run(self, script, *arguments):
+        """One of the check's own programs, in a process that ends with the act at the latest."""
+        command = [*TIED, sys.executable, HERE / script, *map(str, arguments)]
+        self.others.append(STARTER.submit(lambda: subprocess.Popen(command, stdout=subprocess.PIPE)).result())
+        return self.others[-1]
+
     def watch(self):
         while not self.over.wait(0.05):
             for server in self.v + self.gateways:
@@ -376,5 +404,5 @@ class Net:
             server.kill()
         if self.wires:
             self.wires.stop()
-        if self.far:
-            self.far.kill()
+        for process in self.others + [self.far] * bool(self.far):
+            process.kill()

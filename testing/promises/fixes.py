@@ -1,0 +1,319 @@
+"""Acts that aim at the fixes of the bugs in journal/, under load. Each names its bugs."""
+
+import random
+import signal
+
+import power
+from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep
+from clients import Producer, audit, drain, watch_everything
+from net import Server, at_once, rules
+
+
+def read_the_edges(net):
+    """Asks for bundles and proofs in the last seconds in which they are owed."""
+    rng = random.Random(net.seed)
+    while not net.over.wait(0.1):
+        part, lives = rng.choice([("bundle", 1), ("proof", 2)])
+        edge = [block for block in list(net.saved) if -4 < net.now() - net.saved_at[block[2]] - lives * net.retention_s < -0.5]
+        if edge:
+            chain, number, block = rng.choice(edge)
+            path = f"/v1/chains/{chain}/final/{number}" if lives == 2 and rng.random() < 0.5 else f"/v1/blocks/{block}/{part}"
+            net.thread(net.ask, rng.choice(net.honest + [g for g in net.gateways if g.chain == chain]), path)
+
+
+def chunk_bytes(server):
+    try:
+        return sum(path.stat().st_size for path in server.data.glob("chunks/*"))
+    except FileNotFoundError:
+        return chunk_bytes(server)
+
+
+def ageing(net):
+    """Data really expires while clocks jump, and validators start with wrong clocks, restart and are wiped (bugs 1 to 5, 10, 16, 17, 33)."""
+    signal.alarm(600)  # It takes longer than the 400 s that other acts get.
+    net.n, net.retention_s = 4, 24
+    net.found(pace_ms=20)
+    large, busy, v = Producer(net, "large", 1.5, (200_000, 1_000_000)), Producer(net, "busy", 0.15, (10, 100), interval_ms=20), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(26)
+    peak = max(map(chunk_bytes, v))
+    net.step("all start with clocks a year ahead, and are corrected")
+    each(Server.kill, v), each(Server.clock, v, 365 * DAY, False), bring_back(v), sleep(12)
+    each(Server.clock, v, 0), sleep(5)
+    net.step("each restarts in a loop, with a wrong clock")
+    for victim, off_s in zip(v, (3 * DAY, -3 * DAY, 400 * DAY, -30)):
+        victim.clock(off_s), restart_loop(net, victim, 6, 1.5), victim.clock(0), victim.whole()
+    net.step("each is wiped, twice")
+    for victim in v * 2:
+        victim.wipe(), bring_back([victim]), sleep(3)
+    net.step("no quorum for longer than the retention, and then a power cut")
+    each(Server.pause, v[2:]), sleep(28), net.skip(0), bring_back(v + net.gateways), sleep(10)
+    net.step("only small bundles from now on")
+    drain(net, [large])
+    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
+    deadline, net.busy, saved = net.now() + 4 * net.retention_s, busy, len(net.saved)
+    files = {server: list(server.data.glob("chunks/*")) for server in v}
+    hurry(net), sleep(deadline - net.now())
+    old = [piece for piece in net.saved if piece[0] == "large"]
+    for server in v:
+        old_files = sum(path.exists() for path in files[server])
+        net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
+        for _, _, block in old[:2] + old[-2:]:
+            for part in ("bundle", "proof"):
+                net.ask(server, f"/v1/blocks/{block}/{part}", over=True)
+    drain(net, [busy]), audit(net, v[2:], 8)
+
+
+def losses(net):
+    """Each validator loses something else, and none is wiped. Then each must serve with just two others (bugs 5, 6, 9, 11)."""
+    net.retention_s = 240  # A segment then takes 10 s.
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(25)
+    for victim, patterns in zip(v, (["log-record"], ["log-record*"], ["log-blocks"], ["log-snapshots"], ["verdicts*"], ["archive-bounds"], ["log-blocks*"])):
+        net.step(f"{victim.name} loses {patterns}")
+        victim.lose(*patterns), bring_back([victim])
+    for victim, how in ((v[0], "reads_fail"), (v[1], "bad_sectors")):
+        net.step(f"{victim.name}: {how}")
+        victim.fail("lost", how=how), victim.disk(how), sleep(6)
+        victim.kill(), victim.start(), sleep(6), victim.disk("sound"), bring_back([victim])
+    first, last = slice(0, 1), slice(-1, None)
+    harms = [(["chunks", "archive"], slice(None)), (["chunks*", "archive*"], slice(None)), (["chunks/??????????", "archive/??????????"], first)]
+    harms += [(["chunks/??????????", "archive/??????????"], which) for which in (last, slice(1, 2))]
+    for victim, (patterns, which) in zip(v[2:], harms):
+        net.step(f"{victim.name} loses {patterns} {which}")
+        victim.lose(*patterns, which=which), bring_back([victim]), sleep(2)
+    drain(net, producers)
+    for holders in (v[:3], v[2:5], v[4:]):
+        bring_back(v), audit(net, holders, 20)
+
+
+def rot(net):
+    """Pages rot under one running validator after another, and each is repaired. No disk is replaced. Then all restart (bug 51)."""
+    net.n = 4
+    net.found()
+    producers = [Producer(net, "quick", 0.8, (5000, 20000))]
+    watch_everything(net)
+    sleep(15)
+    for victim in net.v:
+        net.step(f"pages rot under {victim.name}")
+        for _ in range(4):
+            victim.damage("zero", "chunks/*"), victim.damage("zero", "archive/*")
+        for _, _, block in list(net.saved):  # So that it finds the damage.
+            net.ask(victim, f"/v1/blocks/{block}/bundle"), net.ask(victim, f"/v1/blocks/{block}/proof")
+        sleep(3), victim.whole(), sleep(3)
+    drain(net, producers)
+    net.step("all restart")
+    net.skip(0), bring_back(net.v + net.gateways), audit(net, net.v[1:])
+
+
+def rollbacks(net):
+    """Old disks and restarts where each vote is needed (bugs 11, 12, 28, 43)."""
+    net.found(cuttable=[2])
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(4)
+    net.step("one is down, and the others are rolled back in turn")
+    v[0].kill()
+    for victim, for_s in zip(v[1:], (0, 0.1, 0.3, 1, 3, 8)):
+        victim.copy_disk(), producers[0].due(8), sleep(for_s), victim.roll_back(), bring_back([victim])
+    net.step("two are down, and the others restart")
+    v[1].kill()
+    for victim in v[2:]:
+        producers[0].due(5), restart_loop(net, victim, 3, 1), victim.whole(), sleep(5)
+    net.step("one of a bare quorum has a slow clock")
+    v[3].clock(-5), sleep(5), v[3].clock(0), sleep(10)
+    bring_back(v[:2])
+    net.step("two are rolled back while a third is cut off, and then during a power cut")
+    each(Server.copy_disk, v[5:]), sleep(2), v[2].cut(), sleep(2)
+    each(Server.roll_back, v[5:]), each(Server.start, v[5:]), sleep(8), v[2].cut(False), each(Server.whole, v)
+    for victim in v[3:6]:
+        victim.copy_disk(), producers[0].due(10), sleep(0.3)
+        net.skip(0), victim.roll_back(), bring_back(v + net.gateways), sleep(4)
+    finish(net, producers, v[4:])
+
+
+def flood(net):
+    """A stranger floods the API of two of four validators, and then of all (bug 24)."""
+    net.n = 4
+    net.found()
+    producers = load(net)
+    watch_everything(net)
+    sleep(8)
+    paths = ["/metrics", "/v1/relay/headers?from=1", "/v1/blocks/RANDOM", "/v1/chains/quick/held", f"/v1/blocks/{net.saved[0][2]}/bundle"]
+    for victims, for_s, asked in ((net.v[:2], 70, paths[:1]), (net.v, 70, paths)):
+        net.step(f"a flood of {len(victims)}")
+        floods = [net.run("flood.py", net.host, victim.port, for_s, *asked) for victim in victims]
+        net.add("flood", answered_bytes=[int(flooder.communicate()[0]) for flooder in floods])
+    finish(net, producers, net.v[2:])
+
+
+def liars(net):
+    """Two of seven lie in every answer and refuse every hand-in, while gateways lose their disks (bugs 13, 15, 21, 22, 31)."""
+    net.retention_s = 60
+    net.found({i: ["corrupt-chunks", "false-dispute"] for i in (5, 6)})
+    producers = load(net)
+    for liar in net.v[5:]:
+        config, public = liar.home / "config.toml", liar.port
+        liar.kill()
+        liar.port += 50
+        config.write_text(config.read_text().replace(f":{public}", f":{liar.port}"))
+        liar.start(), net.run("liar.py", net.host, public, liar.port)
+    watch_everything(net)
+    for gateway in net.gateways * 2:
+        net.thread(read_closely, net, gateway)
+    for turn in range(12):
+        p = producers[turn % 2]
+        p.gateway.copy_disk(), p.due(10, 3000), sleep(4), p.due(5, 3000), sleep(0.3)
+        (p.gateway.wipe if turn % 3 else p.gateway.roll_back)(), bring_back([p.gateway]), sleep(8)
+    finish(net, producers)
+
+
+def read_closely(net, gateway):
+    while not net.over.wait(0.2):
+        if own := [block for chain, _, block in net.saved if chain == gateway.chain]:
+            net.ask(gateway, f"/v1/blocks/{random.choice(own)}{random.choice(['', '/proof', '/bundle'])}", timeout=5)
+
+
+def forgetful(net):
+    """Gateways lose their disks with blocks that are saved and not yet included, and keys change under two gateways (bugs 13, 18, 21)."""
+    net.found(pace_ms=1000)
+    producers, v = [Producer(net, "quick", 2)], net.v
+    net.register("wiped"), net.register("keys", interval_ms=1000)  # Its rate keeps blocks in the queues.
+    wiped, pair = net.gateway("wiped"), [net.gateway("keys"), net.gateway("keys", "b")]
+    change = lambda *keys: net.cli("chain", "producers", "keys", *(net.keys[key] for key in keys), "--key", "owner.key", chain="keys", update=True)
+    for gateway in pair:
+        gateway.fail("terms")
+    watch_everything(net)
+    until = net.now() + 130
+
+    def post(gateway, parent, recipe, wait=""):
+        path = f"/v1/chains/{gateway.chain}/blocks?parent={parent}{wait}"
+        answer = net.ask(gateway, path, rules.bundle(recipe), chain=gateway.chain, recipe=recipe, parent=parent)
+        return answer["got"]["id"] if answer["status"] in (200, 202) else None
+
+    def settle(gateway, block):
+        for _ in range(20):
+            if (net.ask(gateway, f"/v1/blocks/{block}?wait_ms=2000")["got"] or {}).get("stage") in ("final", "dropped", "refused"):
+                break
+        return net.ask(v[0], f"/v1/chains/{gateway.chain}")
+
+    def lose_disks():
+        parent = rules.ZERO
+        while net.now() < until:
+            wiped.copy_disk()
+            if not (block := post(wiped, parent, rules.recipe(net.rng, 5000), "&wait=saved")):
+                sleep(1)
+                continue
+            if net.rng.random() < 0.3:
+                each(Server.kill, v + [wiped]), each(Server.start, v)
+            net.rng.choice([wiped.wipe, wiped.roll_back])(), wiped.start()
+            for _ in range(200):  # A rival, from the first moment at which the gateway listens.
+                if post(wiped, parent, rules.recipe(net.rng, 100)) or net.ask(wiped, "/readyz")["status"] == 200:
+                    break
+                sleep(0.05)
+            post(wiped, parent, rules.recipe(net.rng, 100)), wiped.whole(), settle(wiped, block)
+            parent = block
+
+    def change_keys():
+        while net.now() < until:
+            change("a", "b"), sleep(2)
+            if not (info := net.ask(v[0], "/v1/chains/keys"))["status"] == 200:
+                continue
+            blocks, retired = [info["got"]["included"]["id"]], net.rng.randrange(2)
+            for _ in range(30):
+                recipe = rules.recipe(net.rng, 2000)
+                blocks += [block for block in {post(gateway, blocks[-1], recipe) for gateway in pair} if block][:1]
+            change("ba"[retired]), settle(pair[1 - retired], blocks[-1])
+            for block in blocks[1:]:
+                net.ask(pair[retired], f"/v1/blocks/{block}")
+
+    at_once(lambda play: play(), [lose_disks, change_keys])
+    finish(net, producers)
+
+
+def backers(net):
+    """Three of ten drop hand-ins, spoil encodings and back a forged block, while the chains send bursts (bugs 15, 23, 31, 39, 40)."""
+    net.n = 10
+    net.found({7: ["censor", "slow-chunks"], **{i: ["back-invalid", "bad-encoding", "approve-blindly", "withhold-chunks"] for i in (8, 9)}}, pace_ms=150)
+    producers = load(net)
+    watch_everything(net), net.thread(forge, net)
+    for turn in range(6):
+        producers[0].due(30), producers[1].due(2, 1_000_000), sleep(10)
+        restart_loop(net, producers[turn % 2].gateway, 1), sleep(14)
+    finish(net, producers, net.honest)
+
+
+def names(net):
+    """Four of 13 go down with their name server, and the other nine are all needed (bug 25)."""
+    net.n = 13
+    net.found(pace_ms=200, named=True)
+    producers, gone, rest = load(net), net.v[:4], net.v[4:]
+    watch_everything(net)
+    sleep(5)
+    net.step("four are down, and lookups of their names hang")
+    each(Server.name_server, gone, "silent"), each(Server.kill, gone), sleep(66)
+    net.step("a validator and the gateways start meanwhile")
+    each(Server.kill, rest[:1] + net.gateways), bring_back(rest[:1] + net.gateways), sleep(15)
+    net.step("no name resolves, but everybody has met everybody")
+    each(Server.name_server, rest[:5], "silent"), each(Server.name_server, rest[5:], "refused"), sleep(66)
+    net.step("the four start before the names are back")
+    each(Server.start, gone), [v.fail("names") for v in gone], sleep(5)
+    each(Server.name_server, net.v, "sound"), [v.mend("names") for v in gone]
+    finish(net, producers)
+
+
+def blackouts(net):
+    """Power cuts that lose unsynced writes, everywhere at once, under load, in a start and after repair (bugs 8, 9, 11).
+    With SYNCS_LIE=1 in the environment no sync counts, and this act must fail."""
+    net.n, net.retention_s = 4, 120  # Segments are then begun and pruned all the time.
+    net.found(pace_ms=30)
+    producers, v, rng = [Producer(net, chain, 0.25, (10, 30000), interval_ms=50) for chain in ("one", "two")], net.v, random.Random(net.seed)
+    everybody = v + net.gateways
+    net.register("rivals"), net.thread(rivals, net)
+
+    def cut_power():
+        for server in everybody:
+            server.fail("down")
+        for server in everybody:
+            if process := server.process:
+                process.send_signal(signal.SIGSTOP)
+        each(Server.kill, everybody)
+        for server in everybody:
+            power.cut(server, rng)
+
+    def ready(server):
+        deadline = net.now() + 60
+        while net.ask(server, "/readyz", timeout=3)["status"] != 200:
+            assert net.now() < deadline, f"{server.name} does not vote again"
+            sleep(0.1)
+
+    each(Server.kill, everybody), [power.plug_in(server) for server in everybody], bring_back(everybody)
+    watch_everything(net)
+    until, turn = net.now() + 200, 0
+    while net.now() < until and not any(server.troubles for server in everybody):
+        turn, victim, checked = turn + 1, rng.choice(v), len(net.saved)
+        net.step(f"cut {turn}")
+        sleep(rng.uniform(2, 4))
+        if turn % 4 == 1:  # A kill leaves unsynced writes, which the next run can read.
+            each(lambda server: restart_loop(net, server, 1, 0.4), [victim, *net.gateways])
+        if turn % 4 == 2:
+            victim.wipe(), power.plug_in(victim), bring_back([victim])
+        [producer.due(5) for producer in producers], sleep(rng.uniform(0.05, 0.5))
+        cut_power()
+        if turn % 4 == 3:
+            each(Server.start, everybody), sleep(rng.uniform(0.02, 0.6)), cut_power()
+        # The gateways stay off, since they would hand a lost block in again. So does one validator.
+        # Repair cannot end meanwhile: nobody can tell whether that one holds a block that was half spread.
+        each(Server.start, holders := rng.sample(v, 3)), each(ready, holders)
+        for _, _, block in net.saved[checked:]:
+            for again in range(3):
+                if net.ask(rng.choice(holders), f"/v1/blocks/{block}/bundle", audit=again, holders=f"cut {turn}")["status"] == 200:
+                    break
+        bring_back(everybody)
+    finish(net, producers)
+
+
+# The flood gets the cores to itself.
+TURNS = [[ageing, losses, rot, rollbacks, liars], [forgetful, backers, names, blackouts], [flood]]
