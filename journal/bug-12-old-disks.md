@@ -32,7 +32,7 @@ full third that lies or is on old disks, since a finalization and a nullificatio
 
 The same can happen in a view that an answer shows to be notarized, since a starting validator still skips that if it cannot get the block.
 
-So the vote itself must wait until any quorum can show that its view is over. [That is built and works](#the-fix-that-was-tried), but it breaks one fault test's limit.
+So the vote itself must wait until any quorum can show that its view is over. [That is built and works](#the-fix-that-was-tried), but one fault test broke its limit with it.
 
 **2. More than `faulty` are lying or on old disks together.** The victim, a third that lies and an honest third go on, while the
 other honest third is cut off. The victim is restored, and hears only from the liars, who deny everything, and from those who
@@ -58,12 +58,16 @@ When a third of 16 skip their views and forge intents, every notarized block is 
 | the same, with a quarter down | 3.04 s | 3.31 s |
 | the gate's messages, healthy | 54.6 | 60.8 |
 | the longest wait in `disputes_one_after_another_do_not_add_up`, whose limit is 40 s | 30.0 s | **43.9 s** |
+| the same with `SEED=2` | 38.7 s | 25.8 s |
+| the same with `SEED=3` | 34.6 s | 27.1 s |
+| the test's own seed, on a later commit | not run | 35.6 s |
 
 The gate's figures without it are the recorded ones, from an earlier commit. In the last test a chain makes a block every second while liars skip their views and dispute its blocks. The chain reached its limit of 16 open blocks, and the slowest block had
-waited 16 s before it was taken. One run cannot say how much of that is the extra round, and how much is the luck of the leaders.
+waited 16 s before it was taken. Those are all the runs. They suggest that luck decides, and not the extra round: the test is near its limit with or without the patch.
+But nothing was mended between the run that failed and the later one that passed, so we did not take that for a pass.
 The other 17 long tests in `stalls` passed. `late_scenarios` was not run.
 
-**What is left to try:** play that test on several seeds, with and without the patch, and shorten the chain's wait for its disputes (see [bug 23](bug-23-late-accusations.md)) until the patch fits.
+**What is left to try:** shorten the chain's wait for its disputes (see [bug 23](bug-23-late-accusations.md)) until that test has room on every seed, and then apply the patch.
 
 ## Tests
 
