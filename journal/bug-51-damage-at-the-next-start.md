@@ -17,7 +17,7 @@ The proofs, the verdicts and the relay blocks are in the same kind of store.
 
 **The tests** are in `store/rescue`, and all six fail without the fix. One uses real files, since only those have a header of their own. It also pins that the runtime reads that header
 before it says that a file is open already, which is the only way to check it. The tester's script now loses nothing, with a bad sector or header that a read finds,
-and with a bad sector or file header that only the scrub finds.
+and with a bad sector or file header that only the scrub finds. Its twin for the proofs holds too.
 
 **The cost.** Each pass also reads every index file, and every segment that has none, of which only the open one can be large. Writes wait while records are copied, for up to one segment.
 The damaged file stays until it is pruned, so each start until then finds the hole, and reads the inventories again.

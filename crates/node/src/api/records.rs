@@ -159,17 +159,25 @@ pub async fn offences(State(api): State<Arc<Api>>) -> Result<Response, Problem> 
     for offence in state.offences().cloned().collect::<Vec<_>>() {
         let proof = match all.last().filter(|last| last.offence.block == offence.block) {
             Some(same) => same.proof.clone(),
-            None => permit.hold(outcome(&api, offence.block)).await?,
+            None => permit.hold(outcome(&api, offence.block)).await??,
         };
         all.push(ProvenOffence { offence, proof });
     }
     large(&api, json(&all))
 }
 
-async fn outcome(api: &Api, block: BlockId) -> Option<Proof> {
-    match api.validator.upheld(block).await {
-        Some(proof) => Some(proof),
-        None => api.validator.find(block).await.ok()?.proof,
+/// `None` only if the proof is known to be gone.
+async fn outcome(api: &Api, block: BlockId) -> Result<Option<Proof>, Problem> {
+    use lattice_validator::Missing::{Expired, NoRecord, Unavailable, Unknown};
+    if let Some(proof) = api.validator.upheld(block).await {
+        return Ok(Some(proof));
+    }
+    match api.validator.find(block).await {
+        // A snapshot has skipped its upholding. Its end will prove the same.
+        Ok(known) if known.pending.is_some() => Err(super::problems::missing(Unavailable)),
+        Ok(known) => Ok(known.proof),
+        Err(Expired | NoRecord | Unknown) => Ok(None),
+        Err(missing) => Err(super::problems::missing(missing)),
     }
 }
 

@@ -80,6 +80,15 @@ impl Coverage {
         unchecked.collect()
     }
 
+    /// Whether every ruling on an invalid or orphaned block is here, unless it has had its life.
+    pub fn has_every_drop(&self) -> bool {
+        let is_damaged = self.is_damaged();
+        let Inner { marks, state, .. } = &*self.inner.lock();
+        let through = marks.spans.get(&Series::Dropped).map_or(0, |span| span.through);
+        let tip = state.as_ref().map_or(0, |state| state.dropped());
+        tip == 0 || through >= tip && !is_damaged
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.index.lost(0).1 > 0
     }

@@ -137,3 +137,40 @@ fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
     })
     .unwrap();
 }
+
+/// Validator 6 has the chunk, is down during the dispute, and comes back by a snapshot.
+#[test]
+fn a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_received() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(80, 10) }, async |world| {
+        world.run_heights(2).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.producers[0].hand_in(&truth);
+        world.expect("it has its chunk", 30_000, |world| world.holds(6, &truth)).await;
+        world.machine(6).kill();
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        world.run_heights(280).await;
+        // Its peers seem to know only the header.
+        let header = truth.header.clone();
+        let send = forge(world, move |from, _, message| match (from, message) {
+            (6, Message::Lookup { nonce, .. }) => {
+                let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
+                let record = Some(Box::new(record));
+                Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
+            }
+            _ => Forgery::None,
+        });
+        world.machine(6).start();
+        let is_synced = |world: &World| world.handle(6).is_some_and(|it| it.status().synced);
+        world.expect("it has caught up", 60_000, is_synced).await;
+        let handle = world.handle(6).unwrap();
+        let found = proofs::amid_forgeries(world, send, handle.find(truth.id())).await;
+        assert_eq!(found.map(|known| known.stage), Err(Missing::Unavailable));
+        world.net().release();
+        world.expect("repair is done", 120_000, |world| is_done(world, 6)).await;
+        assert_eq!(handle.block(truth.id()).await.unwrap().stage, Stage::Invalid);
+    })
+    .unwrap();
+}
