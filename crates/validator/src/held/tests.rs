@@ -19,6 +19,8 @@ enum Step {
     /// More blocks than are read or kept, of the chain with this index.
     Final(usize),
     NeverRuled(usize),
+    /// From here on bundles are so small that all of their chunks are read.
+    Small,
     Asked,
     Restart,
 }
@@ -42,8 +44,10 @@ fn is_listed_after(steps: &[Step]) -> bool {
         let (code, mut chunks) = (code(&net.validator_set), start());
         let encoding = code.encode(b"any");
         let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();
+        let mut bundle_bytes = MAX_BUNDLE_BYTES;
         for &step in steps {
             match step {
+                Step::Small => bundle_bytes = 1,
                 Step::Saved => _ = chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap(),
                 Step::SavedAhead => {
                     headers[0].body.number = 2 * KEPT as u64;
@@ -53,8 +57,9 @@ fn is_listed_after(steps: &[Step]) -> bool {
                     for number in 0..2 * KEPT as u64 {
                         let (mut header, mut proof) =
                             (headers[index].clone(), net.proof(&applied, 0));
-                        (header.body.number, header.body.bundle_bytes) = (number, MAX_BUNDLE_BYTES);
-                        proof.ruling.block = header.body.id();
+                        (header.body.number, header.body.bundle_bytes) = (number, bundle_bytes);
+                        (proof.ruling.block, proof.header) =
+                            (header.body.id(), header.body.clone());
                         let proof = (step == Step::Final(index)).then_some(proof);
                         let record = BlockRecord { header: header.clone(), proof, timeline: None };
                         rulings.put(record).await.unwrap();
@@ -88,5 +93,5 @@ fn blocks_that_never_become_final_hide_no_saved_block_from_a_restarted_validator
 /// Repair restores the newest blocks first, so the oldest are the last on the disk.
 #[test]
 fn its_own_chains_restored_blocks_hide_no_saved_block_from_a_restarted_validator() {
-    assert!(is_listed_after(&[Step::SavedAhead, Step::Final(0), Step::Restart]));
+    assert!(is_listed_after(&[Step::SavedAhead, Step::Small, Step::Final(0), Step::Restart]));
 }
