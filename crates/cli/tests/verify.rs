@@ -108,3 +108,14 @@ fn a_list_of_offences_prints_nothing_unless_all_of_it_holds() {
     framed["offence"]["validator"] = json!(papers.innocent);
     assert_eq!(papers.verify(&["--offences"], json!([papers.evidence, framed])), None);
 }
+
+#[test]
+fn an_offence_at_another_height_fails() {
+    let papers = Papers::new();
+    let height = papers.evidence["offence"]["height"].as_u64().unwrap();
+    for other in [height - 1, height + 1] {
+        let mut moved = papers.evidence.clone();
+        moved["offence"]["height"] = json!(other);
+        assert_eq!(papers.verify(&["--offences"], moved), None);
+    }
+}

@@ -57,6 +57,11 @@ impl Offence {
         if (ruling.block, ruling.serial) != (self.block, self.serial) {
             return Err(OffenceError::OtherRuling);
         }
+        // A dispute ends with its ruling. The block may become final only later.
+        let ruled_at = proof.finality_certificate.headers.first().map_or(0, |first| first.height);
+        if self.height > ruled_at || self.height < ruled_at && ruling.kind != RulingKind::Final {
+            return Err(OffenceError::OtherRuling);
+        }
         match ruling.kind {
             RulingKind::Invalid => self.shows(validator_set, Verdict::Valid),
             // A final block is valid too, and an archive may keep only a block's last proof.

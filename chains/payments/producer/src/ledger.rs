@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest, Sha256};
 
 use crate::Error;
 use crate::files::{self, Existing};
@@ -85,9 +86,11 @@ impl Ledger {
     /// If it cannot be read, or is no ledger.
     pub fn load(path: &Path) -> Result<Self, Error> {
         files::read(path, |bytes| {
-            let ledger = borsh::from_slice::<Self>(bytes).ok();
+            let parts = bytes.split_last_chunk::<32>();
+            let sound = parts.filter(|(body, checksum)| Sha256::digest(body)[..] == checksum[..]);
+            let ledger = sound.and_then(|(body, _)| borsh::from_slice::<Self>(body).ok());
             let ledger = ledger.filter(|ledger| is_whole(&ledger.state.accounts));
-            ledger.ok_or_else(|| std::io::Error::other("not a ledger"))
+            ledger.ok_or_else(|| std::io::Error::other("not a ledger, or a damaged one"))
         })
     }
 
@@ -108,7 +111,8 @@ impl Ledger {
     }
 
     fn write(&self, path: &Path, existing: Existing) -> Result<(), Error> {
-        files::write(path, &borsh::to_vec(self).expect("writing to memory cannot fail"), existing)
+        let body = borsh::to_vec(self).expect("writing to memory cannot fail");
+        files::write(path, &[&body[..], &Sha256::digest(&body)[..]].concat(), existing)
     }
 }
 

@@ -39,3 +39,19 @@ fn from_an_empty_folder_to_a_valid_bundle() {
     let again = std::fs::read(path("again")).unwrap();
     assert_eq!(rules::validate(&new_head, &again), Err(rules::Error::WrongNonce));
 }
+
+#[test]
+fn a_ledger_with_any_damaged_byte_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("ledger");
+    Ledger::found([0; 32], &[([1; 32], 100)]).unwrap().create(&path).unwrap();
+    let whole = std::fs::read(&path).unwrap();
+    for place in 0..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1;
+        for bytes in [&damaged, &whole[..place]] {
+            std::fs::write(&path, bytes).unwrap();
+            assert!(Ledger::load(&path).is_err(), "byte {place}");
+        }
+    }
+}

@@ -1,6 +1,10 @@
 use crate::{network::Network, output::waiting};
-use lattice_client::{Code, wire::BlockStatus};
-use lattice_protocol::ChainName;
+use lattice_client::{Client, Code, Error, wire::BlockStatus};
+use lattice_protocol::{ChainName, Proof};
+use std::time::Duration;
+
+/// Between looks at whether the proof that is awaited has expired.
+const PAUSE: Duration = Duration::from_secs(10);
 
 /// Print a chain's blocks as they become final, each verified by its proof
 #[derive(clap::Args)]
@@ -28,9 +32,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         for before in after..after.saturating_add(args.count.unwrap_or(u64::MAX)) {
             let what = || format!("waiting for block {}", before + 1);
-            let proof = waiting(what, client.wait_final_block(&args.chain, before + 1)).await;
+            let proof = waiting(what, next(client, &args.chain, before + 1)).await?;
             output.block(&BlockStatus::ruled(&proof))?;
         }
         Ok(())
     })
+}
+
+/// A watch whose output is not read, or whose machine sleeps, can fall behind what the network keeps.
+async fn next(client: &Client, chain: &ChainName, number: u64) -> Result<Proof, Error> {
+    let expiry = async {
+        loop {
+            tokio::time::sleep(PAUSE).await;
+            match client.polling().final_block(chain, number).await {
+                Err(error) if error.code() != Some(Code::Expired) => {}
+                answer => return answer,
+            }
+        }
+    };
+    tokio::select! {
+        proof = client.wait_final_block(chain, number) => Ok(proof),
+        answer = expiry => answer,
+    }
 }

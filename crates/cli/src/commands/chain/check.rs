@@ -1,7 +1,7 @@
 use super::LimitArgs;
 use crate::{network, output::Output};
 use anyhow::ensure;
-use lattice_client::{Ran, Runner};
+use lattice_client::{Ran, RunError, Runner};
 use lattice_protocol::{Head, Limits};
 use serde_json::json;
 use std::path::PathBuf;
@@ -25,13 +25,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let output = Output { json: args.json };
-    match check(&args) {
+    // A file that cannot be read, or a run that fails here, is no verdict.
+    let (module, bundle) = (network::read(&args.rules)?, network::read(&args.bundle)?);
+    match check(&args, &module, bundle) {
         Ok((Ran { head, fuel }, limit)) => output.print(
             &json!({"valid": true, "head": head, "fuel": fuel}),
             format_args!("head  {head}\nfuel  {fuel} of {limit}"),
         ),
         Err(error) => {
-            if output.json {
+            if output.json && !matches!(error.downcast_ref(), Some(RunError::Fault(_))) {
                 output.print(&json!({"valid": false, "reason": format!("{error:#}")}), "")?;
             }
             Err(error)
@@ -39,9 +41,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn check(args: &Args) -> anyhow::Result<(Ran, u64)> {
-    let rules = args.limits.rules(&args.rules, Limits::default())?;
-    let (bundle, limit) = (network::read(&args.bundle)?, rules.limits.bundle_bytes);
+fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u64)> {
+    let rules = args.limits.admitted(&args.rules, module, Limits::default())?;
+    let limit = rules.limits.bundle_bytes;
     let fits = (1..=limit as usize).contains(&bundle.len());
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let parent = args.parent_head.unwrap_or(Head::ZERO);

@@ -108,9 +108,14 @@ impl LimitArgs {
 
     /// Reads a `.wasm` or `.wat` file, and refuses it for the reasons that the network would.
     fn rules(&self, path: &Path, usual: Limits) -> anyhow::Result<Rules> {
+        self.admitted(path, &network::read(path)?, usual)
+    }
+
+    /// The rules in `file`, which was read from `path`.
+    fn admitted(&self, path: &Path, file: &[u8], usual: Limits) -> anyhow::Result<Rules> {
         let limits = self.or(usual);
         let Limits { fuel, memory_bytes, .. } = limits;
-        let admitted = lattice_executor::to_binary(&network::read(path)?).and_then(|module| {
+        let admitted = lattice_executor::to_binary(file).and_then(|module| {
             lattice_executor::admit(&module, lattice_executor::Limits { fuel, memory_bytes })?;
             Ok(module)
         });
