@@ -28,7 +28,7 @@ fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
     state.chain(&header.body.chain).is_some_and(|chain| {
         header.body.extends(&chain.included)
             && chain.next_token_ms() <= state.time_ms()
-            && state.admit(header).is_ok()
+            && state.admit_held(header, true).is_ok()
     })
 }
 
