@@ -5,7 +5,7 @@
 
 use crate::{
     Client, Error,
-    quorum_query::Denials,
+    quorum_query::{Care, Denials},
     wire::{ChainInfo, MAX_TEAM, Stage},
 };
 use futures::{StreamExt, stream};
@@ -102,7 +102,8 @@ fn with_tips(terms: &ChainInfo, finalized: Tip, included: Tip) -> ChainInfo {
 impl Client {
     /// One validator's word on a chain.
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
-        let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}")).await?;
+        let query = if self.1 == Care::Current { "?current=true" } else { "" };
+        let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}{query}")).await?;
         let thresholds = self.validator_set().thresholds();
         let is_group = |group: &[ValidatorIndex]| {
             group.len() <= MAX_TEAM && group.iter().all(|&backer| thresholds.contains(backer))

@@ -85,7 +85,8 @@ impl Client {
         id: BlockId,
         wait: Duration,
     ) -> Result<Proof, Error> {
-        let proof: Proof = self.poll(at, &format!("/v1/blocks/{id}/ruling?"), wait).await?;
+        let path = format!("/v1/blocks/{id}/ruling?{}", self.hint(wait));
+        let proof: Proof = self.poll(at, &path, wait).await?;
         if proof.ruling.block != id || proof.ruling.kind == RulingKind::Upheld {
             return Err(Error::lie("that is not the block's end"));
         }
@@ -114,7 +115,7 @@ impl Client {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Error> {
-        let path = format!("/v1/chains/{chain}/final/{number}?");
+        let path = format!("/v1/chains/{chain}/final/{number}?{}", self.hint(wait));
         let proof: Proof = self.poll(at, &path, wait).await?;
         let Header { chain: named, number: numbered, .. } = &proof.header;
         if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {

@@ -7,7 +7,7 @@ use lattice_http::{
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 use tokio::task::AbortHandle;
@@ -63,6 +63,8 @@ pub(super) struct Ledger {
     proofs: VecDeque<Proof>,
     /// The newest verified final block of each chain that was asked about. They never go back.
     tips: BTreeMap<ChainName, Tip>,
+    /// The chains whose tips this run has given.
+    pub shown: BTreeSet<ChainName>,
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
@@ -86,6 +88,7 @@ impl Ledger {
             dead: found.dead.into(),
             proofs: VecDeque::new(),
             tips: BTreeMap::new(),
+            shown: BTreeSet::new(),
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             looked_at: None,
@@ -258,6 +261,7 @@ impl Ledger {
             info.included = info.finalized;
         }
         self.tips.insert(info.name.clone(), info.finalized);
+        self.shown.insert(info.name.clone());
         info
     }
 

@@ -5,6 +5,9 @@
 //! quorum's word on the height, in answer to a question of ours. That takes a message to and from
 //! everybody, so it is asked only when one of two free signs fails: relay time is near the wall
 //! clock, and it has kept pace with both our clocks since a quorum last spoke.
+//!
+//! Those signs leave some seconds of doubt, which a "no" cannot bear. So a reader can also have the
+//! question asked. All who wait share the next one, and questions are paced by the network's size.
 
 use crate::{context::Context, wire::Message};
 use lattice_consensus::Consensus;
@@ -16,9 +19,13 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
+use tokio::sync::watch;
 
 /// Older questions could no longer show that the state is current.
 const OPEN_QUESTIONS: usize = 4;
+/// The pause between readers' questions, for each member of a quorum. If strangers keep all
+/// validators asking, each sends about 500 small messages a second, whatever their number.
+const PAUSE_PER_MEMBER_MS: u64 = 6;
 
 #[derive(Clone, Copy)]
 pub struct Moment {
@@ -40,6 +47,8 @@ impl Moment {
 }
 
 struct Question {
+    /// How many have been asked, with this one.
+    serial: u64,
     nonce: u64,
     asked: Moment,
     heights: BTreeMap<ValidatorIndex, u64>,
@@ -59,6 +68,12 @@ struct Evidence {
     /// When the newest question was asked to which a quorum has named no height above ours.
     vouched: Option<Moment>,
     questions: VecDeque<Question>,
+    /// The serial of the last question, and when it was asked, by the monotonic clock.
+    last_asked: (u64, u64),
+    /// Whether a reader waits for the next question.
+    is_wanted: bool,
+    /// The serial of the question that `vouched` is of.
+    settled: watch::Sender<u64>,
 }
 
 impl Evidence {
@@ -75,6 +90,9 @@ impl Evidence {
             paced: now,
             vouched: None,
             questions: VecDeque::new(),
+            last_asked: (0, 0),
+            is_wanted: false,
+            settled: watch::Sender::new(0),
         }
     }
 
@@ -107,7 +125,8 @@ impl Evidence {
             question.heights.len() >= self.quorum && reached.count() >= self.quorum
         };
         if let Some(newest) = self.questions.iter().rposition(is_settled) {
-            let asked = self.questions[newest].asked;
+            let Question { asked, serial, .. } = self.questions[newest];
+            self.settled.send_replace(serial);
             self.questions.drain(..=newest);
             (self.vouched, self.paced) = (Some(asked), self.paced.each(asked, u64::max));
         }
@@ -138,19 +157,36 @@ impl Evidence {
         age_ms.max(self.still_ms(now))
     }
 
+    /// The serial of the first question that is asked after now. An open one proves nothing, since
+    /// its answers may have been given already.
+    fn want(&mut self) -> u64 {
+        self.is_wanted = true;
+        self.last_asked.0 + 1
+    }
+
     /// It asks well before the limit, and not while the relay chain's own stall explains the doubt.
     fn ask(&mut self, nonce: u64, now: Moment) -> bool {
         let (doubt_ms, still_ms, pause_ms) =
             (self.doubt_ms(now), self.still_ms(now), self.stall_ms / 4);
         let is_recent = |last: &Question| now.monotonic_ms < last.asked.monotonic_ms + pause_ms;
-        let is_due = doubt_ms > (self.stall_ms / 2).max(still_ms.saturating_add(pause_ms))
+        let is_doubtful = doubt_ms > (self.stall_ms / 2).max(still_ms.saturating_add(pause_ms));
+        let is_rested =
+            now.monotonic_ms >= self.last_asked.1 + self.quorum as u64 * PAUSE_PER_MEMBER_MS;
+        let is_due = (is_doubtful || self.is_wanted && is_rested)
             && still_ms <= self.stall_ms
             && !self.questions.back().is_some_and(is_recent);
         if is_due {
             if self.questions.len() == OPEN_QUESTIONS {
                 self.questions.pop_front();
             }
-            self.questions.push_back(Question { nonce, asked: now, heights: BTreeMap::new() });
+            let serial = self.last_asked.0 + 1;
+            (self.last_asked, self.is_wanted) = ((serial, now.monotonic_ms), false);
+            self.questions.push_back(Question {
+                serial,
+                nonce,
+                asked: now,
+                heights: BTreeMap::new(),
+            });
         }
         is_due
     }
@@ -192,6 +228,15 @@ impl Freshness {
     /// current within that time, and has moved within it.
     pub fn lag_ms(&self) -> u64 {
         self.evidence.lock().lag_ms((self.clocks)())
+    }
+
+    pub async fn until_current(&self) {
+        let (serial, mut settled) = {
+            let mut evidence = self.evidence.lock();
+            (evidence.want(), evidence.settled.subscribe())
+        };
+        // The sender lives as long as `self`.
+        let _ = settled.wait_for(|&settled| settled >= serial).await;
     }
 
     pub fn on_tick(&self, ctx: &mut Context) {

@@ -160,3 +160,18 @@ async fn the_rules_of_a_final_block_are_not_answered_with_those_of_the_next() {
     let (status, problem) = gateway.get("/v1/chains/chain-0/rules?number=1").await;
     assert_eq!(status, 409, "{problem}");
 }
+
+/// An earlier run, whose disk may be gone, can have given the newer tip.
+#[tokio::test]
+async fn the_final_tip_after_a_start_is_not_that_of_validators_who_lag() {
+    let validators = Validators::start(4).await;
+    *validators.stale.lock() = Some(validators.chain.lock().clone());
+    let tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+    validators.chain.lock().finalized = tip;
+    validators.chain.lock().included = tip;
+    let gateway = validators.gateway().await;
+    for _ in 0..2 {
+        let (_, chain) = gateway.get("/v1/chains/chain-0").await;
+        assert_eq!(chain["final"]["number"], 1, "{chain}");
+    }
+}

@@ -27,6 +27,8 @@ pub struct Validators {
     pub set: Arc<ValidatorSet>,
     /// The chain as they all have it. They hold no blocks, and take none.
     pub chain: Mutex<ChainInfo>,
+    /// What they say of the chain instead, unless they are asked to consult a quorum first.
+    pub stale: Mutex<Option<ChainInfo>>,
     script: Mutex<Script>,
 }
 
@@ -64,10 +66,20 @@ impl Validators {
             upload: None,
         };
         let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
-        let this = Arc::new(Self { set, chain: Mutex::new(info), script: Mutex::new(script) });
+        let this = Arc::new(Self {
+            set,
+            chain: Mutex::new(info),
+            stale: Mutex::default(),
+            script: Mutex::new(script),
+        });
         let server = this.clone();
         let answer = async move |uri: Uri| {
             let path: Vec<_> = uri.path().split('/').collect();
+            if let (Some(["chains", _]), None, Some(stale)) =
+                (path.get(3..), uri.query(), &*server.stale.lock())
+            {
+                return Json(stale).into_response();
+            }
             server.answer(path[1].parse().unwrap(), path.get(3..).unwrap_or_default())
         };
         tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));

@@ -53,7 +53,8 @@ pub(super) async fn chain_events(
     });
     let after = last.transpose()?.or(options.after);
     let permit = site.limits.streams.take(1)?;
-    let newest = site.reads.chain(&name).await?.finalized.number;
+    let newest =
+        site.denying(Default::default(), |_| site.reads.chain(&name)).await?.finalized.number;
     let mut next = after.map_or(newest.max(1), |after| after.saturating_add(1));
     if next <= newest
         && let Err(problem) = site.reads.final_block(&name, next, Duration::ZERO).await

@@ -48,6 +48,11 @@ pub trait Reads: Send + Sync + 'static {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Problem>;
+    /// For a server that answers from a copy of the state: waits until that has all that is final
+    /// now. False if there is no such copy, so that reading again would bring nothing newer.
+    async fn refresh(&self) -> Result<bool, Problem> {
+        Ok(false)
+    }
     /// The chain's blocks as they reach stages other than final. It may miss some.
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
     async fn status(&self) -> NodeStatus;
@@ -99,6 +104,24 @@ impl Site {
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
         self.limits.waits.take(1)?.hold(read).await?
+    }
+
+    /// Runs a read whose "no" may only show that this server is behind, and makes sure of that.
+    pub(super) async fn denying<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        (wait, Hint { hint }): (Duration, Hint),
+        read: impl Fn(Duration) -> F,
+    ) -> Result<T, Problem> {
+        let is_denial = |code| code == Code::UnknownChain || code == Code::NotFinal && !hint;
+        let checked = async {
+            match read(wait).await {
+                Err(no) if is_denial(no.code) && self.reads.refresh().await? => {
+                    read(Duration::ZERO).await
+                }
+                answer => answer,
+            }
+        };
+        self.admitted(checked).await
     }
 }
 
@@ -154,6 +177,22 @@ impl Wait {
     }
 }
 
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Hint {
+    /// The caller takes `not-final` only for "ask again", so a validator need not consult a quorum.
+    #[serde(default)]
+    hint: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Current {
+    /// A validator consults a quorum first, so that its answer misses nothing that was final.
+    #[serde(default)]
+    current: bool,
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Until {
@@ -194,35 +233,43 @@ async fn bundle(
 }
 
 /// A block's finality proof, for `lattice verify`.
-#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait),
+#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn proof(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
+    Query(hint): Query<Hint>,
 ) -> Result<Json<Proof>, Problem> {
-    Ok(Json(only_final(site.admitted(site.reads.ruling(id, wait.time())).await?)?))
+    Ok(Json(only_final(
+        site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await?,
+    )?))
 }
 
 /// The proof of a block's end: final, invalid or orphaned.
-#[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait),
+#[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait, Hint),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn ruling(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
+    Query(hint): Query<Hint>,
 ) -> Result<Json<Proof>, Problem> {
-    site.admitted(site.reads.ruling(id, wait.time())).await.map(Json)
+    site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await.map(Json)
 }
 
 /// A chain's tips, backers and terms.
-#[utoipa::path(get, path = "/v1/chains/{name}", params(("name" = ChainName, Path)),
+#[utoipa::path(get, path = "/v1/chains/{name}", params(("name" = ChainName, Path), Current),
     responses((status = 200, description = "The chain", body = ChainInfo)))]
 async fn chain(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
+    Query(Current { current }): Query<Current>,
 ) -> Result<Json<ChainInfo>, Problem> {
-    site.admitted(site.reads.chain(&name)).await.map(Json)
+    if current {
+        site.admitted(site.reads.refresh()).await?;
+    }
+    site.denying(Default::default(), |_| site.reads.chain(&name)).await.map(Json)
 }
 
 /// A chain's module and limits.
@@ -233,7 +280,7 @@ async fn rules(
     Path(name): Path<ChainName>,
     Query(At { number }): Query<At>,
 ) -> Result<Response, Problem> {
-    let rules = site.admitted(site.reads.rules(&name, number)).await?;
+    let rules = site.denying(Default::default(), |_| site.reads.rules(&name, number)).await?;
     let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
         .into_response())
@@ -241,17 +288,20 @@ async fn rules(
 
 /// The finality proof of a chain's block, by number.
 #[utoipa::path(get, path = "/v1/chains/{name}/final/{number}",
-    params(("name" = ChainName, Path), ("number" = u64, Path), Wait),
+    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn final_block(
     State(site): State<Site>,
     Path((name, number)): Path<(ChainName, u64)>,
     Query(wait): Query<Wait>,
+    Query(hint): Query<Hint>,
 ) -> Result<Json<Proof>, Problem> {
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
-    site.admitted(site.reads.final_block(&name, number, wait.time())).await.map(Json)
+    site.denying((wait.time(), hint), |wait| site.reads.final_block(&name, number, wait))
+        .await
+        .map(Json)
 }
 
 /// The relay chain's height, and whether the answers here are current.

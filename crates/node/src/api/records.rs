@@ -1,6 +1,6 @@
 //! Reads that only validators answer: for people, the explorer and audits.
 
-use super::{Api, reads::chain_info};
+use super::{Api, problems, reads::chain_info};
 use axum::{
     Json,
     extract::State,
@@ -10,13 +10,13 @@ use axum::{
 use futures::{StreamExt, stream};
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Path, Query, event_stream, send},
+    server::{Binary, Path, Query, Reads, event_stream, send},
     wire::{ChainInfo, RelayEntry, ValidatorInfo},
 };
 use lattice_protocol::{BlockId, ChainName, Proof, ValidatorIndex, Verdict, encode};
 use lattice_relay::{Dispute, Offence};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_HEADERS: u64 = 1000;
@@ -225,6 +225,21 @@ pub struct Heights {
     to: Option<u64>,
 }
 
+/// The newest final height. It is below `wanted` only if the whole network's is.
+async fn newest_height(api: &Api, wanted: u64) -> Result<u64, Problem> {
+    let mut heights = pin!(api.heights());
+    let is_behind = || api.validator.state().height() < wanted;
+    if is_behind() {
+        let arrival = async { while is_behind() && heights.next().await.is_some() {} };
+        let permit = api.limits.waits.take(1)?;
+        tokio::select! {
+            vouched = permit.hold(api.refresh()) => { vouched??; }
+            () = arrival => if is_behind() { return Err(problems::not_synced()) },
+        }
+    }
+    Ok(api.validator.state().height())
+}
+
 /// The final relay headers that this validator has, among up to 1,000 heights.
 #[utoipa::path(get, path = "/v1/relay/headers", params(Heights),
     responses((status = 200, description = "In order", body = Vec<RelayEntry>)))]
@@ -232,13 +247,19 @@ pub async fn relay_headers(
     State(api): State<Arc<Api>>,
     Query(Heights { from, to }): Query<Heights>,
 ) -> Result<Response, Problem> {
-    let newest = api.validator.state().height();
-    let last = to.unwrap_or(newest).min(newest).min(from.saturating_add(MAX_HEADERS - 1));
+    let most = from.saturating_add(MAX_HEADERS - 1);
+    let readiness = api.readiness();
+    let newest = newest_height(&api, to.unwrap_or(from).min(most)).await?;
+    let last = to.unwrap_or(newest).min(newest).min(most);
     let permit = api.limits.streams.take(1)?;
     let mut all = Vec::new();
     for height in from..=last {
         let header = permit.hold(api.validator.consensus().header(height)).await?;
         all.extend(header.map(|header| RelayEntry { digest: header.digest(), header }));
+    }
+    // One that is catching up must not pass off a part as the whole.
+    if to.is_none() || all.len() != (from..=last).count() {
+        readiness?;
     }
     large(&api, json(&all))
 }
@@ -251,8 +272,13 @@ pub async fn relay_block(
     State(api): State<Arc<Api>>,
     Path(height): Path<u64>,
 ) -> Result<Response, Problem> {
+    let readiness = api.readiness();
+    let absent = Code::UnknownBlock.because("that relay block is not here");
+    if newest_height(&api, height).await? < height {
+        return Err(absent);
+    }
     let block = api.limits.streams.take(1)?.hold(api.validator.consensus().block(height)).await?;
-    let block = block.ok_or_else(|| Code::UnknownBlock.because("that relay block is not here"))?;
+    let block = block.ok_or_else(|| readiness.err().unwrap_or(absent))?;
     send(&api.limits, encode(&block).into())
 }
 

@@ -106,3 +106,31 @@ fn time_in_a_suspended_machine_counts_although_relay_time_is_further_ahead() {
     bench.feed(100, 1000);
     assert!(bench.is_current());
 }
+
+#[test]
+fn a_reader_is_not_served_by_a_question_from_before_it_came() {
+    let mut bench = Bench::new(0);
+    let first = bench.evidence.want();
+    bench.feed(1, 1000);
+    let second = bench.evidence.want();
+    bench.answer(0..600, bench.last_asked(), 0);
+    assert!((first..second).contains(&*bench.evidence.settled.borrow()));
+    bench.feed(3, 1000);
+    bench.answer(0..600, bench.last_asked(), 1);
+    assert!(*bench.evidence.settled.borrow() < second, "it lacks a block that they named");
+    bench.feed(1, 1000);
+    assert_eq!(*bench.evidence.settled.borrow(), second);
+}
+
+#[test]
+fn any_number_of_readers_cause_one_question_in_each_pause() {
+    let mut bench = Bench::new(0);
+    for _ in 0..60 {
+        (0..1000).for_each(|_| _ = bench.evidence.want());
+        bench.feed(1, 1000);
+        bench.answer(0..600, bench.last_asked(), 0);
+    }
+    assert_eq!(bench.asked.len(), 20);
+    bench.feed(100, 1000);
+    assert_eq!(bench.asked.len(), 21, "it stops when they do");
+}
