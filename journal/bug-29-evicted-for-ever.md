@@ -1,6 +1,6 @@
 # Bug 29: a slow check was evicted for ever
 
-**Fixed in part.**
+**Fixed.**
 
 ## How it showed
 
@@ -62,14 +62,19 @@ Two more roads were found. Each is fixed, with a test that failed first.
 - **A pause of the machine put a quick chain in the last pool,** behind runs of minutes, because slices are timed by the clock. Now one slice counts for at most 2 s of a run's length, and real ones take
   about 0.25 s at most. The test is `a_pause_during_a_slice_does_not_put_a_quick_chain_behind_endless_runs`. The chain still counts as slow until its next check ends, and so it does on a machine that is starved for long.
 
-**What is left** is the sum of hostile work (bug 41). A slow pool holds one run of the largest size, however many workers there are, and gives each chain a turn, however long.
-Beside thirty such chains of 2.4 s, a chain of 0.6 s gets one check in over a minute, where an equal share of one worker would give it three.
-`a_slow_check_ends_in_time_although_thirty_chains_of_the_largest_size_share_its_pool` shows that, and is expected to fail.
-By reading, nearly forty slow chains can also keep out another slow chain's hand-ins, if its bundles are as large as theirs.
-
 No state was found in which nothing starts while work waits: any run that has begun can go on, and an empty pool has room for the first in its queue.
 The replaced test and the helper `cramped` are as strict as before. The reproducers kept their limits, loads and seeds.
 
 `every-owner-attack` passed twice as a release build with two checkers each, on four cores for all, before these two fixes. The longest waits were 7.0 and 5.1 s. In the second run the long ones came in backing, just after the attack
 began and just after the restart, when no hostile chain had been measured. By reading, the pools add about 0.75 s there: three chains of 256 MiB take their first 0.5 s one at a time, and not two.
 That happens once in each share after a start, and not with the eight checkers that 32 cores give. The old scheduler was not played in the same way.
+
+## Equal time in a pool
+
+A slow pool held one run of the largest size, and gave each chain a turn, however long. Beside thirty such chains of 2.4 s, a chain of 0.6 s got one check in over a minute.
+Now the next place goes to the chain that has waited longest for the length of its last run there, so chains get equal time. A chain gets a further place when all others have as many, and the pools grow with the workers.
+`a_slow_check_ends_in_time_although_thirty_chains_of_the_largest_size_share_its_pool` failed before, and passes unchanged.
+Counting the wait in places given did not pass it. It is now counted in the workers' time.
+
+The sum of hostile work, the lower cap on fuel and the cost in memory are in [bug 41](bug-41-costly-blocks.md). Headers declare no fuel, so eviction and the last pool stay.
+By reading, nearly forty slow chains can still keep out another slow chain's hand-ins, if its bundles are as large as theirs. No test shows that, and it was not tried.

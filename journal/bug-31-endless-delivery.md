@@ -1,6 +1,6 @@
 # Bug 31: a delivery never ended, and its chain was stuck
 
-**Fixed in part.** A valid block whose rules run too long for every backer still does not end.
+**Fixed.**
 
 **How it showed.** After one wrong `head`, a lying backer had the block saved and gave a certificate that the relay chain never takes. The delivery had not ended after an hour, and the gateway
 refused the corrected block. And behind a proxy that answers 413, `lattice submit` said only "is with its backers", for ever.
@@ -11,8 +11,10 @@ refused the corrected block. And behind a proxy that answers 413, `lattice submi
 An error that is no problem document is reported by its HTTP status. It cannot end a delivery, since a liar can send it too. So an overdue delivery reports `Progress::Delayed`, with what most of its backers
 last said. `submit` shows that, and a gateway logs it.
 
-**Still open.** `too-slow` is a backer's word about its own machine, and a faster backer may yet sign, so no ending would be true. The delivery now says why it waits, but the chain cannot go on with another block through
-the same gateway. No fix was tried. The test is `a_block_that_is_too_slow_for_every_backer_ends`, in `client/tests/deliveries/refusals.rs`.
+**A block that is too slow for every backer** never ended either. Its cause was an allowance that no backer could honour: at the old cap on fuel a run outlasted its certificate. Since [bug 41](bug-41-costly-blocks.md) the slowest valid block
+takes 11 s, and a backer gives it 24 s, so only machines of under half the stated speed say `too-slow`. Once a third and one have said it, the delivery ends as `Undetermined`, which claims nothing, since a faster backer may yet sign.
+In a large network that takes many groups, and until then the delivery says why it waits. A gateway keeps offering such a block, because a sibling would be a fork. The owner frees its number by changing the rules or their limits from that number on.
+The tests are `a_block_that_is_too_slow_for_every_backer_ends`, which failed before, and the case `too_slow`.
 
 **Tests.** `client/tests/crowds.rs` (`invalid_block`) is the first case. `cli/tests/one_liar.rs` (`proxy`) runs `submit` against a 413.
 
@@ -20,4 +22,4 @@ the same gateway. No fix was tried. The test is `a_block_that_is_too_slow_for_ev
 
 ## The second reading
 
-The fixed part held, by reading. The verdict is this machine's own, so a liar cannot have a valid block refused, and can put the refusal off by only 12 s. The open part was not tried.
+The fixed part held, by reading. The verdict is this machine's own, so a liar cannot have a valid block refused, and can put the refusal off by only 12 s.

@@ -1,12 +1,88 @@
-# Bug 41: nothing bounds the cost of the blocks that are included
+# Bug 41: nothing bounded the cost of the blocks that are included
 
-**Open.** No fix has been tried.
+**Fixed in part.** The bound holds on validators that have the workers that their genesis states. The default genesis states more than most machines have.
 
-**How it shows.** Five chains and two lying backers kept a block pending for 126 s at the default limits. One invalid block at the cap on fuel took 210 s. This is why `hostile-owners` fails.
+## How it showed
 
-**The cause.** The relay chain counts a chain's blocks, and never their cost. Only honest backers look at that.
+A reader found that five chains and two lying backers kept a block pending for 126 s at the default limits. One invalid block at the cap on fuel took 210 s,
+and a valid one was never included. This is why `hostile-owners` failed.
 
-**The plan.** A header declares its fuel, and the relay chain bounds the fuel that a chain may have open. The default cap falls to about 2 × 10⁹, and the genesis refuses allowances that add up to more than its validators can check.
-One shared bound on worst-case cost would refuse the intended load, and a limit from measured cost is beaten by cheap blocks followed by a burst.
+## Causes
 
-**The tests.** Three in `sim/costly_neighbours` are expected to fail. On real processes, so is the case `costly` of `testing/promises/cases.py`, and the act `hostile` fails.
+- The relay chain counted a chain's blocks, and never their cost. Only honest backers look at that.
+- The cap on fuel allowed a run of 104 s.
+- Each slow pool held one run of the largest size, however many workers there were, and one run of each chain.
+- A chain's disputes were checked one after another.
+
+## The fix
+
+A pending block counts as the worst that its rules' limits allow. The genesis states the workers that every validator has (`least_checkers`), each chain has an equal part of them,
+and the relay chain includes a block only if it fits that part. The registrar cannot leave a chain without room for one block. [The protocol](../docs/protocol.md#pending-work) has the rule, and `relay/src/capacity.rs` the code.
+
+No block may have over 2 × 10⁹ fuel, whatever the genesis says. The slow pools grow with the workers, and share their time equally ([bug 29](bug-29-evicted-for-ever.md)). A slow chain's disputes run side by side.
+
+Each worker is good for 10 s of pending work, because a check is sure of a third of the workers, and a slow one of half of that. The attacks that we wrote reach about half of that worst case.
+
+## Designs that we did not take
+
+- **Fuel declared in the header.** It would give cheap blocks under a large allowance more room. But a producer that posts its own head would have to run the rules to know the figure, and every client's header would change.
+  An owner gets the same by lowering the limit of its rules.
+- **A bound on the sum of the chains' costs.** Workers are shared equally between chains, so one large block beside many small chains waits longer than the sum suggests. The costliest chain has to decide.
+- **One pool for all chains.** Hostile chains would keep it full.
+- **A limit from measured cost.** Cheap blocks followed by a burst beat it.
+
+## Tests
+
+| test, in `sim/costly_neighbours` | before | after |
+|---|---|---|
+| five chains at the default limits, on three workers | 126 s | 26 s |
+| one invalid block at the cap on fuel | 210 s | 21 s |
+| a valid block at the cap | never included | included |
+| `costliest`: all that 3, 8 and 16 workers admit, with full backers, quick chains that flood, and false disputes or invalid blocks | no limit to play | 27 s at most |
+| `costliest`: a flood of false disputes on one chain's 16 blocks at the cap, among 58 validators | 71 s, with only the bound | 27 s |
+
+`relay/capacity` holds the rule and the refusals.
+
+On real processes every run was on a machine with three to six times as much work as cores, where checks get what is left. With our first limit, of five pending blocks for a chain of 6 s,
+the case `costly` and the act `hostile` failed narrowly, at 61 s: one of their runs takes 2.9 s, and they have one worker. So we made it three. Both then held, and the act's longest pending block took 23 s.
+The case `too_slow` and the short outside check passed with the first limit. **The drill `hostile-owners` has not been seen to pass.** With the first limit each validator got a fifth of a core, and it failed. It needs a run on a quiet machine.
+
+The second and third rows play the cap, which is now a tenth of what it was. `no_genesis_allows_a_block_that_could_not_be_run_three_times_in_a_minute` asserts that the old one is refused. These tests were replaced or changed:
+
+| test | change |
+|---|---|
+| `a_valid_block_that_takes_half_a_minute_of_a_large_allowance_is_included` | It asserts that the fuel for 32 s is refused, and plays the cap on backers of half the speed. |
+| the case `too_slow` | It asserts that 2 × 10¹⁰ is refused, and plays 96% of the cap. |
+| `a_backers_time_limit_follows_the_fuel_and_not_the_interval` | It takes the cap in place of 3 × 10⁹. |
+| the simulator's `slow-fuel` and `memory-hog` | They spend the cap in place of 10¹⁰. A slice of fuel is a fifth as large, so they take as many slices, and as long, as before. |
+| two tests of neighbours in `costly_neighbours` | They keep their runs of 104 s, although no allowance gives that any more. |
+| `quick_checks_cannot_evict_a_slow_honest_check_for_ever` | Its genesis states 50 checkers, so that its eight chains may still have the caps. Its validators have three, as before. |
+| `junk_under_an_honest_header_neither_blocks_nor_charges_its_chain`, `repeated_hand_ins_of_a_block_that_awaits_a_worker_take_no_more_room` | They wait until both backers have the first relay block, which they had by luck. |
+| the helper `checker` in `validator/src/approval/tests.rs` | It no longer picks a validator that is its own collector, which it had avoided by luck. |
+| the relay's test chains | They have 10⁸ fuel, so that tests of the window of 16 can still fill it. None runs for long. |
+
+## Cost
+
+- The genesis has a new field. At its default it is left out of the hash, so older files stay valid unless their chains are beyond the new limits.
+- A block may use a tenth of the fuel that it could: about 0.6 s of ordinary rules. The Ethereum experiment's block of 500 transfers needs 3 × 10⁹, and must be split.
+  A drill's block of 400 ms is shorter than that on a machine that is twice as fast as ours.
+- A chain of 6 s with the default fuel may have three blocks pending, where it had up to 16. It falls behind while blocks take over 18 s.
+- The default genesis admits 36 chains with the default limits. The brief's sixty chains of 100 ms need 36 workers for one block each, and 71 for three.
+  The simulator, drills and devnets state as many as their chains need, which is more than they have.
+- Checks may reserve 264 MiB more for each worker but the first.
+
+## What a new genesis hash showed
+
+Leaders and draws follow from the genesis's hash. Our first version changed every hash, and two tests that have nothing to do with fuel then failed. The simulator and the tests of consensus now keep the genesis that their seeds were chosen with, so those tests play what they played before. **Both findings stand, and neither is fixed.**
+
+- `a_block_is_final_one_deadline_after_a_quorum_is_back` took over two deadlines when the next two leaders were up. That is the cost that bug 12 records, so the test passes only by its order of leaders.
+- `no-hints.toml` held a block for over 100 s in two of twelve runs, one of them with blocks so cheap that the new bound allows the whole window. In the one that we traced, the relay chain finalized nothing from 26 s on, while views were skipped. The cause is not known. That was before the fix of bug 69, which may be the same.
+
+## What is left
+
+**Validators with fewer workers than the genesis states have no such bound,** and only warn. The default is 48 because the outside check registers 21 chains with the default fuel in a default genesis, and needs two blocks of each under way.
+`all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware` plays 36 hostile chains on three workers, and is expected to fail.
+
+No rule can give three workers both the brief's load and this bound. Sixty blocks with the fuel for 100 ms (4 × 10⁸) can take 2.6 s each. If all are disputed, half of the honest validators must run each one, which is 26 s of
+three workers. The load needs three blocks of each chain under way while a third lie, and that is 78 s. The gap is that the slowest fuel takes twenty times as long as ordinary fuel.
+Closer prices would narrow it. Letting late checks go before backing and quick chains would need about a third as many workers. Neither was tried.

@@ -15,9 +15,9 @@ use crate::host::{self, Host};
 use crate::rewrite::START_EXPORT;
 use crate::{Fault, Invalid, Outcome, Program, guarded};
 
-/// The fuel in one [`Run::step`]: about 20 ms of ordinary work, but 300 ms of nothing but cache
+/// The fuel in one [`Run::step`]: about 4 ms of ordinary work, but 60 ms of nothing but cache
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
-pub const SLICE_FUEL: u64 = 50_000_000;
+pub const SLICE_FUEL: u64 = 10_000_000;
 
 /// The most that a run holds beside its linear memory: the largest program, and a full stack.
 pub const RUN_OVERHEAD_BYTES: u64 = 48 << 20;

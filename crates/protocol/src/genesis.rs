@@ -8,6 +8,10 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// No block may have more, whatever the genesis says. Its slowest use takes 12 s, and an invalid block
+/// is run three times in a row: twice by its accuser, and then in its dispute.
+const MAX_FUEL: u64 = 2_000_000_000;
+
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
     #[error(transparent)]
@@ -87,6 +91,20 @@ pub struct Params {
     /// How many blocks all chains together may bring at once to a new or idle network. Each may
     /// bring two at least.
     pub idle_blocks: u32,
+    /// The workers for checks that every validator has at least. The relay chain includes no more
+    /// work than so many can end in time, and the registrar's allowances must fit them.
+    #[serde(default = "usual_checkers")]
+    #[borsh(serialize_with = "unless_usual")]
+    pub least_checkers: u32,
+}
+
+fn usual_checkers() -> u32 {
+    48
+}
+
+/// A genesis from before that setting keeps its hash.
+fn unless_usual(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
+    if *checkers == usual_checkers() { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
 }
 
 impl Params {
@@ -94,6 +112,11 @@ impl Params {
     /// stalled.
     pub fn stall_ms(&self) -> u64 {
         5000 + 4 * u64::from(self.block_time_ms + self.leader_timeout_ms)
+    }
+
+    /// The genesis's caps, within what the protocol allows.
+    pub fn caps_in_force(&self) -> Limits {
+        Limits { fuel: self.caps.fuel.min(MAX_FUEL), ..self.caps }
     }
 
     /// The usual settings for a relay chain with this block time.
@@ -104,11 +127,12 @@ impl Params {
             // About a minute. On a wide-area network, blocks come no faster than four a second.
             period_heights: u64::from(60_000 / block_time_ms.max(250)).max(1),
             retention_ms: 24 * 3600 * 1000,
-            caps: Limits { fuel: 20_000_000_000, memory_bytes: 256 << 20, ..Limits::default() },
+            caps: Limits { fuel: MAX_FUEL, memory_bytes: 256 << 20, ..Limits::default() },
             module_bytes: MAX_MODULE_BYTES,
             total_module_bytes: 64 << 20,
             approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
             idle_blocks: 256,
+            least_checkers: usual_checkers(),
         }
     }
 
@@ -123,6 +147,7 @@ impl Params {
                 "caps.bundle_bytes (1 to 5 MiB)",
                 (1..=MAX_BUNDLE_BYTES).contains(&self.caps.bundle_bytes),
             ),
+            ("least_checkers", self.least_checkers > 0),
             ("module_bytes (1 to 4 MiB)", (1..=MAX_MODULE_BYTES).contains(&self.module_bytes)),
             // A snapshot is one record on the disk.
             ("total_module_bytes (up to 512 MiB)", self.total_module_bytes <= 512 << 20),

@@ -10,7 +10,7 @@
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
-//! | how many blocks each chain may bring | `admission` |
+//! | how many blocks each chain may bring | `admission`, `capacity` |
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
@@ -20,6 +20,7 @@ mod admission;
 mod allowance;
 mod approval;
 mod ballots;
+mod capacity;
 mod chain;
 mod chain_updates;
 mod clock;
@@ -47,6 +48,7 @@ mod state;
 pub mod testing;
 
 pub use allowance::MAX_BURST;
+pub use capacity::{checkers_for, make_room, worst_cost_ms};
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};

@@ -6,7 +6,7 @@ use lattice_protocol::{
     BlockId, Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header,
     KeySigned, Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate,
     Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, Verdict, Votes, deal, finalize_as, merkle::Tree,
+    ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -17,8 +17,10 @@ pub fn chain(index: usize) -> ChainName {
     format!("chain-{index}").parse().expect("a valid name")
 }
 
+/// They have so little fuel that a whole window of their blocks may be pending.
 pub fn rules(variant: u64) -> Rules {
-    Rules { module: lattice_executor::toy::module(variant).into(), limits: Limits::default() }
+    let limits = Limits { fuel: 100_000_000, ..Limits::default() };
+    Rules { module: lattice_executor::toy::module(variant).into(), limits }
 }
 
 /// A clone is a fork: the same keys, with a log of its own from there on.
@@ -41,10 +43,22 @@ impl Net {
         net
     }
 
+    /// The genesis states enough checkers for each chain to fill its window.
     pub fn at_genesis(validators: ValidatorIndex, chains: usize, params: Params) -> Self {
+        let needed = crate::checkers_for(chains, rules(0).limits, WINDOW);
+        let least_checkers = params.least_checkers.max(needed);
+        Self::founded(validators, chains, Params { least_checkers, ..params }, rules(0))
+    }
+
+    pub fn founded(
+        validators: ValidatorIndex,
+        chains: usize,
+        params: Params,
+        rules: Rules,
+    ) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(validators.into());
         let producer = SigningKey::new(&Seed::random(&mut rng));
-        let register = |index| Registration::new(chain(index), producer.public(), rules(0));
+        let register = |index| Registration::new(chain(index), producer.public(), rules.clone());
         let chains = (0..chains).map(register).collect();
         let founded = deal(&mut rng, validators, params, chains, |_| Default::default());
         let validator_set = ValidatorSet::new(founded.genesis).expect("a dealt genesis");

@@ -21,6 +21,8 @@ async fn hand_in(world: &World, truth: &Truth, bundle: Bytes) -> Vec<Result<(), 
 fn junk_under_an_honest_header_neither_blocks_nor_charges_its_chain() {
     simulate(&Setup::new(11, 4), async |world| {
         world.run_heights(1).await;
+        let has_it = |world: &World, backer| world.handle(backer).unwrap().state().height() > 0;
+        world.expect("both backers have it", 1000, |it| has_it(it, 0) && has_it(it, 1)).await;
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         for _ in 0..REPLAYS {
             for answer in hand_in(world, &truth, vec![7; truth.bundle.len()].into()).await {

@@ -77,6 +77,8 @@ fn repeated_hand_ins_of_a_block_that_awaits_a_worker_take_no_more_room() {
     setup.policy.backing_bytes = 1 << 20;
     simulate(&setup, async |world| {
         world.run_heights(1).await;
+        let has_it = |world: &World, backer| world.handle(backer).unwrap().state().height() > 0;
+        world.expect("both backers have it", 1000, |it| has_it(it, 0) && has_it(it, 1)).await;
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         let ask = async |backer| {
             let (header, bundle) = (truth.header.clone(), truth.bundle.clone());

@@ -4,7 +4,7 @@ use lattice_protocol::Params;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Caps on what the registrar may allow")]
 pub struct Caps {
-    /// Fuel for one block
+    /// Fuel for one block. More than the default has no effect
     #[arg(long, value_name = "N", default_value_t = Params::default().caps.fuel)]
     max_fuel: u64,
     /// Memory for one block
@@ -22,6 +22,9 @@ pub struct Caps {
     /// Blocks that all chains together may bring at once to an idle network
     #[arg(long, value_name = "N", default_value_t = Params::default().idle_blocks)]
     idle_blocks: u32,
+    /// The `checkers` that every validator has at least. All chains' limits must fit them
+    #[arg(long, value_name = "N", default_value_t = Params::default().least_checkers)]
+    least_checkers: u32,
 }
 
 impl Caps {
@@ -32,6 +35,7 @@ impl Caps {
         params.module_bytes = self.max_module_bytes;
         params.total_module_bytes = self.total_module_bytes;
         params.idle_blocks = self.idle_blocks;
+        params.least_checkers = self.least_checkers;
         params
     }
 }

@@ -87,7 +87,6 @@ async fn only_what_is_wrong_with_the_block_itself_is_refused_here() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the delivery never ends")] // Open bug 31.
 async fn a_block_that_is_too_slow_for_every_backer_ends() {
     let (own, _) = endings(4, |_| Some((Code::TooSlow, None))).await;
     assert!(own.is_some(), "the delivery never ends");

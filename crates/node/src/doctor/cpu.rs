@@ -4,7 +4,7 @@
 use super::{Finding, Grade, millis};
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_executor::{Limits, Program, toy};
-use lattice_protocol::{MAX_BUNDLE_BYTES, Thresholds};
+use lattice_protocol::{MAX_BUNDLE_BYTES, Params, Thresholds};
 use rand::Rng;
 use std::{
     thread,
@@ -16,6 +16,14 @@ const MEASURED_FOR: Duration = Duration::from_millis(500);
 const FLOOD_BUDGET_S: f64 = 30.0;
 /// Backing and approvals each keep as much of the checkers' time.
 const DISPUTES_SHARE: f64 = 1.0 / 3.0;
+
+/// The relay chain includes as much work as the genesis says that validators can check.
+pub fn against_genesis(params: &Params, checkers: usize) -> Finding {
+    let stated = params.least_checkers as usize;
+    let found = format!("it has {checkers} checkers, and the genesis counts on {stated}");
+    let advice = "raise `checkers`, or hostile chains' blocks may take over a minute to end";
+    Finding::new("checkers", Grade::of(checkers < stated, false), found, advice)
+}
 
 pub fn examine(thresholds: Thresholds, checkers: usize, rules_ms: u32) -> Finding {
     let advice = "give it more or faster cores, and raise `checkers` to match";

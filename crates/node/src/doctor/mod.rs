@@ -68,6 +68,7 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));
+    findings.push(cpu::against_genesis(validator_set.params(), config.checker_count()));
     findings.push(cpu::examine(validator_set.thresholds(), config.checker_count(), rules_ms));
     Ok(findings)
 }

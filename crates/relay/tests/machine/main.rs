@@ -2,6 +2,7 @@
 
 mod admission;
 mod approval;
+mod capacity;
 mod chain_updates;
 mod disputes;
 mod hostile;

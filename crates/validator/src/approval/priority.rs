@@ -36,21 +36,28 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
     let queue: BTreeMap<Serial, u64> = ctx.state.dispute_queue().into_iter().zip(0..).collect();
     // Chains with a disputed block that may yet be found invalid, and make later ones moot.
     let mut doubted = BTreeSet::new();
+    // Those with a block that we have found invalid.
+    let mut condemned = BTreeSet::new();
     let mut all = Vec::new();
     for pending in ctx.state.pending().filter(|_| ctx.may_sign()) {
         let drawn = assignments.drawn(pending.serial);
         if drawn.is_none() && !pending.is_disputed() {
             continue;
         }
+        let chain = &pending.header.body.chain;
         let verdict = ctx.signer.recall(pending.id).map(|recorded| recorded.verdict());
         // Once we have upheld all before it, it need not wait for the relay chain to do the same.
-        let is_first_doubt = pending.is_disputed()
-            && verdict != Some(Verdict::Valid)
-            && doubted.insert(&pending.header.body.chain);
+        let is_first_doubt =
+            pending.is_disputed() && verdict != Some(Verdict::Valid) && doubted.insert(chain);
+        if verdict == Some(Verdict::Invalid) {
+            condemned.insert(chain);
+        }
         if verdict.is_none() && !voter.is_adopting(pending.serial) {
             let last_place = is_first_doubt.then_some(queue.len() as u64);
             let place = queue.get(&pending.serial).copied().or(last_place);
-            all.extend(rank(ctx, pending, drawn, place));
+            let owed = rank(ctx, pending, drawn, place);
+            let ahead = || ahead_of_its_turn(ctx, pending, queue.len() as u64 + 1);
+            all.extend(owed.or_else(|| ahead().filter(|_| !condemned.contains(chain))));
         }
     }
     all
@@ -77,6 +84,14 @@ fn rank(
             Some(Owed { pending, share: Share::Approval, rank, drawn: true, called: true })
         }
     }
+}
+
+/// One after another, a slow chain's disputes would take minutes, however many workers were idle. So
+/// its later ones are begun too, and go on if a quick block comes between.
+fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
+    let is_worth_it = ctx.scheduler.is_slow(Share::Dispute, &pending.header.body.chain)
+        || ctx.scheduler.is_checking(pending.serial);
+    as_participant(ctx, pending, place).filter(|_| is_worth_it && pending.is_disputed())
 }
 
 fn round(ctx: &Context, pending: &Pending) -> u64 {

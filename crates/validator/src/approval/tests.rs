@@ -32,10 +32,13 @@ fn bounds(age_ms: u64) -> (Level, Level) {
     (levels.first, levels.ceiling(&h.ctx.policy, age_ms))
 }
 
-/// A validator whose tranche is above `low` and at most `high`.
+/// A validator whose tranche is above `low` and at most `high`, and that is not its own collector.
 fn checker(low: Level, high: Level) -> Harness {
-    let place = DRAWN.tranches(0).iter().position(|&tranche| low < tranche && tranche <= high);
-    Harness::of(DRAWN.clone(), place.unwrap() as ValidatorIndex)
+    let fits = |&(me, tranche): &(ValidatorIndex, Level)| {
+        low < tranche && tranche <= high && !candidates(0).contains(&me)
+    };
+    let (me, _) = (0..).zip(DRAWN.tranches(0)).find(fits).unwrap();
+    Harness::of(DRAWN.clone(), me)
 }
 
 const NOBODY: [Vec<ValidatorIndex>; 2] = [Vec::new(), Vec::new()];

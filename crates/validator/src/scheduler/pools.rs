@@ -9,12 +9,20 @@
 //! memory that nobody needs. If it is evicted from that, its block begins again only with a place.
 //! The last pool has no limit, so a block loses at most one run for each pool before that.
 
-use super::{LEAD_MS, Owner, Scheduler, Slot, Task};
-use std::collections::BTreeSet;
+use super::{LEAD_MS, Owner, Scheduler, Slot};
+use std::{cmp::Reverse, collections::BTreeMap};
 
-/// How long the runs of each pool may be. No run within the default fuel needs the last.
+/// How long the runs of each pool may be. Only a slow or busy machine needs the last.
 pub(super) const POOLS_MS: [u64; 4] = [LEAD_MS, 5 * LEAD_MS, 25 * LEAD_MS, u64::MAX];
 pub(super) const QUICK: usize = 0;
+
+/// The last place that a chain was given in a pool.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Turn {
+    /// By the time that the workers have worked.
+    given_at: u64,
+    pub ran_ms: u64,
+}
 
 /// Why a check cannot begin now.
 pub(super) enum Wait {
@@ -63,32 +71,37 @@ impl Scheduler {
         }
     }
 
-    /// Chains take turns, with one place each, so no backlog of others comes before a chain's block.
+    /// Chains take turns, and a turn comes the sooner the shorter the chain's last run here was, so
+    /// they get equal time. A chain gets a further place only when every other has as many.
     /// Nobody passes the first in the queue, or small runs could keep a large one out for ever.
     fn fill(&mut self, pool: usize, mut queue: Vec<Owner>) {
         queue.sort_by_cached_key(|owner| {
             let Slot { task, started, .. } = &self.slots[owner];
-            (self.account(task.share, &task.chain).placed_at[pool], !started, task.rank)
+            let Turn { given_at, ran_ms } = self.account(task.share, &task.chain).turns[pool];
+            let waited_ms = self.worked_ms - given_at;
+            (Reverse(waited_ms / ran_ms.max(POOLS_MS[pool - 1])), !started, task.rank)
         });
         let is_here = |slot: &Slot| slot.place == Some(pool);
         let mut held_bytes = self.runs_bytes(is_here);
-        let holder = |Task { share, chain, .. }: &Task| (*share, chain.clone());
-        let here = self.slots.values().filter(|slot| is_here(slot));
-        let mut holders: BTreeSet<_> = here.map(|slot| holder(&slot.task)).collect();
-        for owner in queue {
+        let mut places = BTreeMap::<_, usize>::new();
+        let mut count = |Slot { task, .. }: &Slot| {
+            let count = places.entry((task.share, task.chain.clone())).or_default();
+            *count += 1;
+            *count
+        };
+        self.slots.values().filter(|slot| is_here(slot)).for_each(|slot| _ = count(slot));
+        let mut queue = Vec::from_iter(queue.into_iter().map(|it| (count(&self.slots[&it]), it)));
+        queue.sort_by_key(|(count, _)| *count);
+        for (_, owner) in queue {
             let Some(slot) = self.slots.get_mut(&owner) else { continue };
-            if !holders.insert(holder(&slot.task)) {
-                continue;
-            }
             held_bytes += slot.task.footprint.run;
-            if held_bytes > self.budget.slow_pool_bytes {
+            if held_bytes > self.budget.pools_bytes[pool] {
                 return;
             }
             slot.place = Some(pool);
-            self.places_given += 1;
             let accounts = &mut self.shares[slot.task.share as usize].chains;
-            accounts.entry(slot.task.chain.clone()).or_default().placed_at[pool] =
-                self.places_given;
+            accounts.entry(slot.task.chain.clone()).or_default().turns[pool] =
+                Turn { given_at: self.worked_ms, ran_ms: 0 };
         }
     }
 
@@ -98,7 +111,9 @@ impl Scheduler {
         let (pool, own_bytes) = (self.pool(slot), slot.task.footprint.run);
         let place = slot.place.or((pool == QUICK).then_some(QUICK));
         let is_quick = |slot: &Slot| slot.place == Some(QUICK);
-        if place == Some(QUICK) && self.runs_bytes(is_quick) + own_bytes > self.budget.quick_bytes {
+        if place == Some(QUICK)
+            && self.runs_bytes(is_quick) + own_bytes > self.budget.pools_bytes[QUICK]
+        {
             let mut quick = self.slots.values().filter(|other| is_quick(other));
             let is_own = quick.any(|other| other.task.chain == slot.task.chain);
             return Err(if is_own { Wait::OwnRuns } else { Wait::QuickRuns });

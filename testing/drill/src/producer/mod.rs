@@ -57,7 +57,7 @@ impl Producer {
     }
 
     fn rounds(&self, turn: &Turn) -> u32 {
-        (turn.cost_ms * f64::from(self.stage.rounds_per_ms)) as u32
+        rules::rounds_for(turn.cost_ms, self.stage.rounds_per_ms)
     }
 
     /// Also returns the bundle's hash, for the record.

@@ -7,7 +7,7 @@ use lattice_adversary::{
 };
 use lattice_devnet::Toy;
 use lattice_executor::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, admit, toy};
-use lattice_protocol::{Limits, PART_BYTES, Params, Registration, Rules};
+use lattice_protocol::{Limits, MAX_BUNDLE_BYTES, PART_BYTES, Params, Registration, Rules};
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
 const MOST_ROUNDS_PER_MS: u32 = 400_000;
@@ -20,15 +20,25 @@ pub fn calibrate() -> u32 {
     toy::rounds_per_ms().min(MOST_ROUNDS_PER_MS)
 }
 
+/// The rounds of a block that is to take `cost_ms`. On a machine so fast that they would not fit the
+/// cap on fuel, the block takes less.
+pub fn rounds_for(cost_ms: f64, rounds_per_ms: u32) -> u32 {
+    let for_the_bundle = toy::fuel_for(0, MAX_BUNDLE_BYTES as usize);
+    let for_a_round = toy::fuel_for(1, 0) - toy::fuel_for(0, 0);
+    let most = (Params::default().caps.fuel - for_the_bundle) / for_a_round;
+    ((cost_ms * f64::from(rounds_per_ms)).ceil() as u64).min(most) as u32
+}
+
 /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let bundle_bytes = kind.bundle_bytes[1];
-    let rounds = (kind.cost_ms[1] * f64::from(MOST_ROUNDS_PER_MS)).ceil() as u32;
+    let rounds = rounds_for(kind.cost_ms[1], MOST_ROUNDS_PER_MS);
     let fuel = toy::fuel_for(rounds, bundle_bytes as usize);
     let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
-    let ample = Limits { fuel: fuel + Limits::default().fuel, ..limits };
-    let memory_bytes = Params::default().caps.memory_bytes;
+    let caps = Params::default().caps;
+    let ample = Limits { fuel: fuel + Limits::default().fuel, ..limits }.capped(caps);
+    let memory_bytes = caps.memory_bytes;
     let usual = Registration { interval_ms: kind.interval_ms, ..chain.registration(limits) };
     let rules = match kind.producer {
         Producer::SlowFuel => costly::chasing(chain.variant, ample, fuel),
