@@ -37,7 +37,7 @@ their order, so no one number says which are over, and every final block would n
 
 `replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block` failed before. `the_ruling_on_an_invalid_block_is_missed_until_it_is_over` shows that repair waits for such a ruling,
 and stops when it is over. Each proof and the state are eight bytes longer, so every root has changed. An id is now `no-record`, and not `unknown-block`, once any ruling has had its life.
-The proof that a dispute *upheld* a block ends nothing, and is still kept only by those who saw it.
+The proof that a dispute *upheld* a block ends nothing, and is kept only as evidence ([bug 68](bug-68-evidence-expired.md)).
 
 ## The second reading
 

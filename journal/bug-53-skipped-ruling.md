@@ -8,9 +8,8 @@
 **The cause.** It took a block above its chain's final tip for one that has no ruling. That rules out only a final ruling. And `/v1/offences` turned every failed search into `proof: null`.
 
 **The fix.** Since [bug 5](bug-05-lost-proofs.md#invalid-and-orphaned-blocks) the state counts the rulings on dropped blocks, and repair fetches those that are lacking. Until it has them all, a
-validator calls no block `received`, `backed` or `saved`: it gives a ruling from its peers, or says "try again". `/v1/offences` says `proof: null` only when the proof is known to be gone.
+validator calls no block `received`, `backed` or `saved`: it gives a ruling from its peers, or says "try again". `/v1/offences` gives no null proof, since [bug 68](bug-68-evidence-expired.md) keeps the evidence for good.
 
 **The test.** `a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_received`, in `sim/durability`, fails without the fix. The tester's script now holds. The change to `/v1/offences` has no test of its own.
 
-**The cost.** After a snapshot or a lost disk, blocks that are not included yet get 503 until those rulings are here. The proof that a block was *upheld* is still not repaired. Its
-finality proof serves instead, but if it is orphaned, only those who saw the dispute can prove the offence.
+**The cost.** After a snapshot or a lost disk, blocks that are not included yet get 503 until those rulings are here.

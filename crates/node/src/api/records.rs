@@ -146,39 +146,27 @@ pub async fn disputes(State(api): State<Arc<Api>>) -> Result<Json<Vec<DisputeInf
 pub struct ProvenOffence {
     #[schema(value_type = Object)]
     offence: Offence,
-    /// Of the dispute's outcome, for as long as it is kept.
-    proof: Option<Proof>,
+    /// Of the dispute's outcome. It is kept for good, like the offence.
+    proof: Proof,
 }
 
-/// The evidence against each disabled validator.
+/// The evidence against each disabled validator: all of it, or 503.
 #[utoipa::path(get, path = "/v1/offences",
     responses((status = 200, description = "Oldest first", body = Vec<ProvenOffence>)))]
 pub async fn offences(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     let (state, permit) = (api.state()?, api.limits.streams.take(1)?);
     let mut all: Vec<ProvenOffence> = Vec::new();
     for offence in state.offences().cloned().collect::<Vec<_>>() {
-        let proof = match all.last().filter(|last| last.offence.block == offence.block) {
+        let proof = match all.last().filter(|last| last.offence.serial == offence.serial) {
             Some(same) => same.proof.clone(),
-            None => permit.hold(outcome(&api, offence.block)).await??,
+            None => permit
+                .hold(api.validator.evidence(offence.serial))
+                .await?
+                .map_err(problems::missing)?,
         };
         all.push(ProvenOffence { offence, proof });
     }
     large(&api, json(&all))
-}
-
-/// `None` only if the proof is known to be gone.
-async fn outcome(api: &Api, block: BlockId) -> Result<Option<Proof>, Problem> {
-    use lattice_validator::Missing::{Expired, NoRecord, Unavailable, Unknown};
-    if let Some(proof) = api.validator.upheld(block).await {
-        return Ok(Some(proof));
-    }
-    match api.validator.find(block).await {
-        // A snapshot has skipped its upholding. Its end will prove the same.
-        Ok(known) if known.pending.is_some() => Err(super::problems::missing(Unavailable)),
-        Ok(known) => Ok(known.proof),
-        Err(Expired | NoRecord | Unknown) => Ok(None),
-        Err(missing) => Err(super::problems::missing(missing)),
-    }
 }
 
 /// What each relay block causes, on all chains, from now on. Nothing is replayed.

@@ -3,13 +3,20 @@
 //! The rulings of a series are numbered without a gap, so two numbers say it all. They tell repair
 //! what is missing, and they are the evidence for "no ruling has this id".
 
-use super::key;
-use crate::{index::Index, wire::Series};
+use super::{evidence, key};
+use crate::{
+    index::Index,
+    wire::{Query, Series},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::Proof;
+use lattice_protocol::{Proof, Serial};
 use lattice_relay::State;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Span {
@@ -87,6 +94,18 @@ impl Coverage {
         let through = marks.spans.get(&Series::Dropped).map_or(0, |span| span.through);
         let tip = state.as_ref().map_or(0, |state| state.dropped());
         tip == 0 || through >= tip && !is_damaged
+    }
+
+    /// The serials of the blocks whose disputes have disabled somebody.
+    pub(super) fn disputes(&self) -> BTreeSet<Serial> {
+        self.inner.lock().state.as_deref().map(evidence::serials).unwrap_or_default()
+    }
+
+    /// Those of them whose outcome is not here.
+    pub fn lacking_evidence(&self) -> BTreeSet<Serial> {
+        let is_lacking =
+            |serial: &_| self.index.kept_until(key(&Query::Dispute(*serial))).is_none();
+        self.disputes().into_iter().filter(is_lacking).collect()
     }
 
     pub fn is_damaged(&self) -> bool {

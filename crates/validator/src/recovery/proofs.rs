@@ -4,6 +4,8 @@
 //! numbers are looked up, newest first, down to those that have had their life. A new disk cannot
 //! tell those by any clock, and liars can serve proofs back to genesis. So it takes the word of
 //! `faulty` + 1 peers, of whom one is honest and has kept them for long enough.
+//!
+//! The state also names the disputes that have disabled somebody. Their outcomes are never over.
 
 #[cfg(test)]
 mod tests;
@@ -15,7 +17,7 @@ use crate::{
     wire::{Message, Query, Series},
 };
 use lattice_net::To;
-use lattice_protocol::{Signers, ValidatorIndex};
+use lattice_protocol::{Serial, Signers, ValidatorIndex};
 use lattice_relay::MAX_CHAINS;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,6 +44,8 @@ struct Walk {
 #[derive(Default)]
 pub struct Proofs {
     walks: BTreeMap<Series, Walk>,
+    /// The disputes whose outcomes were lately asked for, and when to ask again.
+    disputes: BTreeMap<Serial, u64>,
     open: usize,
     budget: Bucket,
     is_checking: bool,
@@ -62,11 +66,37 @@ impl Proofs {
             ((next + 1).saturating_sub(*numbers.start()) + behind).max(1)
         };
         let missing: u64 = ctx.proofs.unchecked().into_iter().map(of_series).sum();
+        let missing = missing + ctx.proofs.lacking_evidence().len() as u64;
         missing.max(ctx.proofs.is_damaged().into())
     }
 
     /// Gives the lookups to begin.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
+        let mut queries = self.want_evidence(ctx);
+        queries.extend(self.want_series(ctx));
+        queries
+    }
+
+    fn want_evidence(&mut self, ctx: &Context) -> Vec<Query> {
+        self.disputes.retain(|_, again_at| ctx.now < *again_at);
+        let mut queries = Vec::new();
+        for serial in ctx.proofs.lacking_evidence() {
+            if ctx.synced() && !self.disputes.contains_key(&serial) && self.take_place(ctx) {
+                self.disputes.insert(serial, ctx.now + ctx.policy.silence_ms);
+                queries.push(Query::Dispute(serial));
+            }
+        }
+        queries
+    }
+
+    /// Whether one more lookup may begin.
+    fn take_place(&mut self, ctx: &Context) -> bool {
+        let may = self.open < MOST_OPEN && self.budget.take(ctx.now, PRICE_MS, BURST_MS);
+        self.open += usize::from(may);
+        may
+    }
+
+    fn want_series(&mut self, ctx: &mut Context) -> Vec<Query> {
         self.believe_peers(ctx);
         let unchecked = ctx.proofs.unchecked();
         self.walks.retain(|series, _| unchecked.contains_key(series));
@@ -121,13 +151,17 @@ impl Proofs {
     }
 
     pub fn on_found(&mut self, ctx: &mut Context, query: Query, record: Option<BlockRecord>) {
-        let Some((series, number)) = query.place() else { return };
         self.open -= 1;
-        if let Some(walk) = self.walks.get_mut(&series) {
+        if let Some((series, number)) = query.place()
+            && let Some(walk) = self.walks.get_mut(&series)
+        {
             walk.open.remove(&number);
             walk.failed += u64::from(record.is_none());
         }
         match record {
+            Some(record) if matches!(query, Query::Dispute(_)) => {
+                ctx.job(Job::FileEvidence(Box::new(record)))
+            }
             Some(record) => ctx.job(Job::FileProof(Box::new(record))),
             None => self.budget.charge(ctx.now, FAILURE_PRICE_MS),
         }

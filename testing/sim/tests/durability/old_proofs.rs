@@ -124,7 +124,8 @@ fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
         });
         wipe(world, 6);
         world.run_for(60_000).await;
-        assert_eq!(world.handle(6).unwrap().status().repair.missing, 1);
+        // The ruling, and its copy as evidence against the backers.
+        assert_eq!(world.handle(6).unwrap().status().repair.missing, 2);
         world.net().release();
         world.expect("repair is done", 60_000, |world| is_done(world, 6)).await;
         assert_eq!(world.handle(6).unwrap().block(truth.id()).await.unwrap().stage, Stage::Invalid);
