@@ -112,7 +112,8 @@ pub struct BlockStatus {
     pub waiting_for: Option<String>,
     /// The id is its hash.
     pub header: Header,
-    /// When the answering validator saw it saved, in milliseconds since 1970.
+    /// When the answering validator stored its part of the saved block, in milliseconds since 1970.
+    /// Null unless it knows the block to be saved, and had its chunk before the inclusion.
     pub saved_ms: Option<u64>,
     /// Once it is included.
     pub timeline: Option<Timeline>,

@@ -119,7 +119,7 @@ pub struct Known {
     pub header: SignedHeader,
     pub stage: Stage,
     pub timeline: Option<Timeline>,
-    /// When a holder had its chunk on disk, by that holder's clock.
+    /// When this validator had its chunk on disk, by its own clock. The block may not be saved.
     pub saved_ms: Option<u64>,
     /// Proves that it is final, invalid or orphaned.
     pub proof: Option<Proof>,

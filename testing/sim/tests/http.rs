@@ -179,3 +179,38 @@ fn a_header_that_is_replayed_with_other_bytes_soon_stops_reaching_its_chains_wor
     })
     .unwrap();
 }
+
+/// The stage and `saved_ms` that validator 0 gives.
+async fn saving(world: &mut World, truth: &Truth) -> (String, Option<u64>) {
+    let server = Server::new(world).unwrap();
+    let answer = get(world, &server, &format!("/v1/blocks/{}", truth.id())).await;
+    let status: serde_json::Value =
+        serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+    (status["stage"].as_str().unwrap().into(), status["saved_ms"].as_u64())
+}
+
+#[test]
+fn a_block_has_no_time_of_saving_before_it_is_saved_nor_that_of_its_repair() {
+    simulate(&Setup::new(75, 4), async |world| {
+        let first = world.finalize_one(0).await;
+        assert!(saving(world, &first).await.1.is_some());
+
+        world.net().surrender(|packet| match decode(&packet.bytes) {
+            Ok(Message::AvailabilityVote(_)) if packet.lane == Lane::Duty => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        let unsaved = world.producers[0].make(first.header.body.tip(), None);
+        world.producers[0].hand_in_to(&unsaved, vec![0, 1]);
+        world.expect("it has its chunk", 10_000, |world| world.holds(0, &unsaved)).await;
+        world.run_for(1000).await;
+        assert_eq!(saving(world, &unsaved).await, ("backed".into(), None));
+
+        world.net().release();
+        world.machine(0).kill();
+        world.machine(0).disk.wipe();
+        world.machine(0).start();
+        world.expect("it is restored", 120_000, |world| world.holds(0, &first)).await;
+        assert_eq!(saving(world, &first).await, ("final".into(), None));
+    })
+    .unwrap();
+}
