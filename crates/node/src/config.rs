@@ -49,7 +49,8 @@ pub struct Config {
     /// Threads for the network, the relay chain and the API. The default follows the number of
     /// cores.
     pub threads: Option<usize>,
-    /// `host:port` by validator index, for peers that are not where the genesis says.
+    /// `host:port` by validator index, for peers that are reached by another route than the genesis
+    /// gives. A move needs a change of the genesis file, which clients read too.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<ValidatorIndex, String>,
     /// Where to keep the votes and entries that other validators send, for an audit.

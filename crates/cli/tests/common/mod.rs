@@ -53,7 +53,7 @@ pub fn get(address: SocketAddr, path: &str) -> Option<String> {
 /// Below the ports that the system hands out by itself, and those that drills and devnets take.
 /// A port stays unused until its validator starts, so its UDP twin is held to keep other tests off
 /// it.
-fn free_address() -> SocketAddr {
+pub fn free_address() -> SocketAddr {
     eventually("a port is free", || {
         let address = SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..7000)));
         std::mem::forget(UdpSocket::bind(address).ok()?);

@@ -270,7 +270,8 @@ pub async fn relay_block(
     send(&api.limits, encode(&block).into())
 }
 
-/// The genesis file. Compare its hash with one that you trust.
+/// This validator's genesis file. Compare its hash with one that you trust. The hash does not cover
+/// the addresses, which are only this validator's word.
 #[utoipa::path(get, path = "/v1/genesis",
     responses((status = 200, description = "The genesis", body = Object)))]
 pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {

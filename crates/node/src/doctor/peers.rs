@@ -33,7 +33,8 @@ async fn reach(config: &Config, validator_set: &ValidatorSet) -> Finding {
         thin || usual * 4.0 > validator_set.params().leader_timeout_ms.into(),
         reached < quorum,
     );
-    let advice = "check the firewall and the route; list validators that have moved under `peers`";
+    let advice =
+        "check the firewall and the route; if validators have moved, change the genesis file";
     Finding::new("peers", grade, found, advice)
 }
 

@@ -1,0 +1,68 @@
+//! Validators move as `docs/operating.md` says, and clients still find them.
+
+mod common;
+
+use common::{Network, Running, eventually, free_address, get, lattice};
+use lattice_node::keyfile;
+use lattice_protocol::{Genesis, Seed};
+use serde_json::Value;
+use std::{fs::File, process::Command};
+
+const OPERATING: &str = include_str!("../../../docs/operating.md");
+
+/// Gives validator `n` new addresses, and runs the document's own command on the genesis.
+fn readdress(network: &mut Network, n: usize) {
+    let steps = OPERATING.split_once("## Moving a validator").expect("the procedure").1;
+    let command = steps.lines().find(|line| line.trim_start().starts_with("sed ")).unwrap();
+    let (config, listen, api) = (&mut network.configs[n], free_address(), free_address());
+    let command = command
+        .replace("OLD_ADDRESS", &config.listen.to_string())
+        .replace("NEW_ADDRESS", &listen.to_string())
+        .replace("OLD_API", &format!("http://{}", config.api))
+        .replace("NEW_API", &format!("http://{api}"));
+    (config.listen, config.api) = (listen, api);
+    let edit = Command::new("sh").args(["-c", &command]).current_dir(network.dir.path()).status();
+    assert!(edit.unwrap().success());
+}
+
+fn expect_true_addresses(network: &Network, n: usize) {
+    let ask = |path| get(network.configs[n].api, path);
+    let list = || serde_json::from_str::<Vec<Value>>(&ask("/v1/validators")?).ok();
+    let listed = eventually("it lists the validators", list);
+    let genesis: Genesis = serde_json::from_str(&ask("/v1/genesis").unwrap()).unwrap();
+    for (index, config) in network.configs.iter().enumerate() {
+        let (member, api) = (&genesis.validators[index], format!("http://{}", config.api));
+        assert_eq!(listed[index]["api"], api);
+        assert_eq!((&member.address, &member.api), (&config.listen.to_string(), &api));
+    }
+}
+
+#[test]
+fn a_gateway_starts_after_half_of_the_validators_have_moved() {
+    let mut network = Network::found();
+    let mut running = network.start_all();
+    for mover in [3, 2] {
+        running[mover].terminate();
+        readdress(&mut network, mover);
+        running[mover] = network.start(mover);
+        for n in (0..4).filter(|&n| n != mover) {
+            running[n].terminate();
+            running[n] = network.start(n);
+            network.wait_until_synced(n);
+        }
+        network.wait_until_synced(mover);
+    }
+    (0..4).for_each(|n| expect_true_addresses(&network, n));
+
+    let (folder, address) = (network.dir.path(), free_address());
+    keyfile::write(&folder.join("toy.key"), &Seed([1; 32]), None).unwrap();
+    let mut command = lattice();
+    command.args(["gateway", "--genesis=genesis.json", "--chain=toy", "--key=toy.key"]);
+    command.args(["--data=gateway", &format!("--listen={address}")]).current_dir(folder);
+    let log = File::create(folder.join("gateway.log")).unwrap();
+    let _gateway = Running(command.stderr(log).spawn().unwrap());
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let ready =
+        || http.get(format!("http://{address}/readyz")).send().ok()?.error_for_status().ok();
+    eventually("the gateway is ready", ready);
+}
