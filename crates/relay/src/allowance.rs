@@ -107,6 +107,8 @@ impl Chain {
             module_quota: self.module_quota,
         } = new;
         self.largest_bundle_bytes = self.largest_bundle_bytes.max(self.limits.bundle_bytes);
+        self.shortest_interval_ms = self.shortest_interval_ms.min(self.interval_ms);
+        self.largest_burst = self.largest_burst.max(self.burst);
         if self.vet_quota(self.module_bytes()).is_err() {
             self.upload = None;
         }

@@ -28,6 +28,9 @@ pub struct Chain {
     former_producers: Vec<PublicKey>,
     /// For the same reason, the largest bundle that its allowance has ever allowed.
     pub largest_bundle_bytes: u32,
+    /// And the fastest rate.
+    pub shortest_interval_ms: u32,
+    pub largest_burst: u32,
     pub interval_ms: u32,
     pub burst: u32,
     /// What the owner's next chain update must carry.
@@ -67,6 +70,8 @@ impl Chain {
             producers: registration.producers.clone(),
             former_producers: Vec::new(),
             largest_bundle_bytes: registration.rules.limits.bundle_bytes,
+            shortest_interval_ms: registration.interval_ms,
+            largest_burst: registration.burst,
             interval_ms: registration.interval_ms,
             burst: registration.burst,
             sequence: 0,
@@ -159,6 +164,8 @@ impl Commit for Chain {
             producers,
             former_producers,
             largest_bundle_bytes,
+            shortest_interval_ms,
+            largest_burst,
             interval_ms,
             burst,
             sequence,
@@ -181,7 +188,7 @@ impl Commit for Chain {
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(rules.hash, upgrades, serials, full_ms, window, invalid, suspects));
-        write(out, &(former_producers, largest_bundle_bytes));
+        write(out, &(former_producers, largest_bundle_bytes, shortest_interval_ms, largest_burst));
         write(
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),

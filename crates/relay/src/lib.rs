@@ -27,6 +27,7 @@ mod clock;
 mod commitments;
 mod disputes;
 mod draft;
+mod epochs;
 mod event;
 mod finality;
 #[cfg(feature = "testing")]

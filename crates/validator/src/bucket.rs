@@ -36,6 +36,7 @@ impl Bucket {
 pub struct ChainBuckets {
     buckets: BTreeMap<ChainName, Bucket>,
     spare_bursts: u64,
+    is_for_repair: bool,
 }
 
 impl ChainBuckets {
@@ -46,22 +47,32 @@ impl ChainBuckets {
         Self { spare_bursts: 1, ..Self::default() }
     }
 
+    /// Repair takes blocks that were saved under earlier terms, so it goes by the most lenient.
+    pub fn for_repair() -> Self {
+        Self { is_for_repair: true, ..Self::default() }
+    }
+
     /// How long until this producer may bring another block.
     pub fn wait(&self, now: u64, chain: &Chain, producer: &PublicKey) -> u64 {
         // A producer caught with an invalid block leaves half of the bucket to the others.
         let bursts = self.spare_bursts + if chain.is_suspect(producer) { 1 } else { 2 };
-        let burst = Self::price(chain) * (u64::from(chain.burst) + 2) * bursts;
-        self.buckets
-            .get(&chain.name)
-            .map_or(0, |bucket| bucket.wait(now, Self::price(chain), burst))
+        let (price, burst) = self.terms(chain);
+        let burst = price * (burst + 2) * bursts;
+        self.buckets.get(&chain.name).map_or(0, |bucket| bucket.wait(now, price, burst))
     }
 
     pub fn charge(&mut self, now: u64, chain: &Chain) {
-        self.buckets.entry(chain.name.clone()).or_default().charge(now, Self::price(chain));
+        let (price, _) = self.terms(chain);
+        self.buckets.entry(chain.name.clone()).or_default().charge(now, price);
     }
 
-    fn price(chain: &Chain) -> u64 {
-        u64::from(chain.interval_ms).div_ceil(2)
+    /// The price of a block, and the chain's burst.
+    fn terms(&self, chain: &Chain) -> (u64, u64) {
+        let (interval_ms, burst) = match self.is_for_repair {
+            true => (chain.shortest_interval_ms, chain.largest_burst),
+            false => (chain.interval_ms, chain.burst),
+        };
+        (u64::from(interval_ms).div_ceil(2), burst.into())
     }
 }
 

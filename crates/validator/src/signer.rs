@@ -7,7 +7,7 @@ use crate::{Error, chunks::Held, index::Index};
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Digest, Draw, Level,
-    Serial, Signed, SigningKey, TicketCommitment, Tickets, ValidatorIndex, ValidatorKeys,
+    Nonce, Serial, Signed, SigningKey, TicketCommitment, Tickets, ValidatorIndex, ValidatorKeys,
     ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
@@ -154,8 +154,14 @@ impl Signer {
     }
 
     /// R3.
-    pub fn availability_vote(&self, held: &Held, period: u64) -> AvailabilityVote {
-        AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), period)
+    pub fn availability_vote(&self, held: &Held, period: u64, epoch: u32) -> AvailabilityVote {
+        AvailabilityVote::in_epoch(&self.validator_set, &self.keys, held.block(), period, epoch)
+    }
+
+    /// Begins a new disk epoch (R3). It lifts no fence, so it need not be fresh.
+    pub fn loss_notice(&self, number: u64) -> Signed<Nonce> {
+        let nonce = Nonce { validator: self.me, number, nonce: Digest::ZERO };
+        Signed::new(&self.validator_set, &self.identity, nonce)
     }
 
     // Ticket commitments, assignments and shares are functions of the keys alone, so they cannot

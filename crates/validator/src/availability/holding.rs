@@ -29,12 +29,19 @@ pub struct Holder {
     writing: BTreeMap<(BlockId, u64), Signers>,
     signed: Recent<(BlockId, u64), AvailabilityVote>,
     buckets: ChainBuckets,
+    /// A start replays old states, whose disk epochs this validator may have said that it has left.
+    has_caught_up: bool,
 }
 
 impl Default for Holder {
     fn default() -> Self {
         let signed = Recent::new(AVAILABILITY_VOTES_KEPT);
-        Self { writing: BTreeMap::new(), signed, buckets: ChainBuckets::for_holders() }
+        Self {
+            writing: BTreeMap::new(),
+            signed,
+            buckets: ChainBuckets::for_holders(),
+            has_caught_up: false,
+        }
     }
 }
 
@@ -129,8 +136,10 @@ impl Holder {
             ctx.meters.dropped("receipt_refused");
         } else if let Some(waiting) = self.writing.get_mut(&key) {
             to.iter().for_each(|&backer| _ = waiting.insert(backer));
-        } else if let Some(availability_vote) =
-            self.signed.get(&key).filter(|_| ctx.chunks.contains(&key.0))
+        } else if let Some(availability_vote) = self
+            .signed
+            .get(&key)
+            .filter(|it| it.epoch == ctx.state.epoch() && ctx.chunks.contains(&key.0))
         {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             ctx.send(To::One(from), &Message::AvailabilityVote(availability_vote.clone()));
@@ -163,9 +172,12 @@ impl Holder {
         held: Option<crate::chunks::Held>,
     ) {
         let waiting = self.writing.remove(&(block, period)).unwrap_or_default();
-        if let Some(held) = held.filter(|_| ctx.may_sign()) {
+        self.has_caught_up |= ctx.synced();
+        if let Some(held) = held.filter(|_| ctx.may_sign() && self.has_caught_up) {
             ctx.meters.done("receipt");
-            let availability_vote = ctx.signer.availability_vote(&held, period);
+            // The epoch is read after the write, so whoever has heard that this validator is in a
+            // later one finds the chunk in its inventory.
+            let availability_vote = ctx.signer.availability_vote(&held, period, ctx.state.epoch());
             self.signed.insert((block, period), availability_vote.clone(), 1);
             ctx.send(
                 To::Some(waiting.iter().collect()),

@@ -202,6 +202,15 @@ impl PeerServer {
         }
     }
 
+    pub fn on_ask_epoch(ctx: &mut Context, from: ValidatorIndex) {
+        if ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now) {
+            let (epoch, is_whole) = (ctx.state.epoch(), Self::may_deny(ctx));
+            ctx.send(To::One(from), &Message::Epoch { epoch, is_whole });
+        } else {
+            ctx.meters.dropped("peer_over_budget");
+        }
+    }
+
     fn read(&mut self, ctx: &mut Context, from: ValidatorIndex, is_paid: bool, job: Job) {
         if !is_paid {
             ctx.meters.dropped("peer_over_budget");

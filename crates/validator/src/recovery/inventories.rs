@@ -214,6 +214,12 @@ impl Inventories {
         self.moved_at = ctx.now;
     }
 
+    /// The peers whose lists are being read because the validator has started.
+    pub fn firsts(&self) -> Vec<ValidatorIndex> {
+        let firsts = self.sweeps.iter().filter(|(_, sweep)| sweep.depth == Depth::Thorough);
+        firsts.map(|(&peer, _)| peer).collect()
+    }
+
     /// The depth at which `peer` is being read, if it owes a page.
     pub fn owed_by(&self, peer: ValidatorIndex) -> Option<Depth> {
         let sweep = self.sweeps.get(&peer)?;
@@ -259,6 +265,21 @@ impl Inventories {
 
     pub fn abandon(&mut self, listers: &[ValidatorIndex]) {
         self.each(listers, |sweep| sweep.page = Page::Abandoned);
+    }
+
+    /// Ends the pause before a peer's list is read again.
+    pub fn hasten(&mut self, ctx: &Context, peer: ValidatorIndex) {
+        self.rereads.remove(&peer);
+        self.planned.entry((peer, Depth::Again)).and_modify(|due_at| *due_at = ctx.now);
+    }
+
+    /// Nothing that these peers have listed so far proves anything.
+    pub fn unsettle(&mut self, peers: &[ValidatorIndex]) {
+        self.doubt(peers);
+        for peer in peers {
+            self.settled.remove(peer);
+            self.bookmarks.remove(peer);
+        }
     }
 
     fn each(&mut self, peers: &[ValidatorIndex], change: impl Fn(&mut Sweep)) {
@@ -343,7 +364,12 @@ impl Sweep {
             let is_silent = u64::from(self.tries) * ctx.policy.resend_ms >= ctx.policy.silence_ms;
             self.page = if is_silent { Page::Abandoned } else { Page::Due };
         }
-        if self.page == Page::Due && gaps <= INVENTORY_PAGE {
+        if self.page == Page::Due && ctx.witnesses.unfit().contains(peer) {
+            // Its list would prove nothing yet.
+            if !ctx.peers.connected(peer) || ctx.now >= self.began_at + ctx.policy.silence_ms {
+                self.page = Page::Abandoned;
+            }
+        } else if self.page == Page::Due && gaps <= INVENTORY_PAGE {
             ctx.send(To::One(peer), &Message::AskInventory { before: self.before });
             let timeout_ms = if ctx.peers.connected(peer) { ctx.policy.resend_ms } else { 0 };
             self.page = Page::AskedUntil(ctx.now + timeout_ms);

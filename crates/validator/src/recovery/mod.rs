@@ -11,6 +11,7 @@ pub mod rebuilds;
 pub mod repair;
 pub mod unruled;
 pub mod whole;
+pub mod witnesses;
 
 use crate::{
     BlockRecord, Known, Progress, Stage,
@@ -22,6 +23,7 @@ use crate::{
         rebuilds::Rebuilds,
         repair::{Outcome, Repair},
         unruled::Allowances,
+        witnesses::LossNotice,
     },
     wire::Query,
 };
@@ -37,6 +39,7 @@ pub struct Recovery {
     /// The blocks that are being rebuilt for repair.
     rebuilding: BTreeMap<BlockId, Known>,
     allowances: Allowances,
+    loss_notice: LossNotice,
     nonce: Nonce,
 }
 
@@ -59,6 +62,7 @@ impl Recovery {
             proofs: Proofs::default(),
             rebuilding: BTreeMap::new(),
             allowances: Allowances::default(),
+            loss_notice: LossNotice::default(),
             nonce,
         }
     }
@@ -88,6 +92,7 @@ impl Recovery {
         self.lookups.on_tick(ctx);
         self.rebuilds.on_tick(ctx);
         self.advance(ctx);
+        self.loss_notice.on_tick(ctx);
         self.repair.on_tick(ctx);
         for query in self.proofs.on_tick(ctx) {
             let (nonce, waiter) = (self.next_nonce(), lookups::Waiter::ProofRepair(query.clone()));
@@ -145,7 +150,10 @@ impl Recovery {
         if is_outlived || !retention(ctx, &known).is_worth_restoring(&ctx.chunks) {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
-        if self.is_hearsay(&block, &known) && !self.allowances.has_room(ctx, &known.header) {
+        let may_have_lost = self.repair.may_have_lost(ctx);
+        if self.is_hearsay(&block, &known)
+            && !self.allowances.has_room(ctx, &known.header, may_have_lost)
+        {
             // It may have been saved all the same, so it stays in doubt.
             ctx.meters.dropped("repair_over_rate");
             return self.repair.on_outcome(ctx, block, Outcome::Failed(Failure::Scarce));

@@ -33,10 +33,15 @@ impl Origin {
 }
 
 /// Each chain has two, so that a stolen key that was retired cannot crowd its producers out.
-#[derive(Default)]
 pub struct Allowances {
     producers: ChainBuckets,
     others: ChainBuckets,
+}
+
+impl Default for Allowances {
+    fn default() -> Self {
+        Self { producers: ChainBuckets::for_repair(), others: ChainBuckets::for_repair() }
+    }
 }
 
 impl Allowances {
@@ -48,9 +53,9 @@ impl Allowances {
     }
 
     /// After a loss of data, all that the chain could have saved in a chunk's life may be owed.
-    pub fn has_room(&mut self, ctx: &Context, header: &SignedHeader) -> bool {
+    pub fn has_room(&mut self, ctx: &Context, header: &SignedHeader, may_have_lost: bool) -> bool {
         let params = ctx.validator_set.params();
-        let advance_ms = if (ctx.is_disk_intact)() { slack_ms(params) } else { life_ms(params) };
+        let advance_ms = if may_have_lost { life_ms(params) } else { slack_ms(params) };
         let buckets = self.of(ctx, header);
         let wait_ms = |chain| buckets.wait(ctx.now, chain, &header.key);
         ctx.state.chain(&header.body.chain).is_some_and(|chain| wait_ms(chain) <= advance_ms)

@@ -49,7 +49,7 @@ impl Keys {
         }
         statements!(Backing, Votes, Nonce, TicketCommitment);
         replace(field, |old: AvailabilityVote| {
-            AvailabilityVote::new(validator_set, keys, old.block, old.period)
+            AvailabilityVote::in_epoch(validator_set, keys, old.block, old.period, old.epoch)
         });
         field.children_mut().iter_mut().for_each(|child| self.sign(child));
     }

@@ -6,7 +6,7 @@ use crate::{
     recovery::Recovery,
 };
 use bytes::Bytes;
-use lattice_protocol::{KeySigned, SignedHeader};
+use lattice_protocol::{Allowance, ChainUpdate, KeySigned, SignedHeader};
 use lattice_relay::testing::chain;
 
 /// Offers repair a block that rebuilds at once. Whether it is stored.
@@ -64,4 +64,20 @@ fn liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over() {
     h.ctx.proofs.note_over(&crate::wire::Series::Final(chain(0)), 1);
     let stored = records.map(|record| is_known_stored(&mut h, &mut recovery, record.known(None)));
     assert_eq!(stored, [false, true]);
+}
+
+#[test]
+fn blocks_that_were_saved_before_their_chain_was_slowed_are_restored() {
+    let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
+    let (terms, signed) = (h.ctx.state.chain(&chain(0)).unwrap(), h.block(&chain(0), 100).header);
+    let allowance = Allowance { interval_ms: 43_200_000, burst: 1, ..terms.allowance() };
+    let slow =
+        ChainUpdate::SetAllowance { chain: chain(0), sequence: 0, allowance, from_number: None };
+    h.net.step(&[h.net.chain_update(&h.net.registrar, slow)]);
+    h.follow();
+    for number in 0..100 {
+        let mut header = signed.clone();
+        header.body.number = number;
+        assert!(is_stored(&mut h, &mut recovery, header), "block {number}");
+    }
 }
