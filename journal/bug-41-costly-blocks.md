@@ -45,7 +45,8 @@ Each worker is good for 10 s of pending work, because a check is sure of a third
 
 On real processes every run was on a machine with three to six times as much work as cores, where checks get what is left. With our first limit, of five pending blocks for a chain of 6 s,
 the case `costly` and the act `hostile` failed narrowly, at 61 s: one of their runs takes 2.9 s, and they have one worker. So we made it three. Both then held, and the act's longest pending block took 23 s.
-The case `too_slow` and the short outside check passed with the first limit. **The drill `hostile-owners` has not been seen to pass.** With the first limit each validator got a fifth of a core, and it failed. It needs a run on a quiet machine.
+The case `too_slow` and the short outside check passed with the first limit. **The drill `hostile-owners` has not been seen to pass.** It was played twice, and each validator got a fifth of a core or less. With the first limit eight hostile blocks did not end. With the present one all ended in time,
+but an honest block waited 18 s against a limit of 10, nearly all of it in backing. It needs a run on a quiet machine.
 
 The second and third rows play the cap, which is now a tenth of what it was. `no_genesis_allows_a_block_that_could_not_be_run_three_times_in_a_minute` asserts that the old one is refused. These tests were replaced or changed:
 
@@ -69,6 +70,7 @@ The second and third rows play the cap, which is now a tenth of what it was. `no
 - A chain of 6 s with the default fuel may have three blocks pending, where it had up to 16. It falls behind while blocks take over 18 s.
 - The default genesis admits 36 chains with the default limits. The brief's sixty chains of 100 ms need 36 workers for one block each, and 71 for three.
   The simulator, drills and devnets state as many as their chains need, which is more than they have.
+- The strategy `unmeasured-chain` has a new genesis, and so new draws. It gave 24 to 39.4 s over four seeds, where 19 to 32 s were recorded, and its limit is 40 s. We did not find out whether that is the draws or the bound.
 - Checks may reserve 264 MiB more for each worker but the first.
 
 ## What a new genesis hash showed
