@@ -90,7 +90,7 @@ fn rank(
 /// its later ones are begun too, and go on if a quick block comes between.
 fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
     let is_worth_it = ctx.scheduler.is_slow(Share::Dispute, &pending.header.body.chain)
-        || ctx.scheduler.is_checking(pending.serial);
+        || ctx.scheduler.has_slow_run(pending.serial);
     as_participant(ctx, pending, place).filter(|_| is_worth_it && pending.is_disputed())
 }
 
