@@ -10,13 +10,15 @@
 //! forward while it can still be read. This is done once in each pass, and whenever a read fails.
 
 use crate::{
-    Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, store::Shared, writer::Request,
+    Cursor, Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, store::Shared,
+    writer::Request,
 };
 use std::{
     collections::BTreeSet,
     future::poll_fn,
     sync::{Arc, atomic::Ordering},
     task::Poll,
+    time::{SystemTime, UNIX_EPOCH},
 };
 use tokio::sync::mpsc::WeakSender;
 
@@ -27,9 +29,9 @@ const PAGE: usize = 16;
 
 /// Never ends. It must be polled after the writer, in the writer's task: the request that starts a
 /// turn has woken that task, so this needs no waker and no timer of its own.
-pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>) {
+pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>, opened_at: SystemTime) {
     let store = || Some(SegmentStore { shared: shared.clone(), requests: requests.upgrade()? });
-    let (mut cursor, mut examined) = (None, BTreeSet::new());
+    let (mut cursor, mut examined) = (first_cursor(&shared, opened_at), BTreeSet::new());
     loop {
         let is_due = || shared.is_scrub_due.load(Ordering::Relaxed) || next_due(&shared).is_some();
         poll_fn(|_| if is_due() { Poll::Ready(()) } else { Poll::Pending }).await;
@@ -64,6 +66,17 @@ pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>) {
             }
         }
     }
+}
+
+/// Each opening begins at another page, or a store that is often restarted would only ever check its
+/// newest records. The clock serves as dice, so it need not be right.
+fn first_cursor(shared: &Shared, opened_at: SystemTime) -> Option<Cursor> {
+    let ms = opened_at.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64);
+    // Fibonacci hashing, so that restarts at a steady pace do not keep to a few pages.
+    let dice = (ms.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+    let index = shared.index.lock();
+    let pages = dice % index.len().div_ceil(PAGE).max(1);
+    if pages == 0 { None } else { index.list(None, pages * PAGE).1 }
 }
 
 fn next_due(shared: &Shared) -> Option<u32> {

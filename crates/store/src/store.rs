@@ -104,7 +104,7 @@ impl SegmentStore {
         let mut writer =
             Writer { files, config, shared: shared.clone(), open, indexed, bounds, failure: None };
         writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
-        let scrub = scrub(shared.clone(), requests.downgrade());
+        let scrub = scrub(shared.clone(), requests.downgrade(), context.current());
         context.spawn(|_| async move {
             select(pin!(writer.run(queue)), pin!(scrub)).await;
         });

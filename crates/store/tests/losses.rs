@@ -257,6 +257,30 @@ fn each_pruning_checks_a_share_and_24_check_everything() {
 }
 
 #[test]
+fn a_store_that_is_restarted_after_every_pruning_still_checks_its_oldest_records() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 2000).await.unwrap();
+        for n in 0..1000 {
+            store.put(key(n), value(n, 100), 100).await.unwrap();
+        }
+        let sound = disk.copy();
+        for _ in 0..200 {
+            disk.crash();
+            disk.restore(&sound);
+            let store = open(&context, &disk, 2000).await.unwrap();
+            assert!(disk.spoil_sector_at("test", 100));
+            store.prune(0).await.unwrap();
+            context.sleep(Duration::from_secs(1)).await;
+            if store.lost(1000).0.contains(&key(0)) {
+                return;
+            }
+        }
+        panic!("the oldest record was never read");
+    });
+}
+
+#[test]
 fn neither_pruning_nor_a_put_waits_for_the_checking() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
