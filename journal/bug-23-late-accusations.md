@@ -31,3 +31,22 @@ Validators take part in any open dispute, with or without votes, so a joined one
 An accuser may not accuse again until the joined disputes have ended too.
 
 The replaced test forbade what the fix must allow. Its successor is as strict about the stall: five blocks are final after one more round, whichever is accused. `stalls/disputes` is unchanged.
+
+## The joined disputes still ended one after another
+
+With later commits the longest wait in that test was 30 to 39 s, by seed, and once 43.9 s with [the fix of bug 12](bug-12-old-disks.md).
+
+**The cause.** A validator checked a chain's next disputed block only once it had a verdict on all before it. But each block draws its own waves, and only 44% check at once.
+So 44% began the first block, 19% went on to the second, and 9% to the third. The others waited for the relay chain to prove each verdict, or for their wave, which can take 16 s.
+The disputes were opened together, but ended in turn. Meanwhile the chain reached its limit of 16 open blocks, and new blocks waited to be taken.
+
+**The fix.** A validator passes over a disputed block for which its wave has not begun (`validator/src/approval/priority.rs`). It still stops at a block that it found invalid, and at one that has no certificate and
+most votes against it, since those may make the later ones moot. No rule of the relay chain changed.
+`a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones` fails without it.
+
+| the longest wait | its own seed | `SEED=2` | `SEED=3` |
+|---|---|---|---|
+| before, on an earlier commit | 30.0 s | 38.7 s | 34.6 s |
+| after | 18.0 s | 16.0 s | 19.4 s |
+
+**What it cost.** If an approved block is invalid after all, validators may have checked later blocks of its chain in vain.

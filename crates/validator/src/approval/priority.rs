@@ -46,9 +46,14 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
         }
         let chain = &pending.header.body.chain;
         let verdict = ctx.signer.recall(pending.id).map(|recorded| recorded.verdict());
-        // Once we have upheld all before it, it need not wait for the relay chain to do the same.
-        let is_first_doubt =
-            pending.is_disputed() && verdict != Some(Verdict::Valid) && doubted.insert(chain);
+        // Each block has its own rounds, so few validators are called for all of a chain's disputed
+        // blocks. If the others waited for the relay chain at each one that is not theirs to check,
+        // the disputes would end one after another.
+        let is_doubt = match verdict {
+            Some(verdict) => verdict == Verdict::Invalid,
+            None => is_called(ctx, pending) || (!pending.approved && pending.looks_invalid()),
+        };
+        let is_first_doubt = pending.is_disputed() && is_doubt && doubted.insert(chain);
         if verdict == Some(Verdict::Invalid) {
             condemned.insert(chain);
         }
@@ -70,7 +75,7 @@ fn rank(
     drawn: Option<Drawn>,
     place: Option<u64>,
 ) -> Option<Owed> {
-    let participant = place.and_then(|place| as_participant(ctx, pending, place));
+    let participant = place.map(|place| as_participant(ctx, pending, place));
     let Some(Drawn { tranche, is_high }) = drawn else { return participant };
     match participant {
         Some(participant) if is_high && round(ctx, pending) == 0 => {
@@ -91,19 +96,26 @@ fn rank(
 fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
     let is_worth_it = ctx.scheduler.is_slow(Share::Dispute, &pending.header.body.chain)
         || ctx.scheduler.has_slow_run(pending.serial);
-    as_participant(ctx, pending, place).filter(|_| is_worth_it && pending.is_disputed())
+    (is_worth_it && pending.is_disputed()).then(|| as_participant(ctx, pending, place))
 }
 
 fn round(ctx: &Context, pending: &Pending) -> u64 {
     participation::round(&ctx.policy, ctx.thresholds(), pending.id, ctx.me)
 }
 
-fn as_participant(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
-    let (dispute, round) = (pending.dispute.as_ref()?, round(ctx, pending));
+/// Whether this validator's round has begun in the block's dispute.
+fn is_called(ctx: &Context, pending: &Pending) -> bool {
+    pending.dispute.as_ref().is_some_and(|dispute| {
+        let age_ms = ctx.state.time_ms() - dispute.opened_ms;
+        participation::has_begun(&ctx.policy, round(ctx, pending), age_ms)
+    })
+}
+
+fn as_participant(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Owed {
+    let round = round(ctx, pending);
     let is_suspect = !pending.approved && pending.looks_invalid();
     let tier = if is_suspect { round } else { ROUNDS + 2 * round + u64::from(pending.approved) };
     let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
-    let age_ms = ctx.state.time_ms() - dispute.opened_ms;
-    let called = participation::has_begun(&ctx.policy, round, age_ms);
-    Some(Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called })
+    let called = is_called(ctx, pending);
+    Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called }
 }

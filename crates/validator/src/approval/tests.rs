@@ -316,6 +316,25 @@ fn a_chains_next_dispute_is_checked_once_we_have_upheld_the_one_before() {
 }
 
 #[test]
+fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
+    let mut net = DRAWN.clone();
+    let joined = [0; 3].map(|_| net.include(&chain(0)));
+    joined.into_iter().for_each(|serial| _ = net.approve(serial));
+    net.step(&[net.votes(0, &[(joined[0], Verdict::Invalid)])]);
+    let (policy, thresholds) = (lattice_policy::Config::default(), net.validator_set.thresholds());
+    let is_first =
+        |me, serial| participation::round(&policy, thresholds, net.block(serial).id, me) == 0;
+    let me = (1..150).find(|&me| joined.map(|serial| is_first(me, serial)) == [false, true, true]);
+    let mut h = Harness::of(net.clone(), me.unwrap());
+    for &serial in &joined[1..] {
+        let owed = priority::owed(&h.ctx, &Assignments::default(), &Voter::default());
+        let called = owed.iter().filter(|owed| owed.called).map(|owed| owed.pending.serial);
+        assert_eq!(Vec::from_iter(called), [serial]);
+        h.record(net.block(serial).id, Verdict::Valid);
+    }
+}
+
+#[test]
 fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
     let ctx = checker(0, bounds(0).0).ctx;
     let mut duties = crate::duties::Duties::new(ctx, crate::recovery::Recovery::new(0));
