@@ -18,7 +18,7 @@ at a restart. Other decisions used relay time alone, or the later of the two, wh
 
 **Tests.** `validators_that_start_with_clocks_ahead_delete_nothing` and `a_restart_does_not_make_a_validator_believe_a_jump`, in `sim/durability`.
 
-**What it cost.**
+**What it cost.** The first two of these break a promise, which is [bug 85](bug-85-kept-too-long.md).
 
 - Time switched off does not count, so data outlives an outage by its length, and "expired" comes as much later. A holder that was off denies a block later than the others; if a third are silent, the answer is "try again" until then.
 - A new disk takes everything that it restores for new. It can hold two days of chunks and four of proofs.
@@ -26,7 +26,7 @@ at a restart. Other decisions used relay time alone, or the later of the two, wh
 - A validator that has stopped on a full disk does not age, so waiting frees nothing: its operator must make room, as the guide says.
 - The records of rulings, on disk and between validators, lost a field, and so did the relay chain's state.
 
-**Tests that were replaced.** All in `sim/retention`, and two in `sim/answers`, let time pass with the network switched off. They now pause it (`World::age`), with the same limits. Beyond that:
+**Tests that were replaced.** All in `sim/retention`, and two in `sim/answers`, let time pass with the network switched off. They now pause it (`World::age`), with the same limits, and then restart it. The demands that were dropped are kept as the tests of bug 85. Beyond that:
 
 | test | what changed, and why |
 |---|---|

@@ -19,7 +19,7 @@ honest peers may have skipped one. So it asks everybody which proofs they have l
 **The tests.** In `sim/tests/durability/proofs.rs`: `replacing_disks_in_turn_keeps_the_proofs_that_outlive_their_chunks_and_no_older_one`,
 `repair_is_not_done_while_a_proof_is_missing` and `a_damaged_proof_comes_back_although_its_chunk_is_gone`, which all fail without the fix. In the
 validator's library, `recovery/proofs/tests.rs`. On real processes the case `lost_proof` of `testing/promises/cases.py` holds. It now waits out a
-retention of 80 s, since time switched off no longer ages anything.
+retention of 200 s, since time switched off no longer ages anything, and then until the files of the chunks are gone.
 
 **The cost.** Two more kinds of message, and one more record in the archive for each period. After a lost disk at full load, repair verifies 100 proofs
 a second for five hours. A restored proof gets a whole life, so a new disk holds up to twice as many for two days. A proof that is lost everywhere keeps

@@ -1,6 +1,6 @@
 # Bug 39: a chain's waits for its backers added up
 
-**Fixed.** Liars now delay a queue by a few steps, and not each of its blocks.
+**Fixed in part.** Liars now delay a queue by a few steps, and not each of its blocks, unless even the honest backers need over 4 s for one of them.
 
 **How it showed.** Three liars were the first of a chain's group. They took 16 blocks, sent heartbeats and did nothing. The last block waited 72 s, where one alone took 5.5 s.
 
@@ -28,7 +28,8 @@ The late scenarios were played in the simulator, without the second fix and with
 | | 2 | 92.0, 83.1 | 39.8, 39.4 | 16 |
 | too little CPU | 5 | 138.0, 138.5 | 118.9, 120.4 | 66 of 600 |
 
-**Its limit.** If even the honest backers need over 4 s for one block of a queue, as in an outage, liars can delay the rest of that queue as before. The next queue begins afresh.
+**What is left.** If even the honest backers need over 4 s for one block of a queue, as in an outage, liars can delay the rest of that queue as before. The next queue begins afresh.
+`one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars`, in `client/src/deliver/tests.rs`, shows that and is expected to fail.
 
 ## The second reading, before the second fix
 

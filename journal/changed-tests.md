@@ -192,3 +192,21 @@ That reader made one change, before the run. **Nobody else has checked it.**
 | the change | was the old test wrong? | is the new one as strict? |
 |---|---|---|
 | **Check 42** no longer limits the bytes that come before a refusal on `/v1/hand-in/ahead`. | Outdated: padding and bundle now go there unasked, by design. The old rule would have failed the wide form on two refusals, and the form for answers on four. | On the other routes, yes. **On that route nothing replaces the limit,** so a refusal may cost 5 MiB. Only `client/deliveries` tests that later tries cost no more. |
+
+## The last round
+
+A second reader found these replacements less strict than the tests that they replaced, and proposed the changes.
+
+| test | what had been lost | now |
+|---|---|---|
+| `sim/retention` | The restart after each ageing, and several demands that data is gone. | The restarts are back. The demands are the tests of [bug 85](bug-85-kept-too-long.md). |
+| `sim/early_expiry` | Its three hours switched off aged nothing. | It also ages for three hours. |
+| the act `ageing` | Its hurry hid [bug 86](bug-86-chunk-outlives-proof.md). | It demands the 410 before it hurries. |
+| `sim/lag` | It lost every answer about the height, so it showed nothing about too few or old ones. | Two more tests deliver those, and demand no signature. |
+| `sim/floods` | It demanded "unknown" only of the last 1,000 lookups. | Also of every lookup that began after repair and was not refused as busy. |
+| `fixed_seeds_keep_every_promise` | Four more seeds helped to reach its totals. | They help only to get an invalid block included. No single seed is sure to, so that is demanded of the sum. |
+| `gateway/lost_disks`, with holders out of reach | It watched for only 50 s. | It watches for 65 s. |
+| the case `lost_proof` | Chunks that were left could bring the proof back. | It waits until their files are gone, demands each repair, and asks all four validators. |
+
+**A race in the simulator's tests.** `World::run_heights(1)` returned once one validator had the first relay block. The others still took the relay chain for stalled and refused blocks, so a test that handed
+one in only once passed by luck. The helper now waits for them. `crash_at` had a wait of its own for that, which was as strict: it counts its points from the hand-in, so it still covers the block's whole life.

@@ -30,7 +30,7 @@ def chunk_bytes(server):
 
 def ageing(net):
     """Data really expires while clocks jump, and validators start with wrong clocks, restart and are wiped (bugs 1 to 5, 10, 16, 17, 33)."""
-    signal.alarm(600)  # It takes longer than the 400 s that other acts get.
+    signal.alarm(700)  # It takes longer than the 400 s that other acts get.
     net.n, net.retention_s = 4, 24
     net.found(pace_ms=20)
     large, busy, v = Producer(net, "large", 1.5, (200_000, 1_000_000)), Producer(net, "busy", 0.15, (10, 100), interval_ms=20), net.v
@@ -50,17 +50,20 @@ def ageing(net):
     each(Server.pause, v[2:]), sleep(28), net.skip(0), bring_back(v + net.gateways), sleep(10)
     net.step("only small bundles from now on")
     drain(net, [large])
-    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
     deadline, net.busy, saved = net.now() + 4 * net.retention_s, busy, len(net.saved)
     files = {server: list(server.data.glob("chunks/*")) for server in v}
-    hurry(net), sleep(deadline - net.now())
+    sleep(deadline - net.now())
     old = [piece for piece in net.saved if piece[0] == "large"]
     for server in v:
-        old_files = sum(path.exists() for path in files[server])
-        net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
         for _, _, block in old[:2] + old[-2:]:
             for part in ("bundle", "proof"):
                 net.ask(server, f"/v1/blocks/{block}/{part}", over=True)
+    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
+    # That comes after the questions, since a chunk that is left must not change an answer (bug 86).
+    hurry(net), sleep(1.5 * net.retention_s)
+    for server in v:
+        old_files = sum(path.exists() for path in files[server])
+        net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
     drain(net, [busy]), audit(net, v[2:], 8)
 
 

@@ -146,10 +146,18 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
         let mut answers = Vec::new();
         for round in 0..100_u8 {
             let id = |nth: u8| BlockId([[round, nth]; 16].concat().try_into().unwrap());
-            asked.extend((0..100).map(|nth| handle.find(id(nth))));
+            let is_repaired = handle.status().repair.missing == 0;
+            let note = move |answer: Result<_, _>| (is_repaired, answer.err());
+            asked.extend((0..100).map(|nth| handle.find(id(nth)).map(note)));
             let ended = asked.by_ref().take_until(world.run_for(100));
-            answers.extend(ended.map(Result::err).collect::<Vec<_>>().await);
+            answers.extend(ended.collect::<Vec<_>>().await);
         }
+        for (_, answer) in answers.iter().filter(|(is_repaired, _)| *is_repaired) {
+            assert!(matches!(answer, Some(Missing::Unknown | Missing::Busy)), "{answer:?}");
+        }
+        let denied = answers.iter().filter(|one| **one == (true, Some(Missing::Unknown))).count();
+        assert!(denied >= 1000, "only {denied} lookups were served after the repair");
+        let answers: Vec<_> = answers.into_iter().map(|(_, answer)| answer).collect();
         let count = |missing| answers.iter().filter(|one| **one == Some(missing)).count();
         // It denies nothing until it is repaired, and the silent peer makes its word needed.
         let served = count(Missing::Unavailable) + count(Missing::Unknown);

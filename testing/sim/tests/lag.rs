@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use lattice_net::Lane;
 use lattice_protocol::decode;
-use lattice_sim::{Fate, Setup, World, simulate};
+use lattice_sim::{Fate, Packet, Setup, World, simulate};
 use lattice_validator::{Declined, HandIn, Limit, wire::Message};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
@@ -39,14 +39,77 @@ fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
         world.net().surrender(move |packet| {
             let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
             seen.lock().extend(is_vote.then_some(packet.from));
-            let is_height = matches!(decode(&packet.bytes), Ok(Message::Height { .. }));
-            if is_height && packet.lane == Lane::Duty { Fate::Lose } else { Fate::Deliver }
+            if is_height(packet) { Fate::Lose } else { Fate::Deliver }
         });
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);
         world.run_for(3000).await;
         assert!(world.holds(3, &truth));
         assert_eq!(*signers.lock(), [0, 1, 2].into());
+    })
+    .unwrap();
+}
+
+fn is_height(packet: &Packet) -> bool {
+    packet.lane == Lane::Duty && matches!(decode(&packet.bytes), Ok(Message::Height { .. }))
+}
+
+/// Steps validator 3's clock two hours ahead, and says who then signs for a block. Validator 3 gets
+/// the `delayed` packets after the step, and new answers about the height only from `heard`.
+async fn signers_after_a_step(
+    world: &mut World,
+    heard: &'static [u16],
+    delayed: Vec<Packet>,
+) -> BTreeSet<u16> {
+    world.machine(3).set_skew_ms(2 * 3_600_000);
+    let signers = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = signers.clone();
+    world.net().surrender(move |packet| {
+        let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
+        seen.lock().extend(is_vote.then_some(packet.from));
+        if is_height(packet) && !heard.contains(&packet.from) { Fate::Lose } else { Fate::Deliver }
+    });
+    delayed.into_iter().for_each(|packet| assert!(world.net().inject(packet)));
+    // Long enough to ask again, and to hear the answers.
+    world.run_for(world.validator_set().params().stall_ms() / 4 + 500).await;
+    let truth = world.producers[0].make(world.producers[0].tip(), None);
+    world.producers[0].hand_in_to(&truth, vec![0, 1]);
+    world.run_for(3000).await;
+    assert!(world.holds(3, &truth));
+    signers.lock().clone()
+}
+
+/// With two peers it has a quorum, which shows that nothing else keeps it from signing.
+#[test]
+fn a_holder_signs_for_no_chunk_on_one_peers_word_after_a_step() {
+    for (heard, signers) in [(&[0][..], 0..3), (&[0, 1], 0..4)] {
+        simulate(&Setup::new(2, 4), async |world| {
+            world.run_heights(1).await;
+            let signed = signers_after_a_step(world, heard, Vec::new()).await;
+            assert_eq!(signed, signers.clone().collect());
+        })
+        .unwrap();
+    }
+}
+
+/// It may have slept between its question and the answers.
+#[test]
+fn a_holder_signs_for_no_chunk_on_answers_from_before_a_step() {
+    simulate(&Setup::new(2, 4), async |world| {
+        world.run_heights(3).await;
+        let answers = Arc::new(Mutex::new(Vec::new()));
+        let kept = answers.clone();
+        world.net().surrender(move |packet| {
+            if packet.to == 3 && is_height(packet) {
+                kept.lock().push(packet.clone());
+                return Fate::Lose;
+            }
+            Fate::Deliver
+        });
+        assert!(world.handle(3).unwrap().until_current().now_or_never().is_none());
+        world.expect("all peers answer", 5000, |_| answers.lock().len() >= 3).await;
+        let delayed = answers.lock().clone();
+        assert_eq!(signers_after_a_step(world, &[], delayed).await, [0, 1, 2].into());
     })
     .unwrap();
 }

@@ -28,12 +28,6 @@ fn crash_at(point: Point) -> bool {
     let mut struck = false;
     simulate(&Setup::new(2, 4), async |world| {
         world.run_heights(1).await;
-        // The block is handed in only once, and a validator that has no relay block yet refuses it.
-        let has_begun = |world: &World, one| {
-            let status = world.handle(one).map(|handle| handle.status());
-            status.is_some_and(|status| status.synced && status.height > 0)
-        };
-        world.expect("all have begun", 5000, |world| (0..4).all(|one| has_begun(world, one))).await;
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);
         let victim = world.machine(VICTIM);

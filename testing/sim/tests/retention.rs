@@ -1,5 +1,8 @@
 //! R3: a saved block lasts 24 hours, and not for ever.
 
+#[path = "retention/kept_too_long.rs"]
+mod kept_too_long;
+
 use lattice_adversary::Behaviour::{BackInvalid, CorruptChunks, WithholdChunks};
 use lattice_net::Lane;
 use lattice_protocol::{RulingKind, ValidatorIndex, decode, encode};
@@ -119,6 +122,7 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
         let truth = world.finalize_one(0).await;
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
         world.age_until(day_over_ms - HOUR_MS).await;
+        restart_all(world).await;
         let period = world.handle(1).unwrap().state().period();
         let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), period }).into();
         world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
@@ -126,40 +130,64 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
         world.require(world.holds(1, &truth), "it is held when it is asked for");
 
         world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        restart_all(world).await;
         world.require(!world.holds(1, &truth), "its space is freed");
     })
     .unwrap();
 }
 
+/// Two of four restore a saved block after 12 hours. It returns two hours after the day is over.
+async fn restored_at_half_time(world: &mut World) -> (Arc<Truth>, u64) {
+    world.run_heights(1).await;
+    let producer = world.producers[0].clone();
+    let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+    producer.hand_in(&truth);
+    world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
+    let day_over_ms = world.now_ms() + 24 * HOUR_MS;
+
+    world.age_until(day_over_ms - 12 * HOUR_MS).await;
+    restart_all(world).await;
+    for holder in [2, 3] {
+        world.machine(holder).kill();
+        world.machine(holder).disk.wipe();
+        world.machine(holder).start();
+        world.expect_health(60_000).await;
+    }
+    world.age_until(day_over_ms - 60_000).await;
+    restart_all(world).await;
+    world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
+    world.age_until(day_over_ms + 2 * HOUR_MS).await;
+    // Enough still hold it, and a restart reads their inventories.
+    restart_all(world).await;
+    (truth, day_over_ms)
+}
+
 #[test]
 fn repair_gives_a_block_that_was_only_saved_one_life_and_no_more() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
-        world.run_heights(1).await;
-        let producer = world.producers[0].clone();
-        let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
-        producer.hand_in(&truth);
-        world.expect("it is saved", 10_000, |world| !world.checker().saved().is_empty()).await;
-        let day_over_ms = world.now_ms() + 24 * HOUR_MS;
-
-        world.age_until(day_over_ms - 12 * HOUR_MS).await;
-        for holder in [2, 3] {
-            world.machine(holder).kill();
-            world.machine(holder).disk.wipe();
-            world.machine(holder).start();
-            world.expect_health(60_000).await;
-        }
-        world.age_until(day_over_ms - 60_000).await;
-        world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
-        world.age_until(day_over_ms + 2 * HOUR_MS).await;
-        // Enough still hold it, and a restart reads their inventories.
-        restart_all(world).await;
+        let (truth, day_over_ms) = restored_at_half_time(world).await;
         world.expect_health(60_000).await;
         world.run_for(60_000).await;
         assert_eq!(holders(world, &truth), [2, 3], "who has let it go does not restore it");
         world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
+}
+
+/// Validator 6 is off for two hours of a saved block's day, and so is the last to hold it.
+async fn left_with_one_holder(world: &mut World) -> Arc<Truth> {
+    let truth = saved_only(world).await;
+    world.run_for(1000).await;
+    // A stall would keep the chunks, so the relay chain goes on after the first hour.
+    world.machine(6).kill();
+    world.age(HOUR_MS).await;
+    switch_off_for(world, 6, HOUR_MS).await;
+    world.age(24 * HOUR_MS).await;
+    restart_all(world).await;
+    assert_eq!(holders(world, &truth), [6]);
+    truth
 }
 
 /// A validator that was switched off prunes late, so for a while it alone has a chunk. The liars'
@@ -168,15 +196,7 @@ fn repair_gives_a_block_that_was_only_saved_one_life_and_no_more() {
 fn a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(21, 7) }, async |world| {
-        let truth = saved_only(world).await;
-        world.run_for(1000).await;
-        // A stall would keep the chunks, so the relay chain goes on after the first hour.
-        world.machine(6).kill();
-        world.age(HOUR_MS).await;
-        switch_off_for(world, 6, HOUR_MS).await;
-        world.age(24 * HOUR_MS).await;
-        restart_all(world).await;
-        assert_eq!(holders(world, &truth), [6]);
+        let truth = left_with_one_holder(world).await;
         let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
         assert_eq!(answers, (Some(Missing::Unavailable), Some(Missing::Unavailable)));
 
@@ -261,6 +281,30 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     .unwrap();
 }
 
+/// Chunks go only as periods pass, so on a slow relay chain they outlive their block's proof.
+#[test]
+fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(27, 4) }, async |world| {
+        let (parent, tip) = (world.finalize_one(0).await, world.finalize_one(0).await);
+        world.run_heights(5).await;
+        for (hours, proof_status) in [(26, 200), (26, 410)] {
+            world.machines.iter().for_each(Machine::pause);
+            world.skip(hours * HOUR_MS).await;
+            world.machines.iter().for_each(Machine::resume);
+            world.run_for(120_000).await;
+            for truth in [&parent, &tip] {
+                let proof = format!("/v1/blocks/{}/proof", truth.id());
+                assert_eq!(get(world, &proof).await, Some(proof_status));
+                assert_eq!(holders(world, truth), [0, 1, 2, 3]);
+                for validator in 0..4 {
+                    assert_eq!(refusal(world, validator, truth).await, Some(Missing::Expired));
+                }
+            }
+        }
+    })
+    .unwrap();
+}
+
 /// Proofs are kept for a second day.
 #[test]
 fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
@@ -268,10 +312,12 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
         let block = world.finalize_one(0).await.id();
         let final_ms = world.now_ms();
         world.age_until(final_ms + 26 * HOUR_MS).await;
+        restart_all(world).await;
         assert_eq!(get(world, &format!("/v1/blocks/{block}/bundle")).await, Some(410));
         assert_eq!(get(world, &format!("/v1/blocks/{block}/proof")).await, Some(200));
 
         world.age_until(final_ms + 50 * HOUR_MS).await;
+        restart_all(world).await;
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
@@ -301,61 +347,78 @@ async fn save_again(world: &mut World, truth: &Truth) -> u64 {
     began_ms
 }
 
+/// Validator 5 restores a block just before its day is over. It returns an hour after that day.
+async fn saved_twice_and_restored(world: &mut World) -> Arc<Truth> {
+    let truth = saved_only(world).await;
+    world.age(HOUR_MS * 5 / 6).await;
+    restart_all(world).await;
+    let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
+
+    // The relay chain goes on, so that the votes' periods end.
+    world.age(HOUR_MS / 4).await;
+    restart_all(world).await;
+    world.age_until(day_over_ms - HOUR_MS / 6).await;
+    restart_all(world).await;
+    wipe_and_repair(world, 5).await;
+    world.require(world.holds(5, &truth), "its chunk is back");
+    world.age_until(day_over_ms + HOUR_MS).await;
+    restart_all(world).await;
+    truth
+}
+
 /// The second saving is so soon after the first that no holder moves its deadline.
 #[test]
 fn repair_restores_a_block_that_was_saved_twice_in_the_last_minutes_of_its_second_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(24, 7) }, async |world| {
-        let truth = saved_only(world).await;
-        world.age(HOUR_MS * 5 / 6).await;
-        let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
-
-        // The relay chain goes on, so that the votes' periods end.
-        world.age(HOUR_MS / 4).await;
-        world.age_until(day_over_ms - HOUR_MS / 6).await;
-        wipe_and_repair(world, 5).await;
-        world.require(world.holds(5, &truth), "its chunk is back");
-        world.age_until(day_over_ms + HOUR_MS).await;
+        let truth = saved_twice_and_restored(world).await;
         assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
         world.age(25 * HOUR_MS).await;
+        restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
+}
+
+/// An orphan is saved again, and validator 5 restores it. It returns two hours after its new day.
+async fn orphaned_and_restored(world: &mut World) -> (Arc<Truth>, u64) {
+    world.run_heights(1).await;
+    // It must be included before anybody has found its ancestor invalid.
+    world.machines[2..].iter().for_each(|machine| machine.set_check_ms(5000));
+    let producer = world.producers[0].clone();
+    let parent = producer.make(producer.tip(), Some(Flaw::WrongHead));
+    // Backers refuse an invalid block's child, but not its grandchild.
+    let child = producer.make(parent.header.body.tip(), None);
+    let truth = producer.make(child.header.body.tip(), None);
+    [&parent, &child, &truth].into_iter().for_each(|block| producer.hand_in_to(block, vec![0, 1]));
+    let orphaned = Some(Some(RulingKind::Orphaned));
+    world.expect("it is orphaned", 90_000, |w| w.checker().ending(truth.id()) == orphaned).await;
+    world.machines.iter().for_each(Machine::reset_check_ms);
+    world.age(20 * HOUR_MS).await;
+    restart_all(world).await;
+    let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
+
+    world.age_until(day_over_ms - 12 * HOUR_MS).await;
+    restart_all(world).await;
+    world.expect_intact(2, &truth).await;
+    wipe_and_repair(world, 5).await;
+    world.age_until(day_over_ms - 60_000).await;
+    restart_all(world).await;
+    world.require(world.holds(5, &truth), "a restored chunk lasts as long as the others");
+    world.age_until(day_over_ms + 2 * HOUR_MS).await;
+    restart_all(world).await;
+    (truth, day_over_ms)
 }
 
 #[test]
 fn an_orphan_that_is_saved_again_lasts_a_day_from_then() {
     let liars = vec![(0, vec![BackInvalid]), (1, vec![BackInvalid])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(25, 7) }, async |world| {
-        world.run_heights(1).await;
-        // It must be included before anybody has found its ancestor invalid.
-        world.machines[2..].iter().for_each(|machine| machine.set_check_ms(5000));
-        let producer = world.producers[0].clone();
-        let parent = producer.make(producer.tip(), Some(Flaw::WrongHead));
-        // Backers refuse an invalid block's child, but not its grandchild.
-        let child = producer.make(parent.header.body.tip(), None);
-        let truth = producer.make(child.header.body.tip(), None);
-        [&parent, &child, &truth]
-            .into_iter()
-            .for_each(|block| producer.hand_in_to(block, vec![0, 1]));
-        let orphaned = Some(Some(RulingKind::Orphaned));
-        world
-            .expect("it is orphaned", 90_000, |w| w.checker().ending(truth.id()) == orphaned)
-            .await;
-        world.machines.iter().for_each(Machine::reset_check_ms);
-        world.age(20 * HOUR_MS).await;
-        let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
-
-        world.age_until(day_over_ms - 12 * HOUR_MS).await;
-        world.expect_intact(2, &truth).await;
-        wipe_and_repair(world, 5).await;
-        world.age_until(day_over_ms - 60_000).await;
-        world.require(world.holds(5, &truth), "a restored chunk lasts as long as the others");
-        world.age_until(day_over_ms + 2 * HOUR_MS).await;
-        restart_all(world).await;
+        let (truth, day_over_ms) = orphaned_and_restored(world).await;
         assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
         let answer = world.rebuild(2, truth.id()).await;
         world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
         world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();

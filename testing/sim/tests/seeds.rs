@@ -12,12 +12,16 @@ use std::{
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
     // Seed 7 has a low soundness setting, so thirteen others run under the real one.
-    // Whether those get an invalid block included is luck, so the last four each bring several.
-    for seed in (0..13).chain([154, 20, 22, 28, 44]) {
+    for seed in (0..13).chain([154]) {
         tally += play(&Plan::new(seed)).unwrap().tally;
     }
-    let Tally { finalized, invalid_included, upheld, disabled, .. } = tally;
-    assert!(finalized > 50 && invalid_included > 0 && upheld > 0 && disabled > 0, "{tally:?}");
+    let Tally { finalized, upheld, disabled, .. } = tally;
+    assert!(finalized > 50 && upheld > 0 && disabled > 0, "{tally:?}");
+    // Whether one seed gets an invalid block included is luck, so four likely ones help with that.
+    for seed in [20, 22, 28, 44] {
+        tally += play(&Plan::new(seed)).unwrap().tally;
+    }
+    assert!(tally.invalid_included > 0, "{tally:?}");
 }
 
 /// One of the ways in which the seeds are milder than a real network.

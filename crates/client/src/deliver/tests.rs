@@ -293,8 +293,13 @@ fn eight_liars_in_a_group_of_ten_cannot_keep_the_honest_two_waiting_beyond_four_
 /// How many copies each block of a queue sends, if all fall due at once. A block is saved when its
 /// turn has lasted `turn_ms`, which is told how many have been sent. Returns when the last was, too.
 fn queue(turn_ms: impl Fn(usize) -> u64) -> (Vec<usize>, u64) {
+    uneven_queue(|_, sent| turn_ms(sent))
+}
+
+/// The same, but `turn_ms` is first told the block's place in the queue.
+fn uneven_queue(turn_ms: impl Fn(usize, usize) -> u64) -> (Vec<usize>, u64) {
     let (mut backlog, mut began_ms, mut copies) = (Backlog::default(), 10, Vec::new());
-    for _ in 0..16 {
+    for place in 0..16 {
         let mut play = Play::new();
         let sent_until = |play: &mut Play, end| -> usize {
             play.until(end).iter().map(|(_, to)| to.len()).sum()
@@ -302,7 +307,7 @@ fn queue(turn_ms: impl Fn(usize) -> u64) -> (Vec<usize>, u64) {
         (play.view.parent, play.view.saving_ms) = (State::HandingIn, 4000);
         let mut sent = sent_until(&mut play, began_ms);
         (play.view.parent, play.view.backlog) = (State::Saved, backlog);
-        while play.now < began_ms + turn_ms(sent) {
+        while play.now < began_ms + turn_ms(place, sent) {
             let end = play.now + 10;
             sent += sent_until(&mut play, end);
         }
@@ -320,6 +325,18 @@ fn however_long_liars_make_a_turn_they_cost_a_queue_only_four_steps() {
         let (_, last_ms) = queue(|sent| if sent < GROUP.len() { liars_ms } else { 500 });
         assert!(last_ms <= 16_010 + 16 * 500, "{liars_ms}: {last_ms}");
     }
+}
+
+/// Even the honest backers need 5 s for the sixth block, so the queue takes itself for congested.
+#[test]
+#[should_panic(expected = "the waits add up")] // Open bug 39.
+fn one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars() {
+    let (_, last_ms) = uneven_queue(|place, sent| match place {
+        5 => 5000,
+        _ if sent < GROUP.len() => 3900,
+        _ => 500,
+    });
+    assert!(last_ms <= 16_010 + 16 * 500 + 5000, "the waits add up: {last_ms} ms");
 }
 
 /// The first try begins in the middle of a turn, and so may pass for quick.

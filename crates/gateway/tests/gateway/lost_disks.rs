@@ -118,7 +118,7 @@ async fn a_wiped_gateway_signs_no_sibling_of_a_saved_block_whose_holders_are_out
     let saved = draft(&validators, origin, 8);
     let gateway = wiped(&validators, vec![saved.clone()], 0, Some(Code::Unavailable)).await;
     let began = Instant::now();
-    while began.elapsed() < Duration::from_secs(50) {
+    while began.elapsed() < Duration::from_secs(65) {
         let (status, body) = gateway.post("", "next").await;
         assert_eq!(status, 503, "it signed a sibling: {body}");
     }

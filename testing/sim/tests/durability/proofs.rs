@@ -162,7 +162,7 @@ fn a_liar_who_kept_the_header_of_an_old_final_block_cannot_have_it_called_not_fi
         });
         let asked = answer(world, 3, first.id());
         let answers = amid_forgeries(world, send, asked).await;
-        assert_eq!(answers, [Some(Missing::Expired), Some(Missing::NoRecord)]);
+        assert_eq!(answers, [Some(Missing::Expired); 2]);
     })
     .unwrap();
 }
