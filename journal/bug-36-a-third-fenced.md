@@ -1,6 +1,6 @@
 # Bug 36: with a third fenced at once, the network stops for good
 
-**Open.** With over a third, no automatic way out is safe. Exactly a third waits for the fix of bug 12. A stopped network now still serves what it holds.
+**Fixed in part.** Exactly 200 of 600 now come back by themselves. With more, no automatic way out is safe, but the network still serves what it holds.
 
 ## How it shows
 
@@ -24,15 +24,19 @@ makes them finalize another block at h + 1 in the second, with only one liar amo
 A way out must therefore trust something more: that fewer lie, or that the operators know the last final
 block. That is a decision for people, and nothing supports it yet but founding a new network.
 
-## Exactly a third
+## Exactly a third: fixed
 
-The argument holds for two of four, and for 201 or more of 600. A second reader saw that it does not cover exactly 200 of 600, which stops the network too: they and 200 liars are one short of a quorum.
-So every quorum has an honest member among the other 400. That leaves two cases.
+The argument holds for two of four, and for 201 or more of 600. A second reader saw that it does not cover exactly 200 of 600, which stopped the network too: they and 200 liars are one short of a quorum.
+So every quorum has an honest member among the other 400, and the answers of all 400 bound what a wiped validator can have voted, just as [a quorum's answers do](bug-12-old-disks.md) for an old disk.
 
-- **One of the 400 is silent. Then no way out is safe.** It may be the only honest validator that knows the last final block, while 200 liars deny that block and the other 199 were cut off. That is the second history above.
-- **All 400 answer. Then there is a way out, which is built but not in use.** Their answers bound what a wiped validator can have voted, just as a quorum's do for an old disk, so it could vote by that bound until its nonce is final.
-  But it must then vote to skip two views that it may have voted to finalize. With 200 such validators and 200 liars, that could fork the relay chain.
-  It is safe only with the fix of [bug 12](bug-12-old-disks.md#what-is-left), so both are in [one patch](../experiments/intents/README.md), where its tests pass with 6 and 15 validators.
+If the fenced leave no quorum, and so many others have answered that they share an honest validator with every quorum, a fenced validator now votes on the relay chain by that bound (`engine/restart.rs`).
+That is safe only because of [the intents](bug-12-old-disks.md#the-vote-to-finalize): without them it would skip two views that it may have voted to finalize.
+It stays fenced for all else, and proposes nothing, until its nonce is final. The same answers do for a validator that is not fenced and starts meanwhile. A fenced validator asks anew after 15 s without a new view.
+
+Every one of the 400 must answer, and no rule can do with fewer. If one is silent, it may be the only honest validator that knows the last final block, while 200 liars deny that block and the other 199 were cut off.
+That is the second history above. Nor is anything lost by waiting: a liar who keeps silent beside 200 fenced makes over a third faulty.
+
+`tests/consensus/fenced.rs` has three tests, with 6 and 15 validators, that fail without this. In one the liars deny everything, and the fenced sign nothing until the last honest peer has answered.
 
 ## A network that has stopped
 

@@ -13,12 +13,16 @@ use commonware_runtime::{
 };
 use lattice_net::{Lane, Links, To, Workers};
 use lattice_protocol::{
-    Entry, FinalityCertificate, RelayBlock, RelayHeader, ValidatorIndex, ValidatorSet, decode,
+    Digest, Entry, FinalityCertificate, RelayBlock, RelayHeader, ValidatorIndex, ValidatorSet,
+    decode,
 };
 use parking_lot::Mutex;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
 };
 use tokio::sync::mpsc;
 
@@ -56,6 +60,8 @@ pub struct Shared {
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
     pub certified_height: AtomicU64,
+    /// Blocks that are being written. No vote for one of them leaves.
+    pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
     pub counters: Counters,
 }
@@ -108,6 +114,7 @@ impl Shared {
             schedule,
             archived,
             certified_height: AtomicU64::new(0),
+            unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
             counters,
         }

@@ -10,8 +10,8 @@ use commonware_consensus::{
 };
 use lattice_erasure::Chunk;
 use lattice_protocol::{
-    Digest, EngineDigest, EngineScheme, Entry, FinalityCertificate, Finalization, ValidatorIndex,
-    ValidatorSet,
+    BlsSignature, Digest, EngineDigest, EngineScheme, Entry, FinalityCertificate, Finalization,
+    Signers, ValidatorIndex, ValidatorSet,
 };
 
 pub type EngineVote = Vote<EngineScheme, EngineDigest>;
@@ -35,6 +35,11 @@ pub enum EngineMessage {
     Hello,
     /// The answer to `Hello`.
     Shown(Shown),
+    /// "I have this view's notarization on disk, and mean to vote to finalize it" (R11). With
+    /// `again` the sender has waited in vain for `Intents`.
+    Intent { view: u64, signature: BlsSignature, again: bool },
+    /// The sum of a quorum's intents, which lets the votes to finalize leave.
+    Intents { view: u64, signers: Signers, signature: BlsSignature },
 }
 
 /// The newest signatures of a starting validator that a peer holds, and how far the peer has got.

@@ -165,7 +165,6 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
         Mishap::Rollback { .. } => {
             machine.kill();
             machine.disk.restore(image.expect("the copy comes first"));
-            checker.rolled_back(victim);
         }
         Mishap::Rot { bits, sectors, reads, restart } => {
             if restart {

@@ -19,6 +19,8 @@ const MAX_CERTIFICATE_BYTES: usize = 320;
 /// Once a quorum has answered, the other connected peers get this long. Only a few collectors
 /// hold the very last votes, and they may not be among the first to answer.
 const GRACE_MS: u64 = 300;
+/// A fenced validator that asks anew may need every answer, and is in no hurry.
+const PATIENT_GRACE_MS: u64 = 5000;
 const ASK_AGAIN_MS: u64 = 250;
 /// When a whole network starts at once, everybody is answering everybody.
 const ASK_AGAIN_MS_PER_PEER: u64 = 4;
@@ -104,7 +106,7 @@ fn keep_newer(slot: &mut Option<Seen>, seen: &Seen) {
 pub struct Opening {
     /// The newest genuine certificate of each kind that is known, a finalization first.
     pub certificates: Vec<(About, Bytes)>,
-    /// Earlier views are over, and need no vote.
+    /// Earlier views are over, and need no vote. No vote to finalize has left in a later one.
     pub skips_from: u64,
     /// In earlier views it may have voted and forgotten it, so there it votes only to skip.
     pub endorses_from: u64,
@@ -123,6 +125,7 @@ pub struct Handshake {
     /// When each peer is next asked, and the wait after that.
     asks: Vec<(u64, u64)>,
     quorum_ms: Option<u64>,
+    grace_ms: u64,
     /// The newest certificates that peers claim, unchecked.
     claimed: BTreeSet<(About, Bytes)>,
 }
@@ -138,14 +141,58 @@ impl Handshake {
         let (answered, asks) = (Signers::from_iter([me]), vec![(0, wait_ms); thresholds.size()]);
         let (fenced, claimed) =
             (Signers::default(), found.certificates().into_iter().filter_map(read).collect());
-        Self { thresholds, me, voice, found, answered, fenced, asks, quorum_ms: None, claimed }
+        let (quorum_ms, grace_ms) = (None, GRACE_MS);
+        let mut new = Self {
+            thresholds,
+            me,
+            voice,
+            found,
+            answered,
+            fenced,
+            asks,
+            quorum_ms,
+            grace_ms,
+            claimed,
+        };
+        if new.found.signs_from.is_none() {
+            new.fence();
+        }
+        new
+    }
+
+    pub fn patient(self) -> Self {
+        Self { grace_ms: PATIENT_GRACE_MS, ..self }
+    }
+
+    /// Our own word no longer counts.
+    pub fn fence(&mut self) {
+        self.answered.remove(self.me);
+        self.fenced.insert(self.me);
+    }
+
+    fn is_heard(&self, peer: ValidatorIndex) -> bool {
+        self.answered.contains(peer) || self.fenced.contains(peer)
+    }
+
+    /// Whether so many are fenced that the others are no quorum, and no nonce can become final.
+    pub fn lacks_a_quorum(&self) -> bool {
+        let fenced = self.fenced.iter().filter(|&peer| !self.answered.contains(peer)).count();
+        self.thresholds.size() - fenced < self.thresholds.quorum()
+    }
+
+    /// Whether the answers must do in place of a nonce, and can. They bound our forgotten votes
+    /// once they share an honest validator with every quorum.
+    pub fn can_do_without_a_quorum(&self) -> bool {
+        let others = self.thresholds.size() - self.thresholds.quorum();
+        self.lacks_a_quorum() && self.answered.len() > others + self.thresholds.faulty()
     }
 
     /// The peers to ask now.
     pub fn due(&mut self, now_ms: u64, connected: impl Fn(u16) -> bool) -> Vec<ValidatorIndex> {
         let mut due = Vec::new();
         for (peer, (at_ms, wait_ms)) in (0..).zip(&mut self.asks) {
-            if *at_ms <= now_ms && !self.answered.contains(peer) && connected(peer) {
+            let is_open = peer != self.me && !self.answered.contains(peer);
+            if *at_ms <= now_ms && is_open && connected(peer) {
                 (*at_ms, *wait_ms) = (now_ms + *wait_ms, (*wait_ms * 2).min(ASK_AGAIN_MOST_MS));
                 due.push(peer);
             }
@@ -179,13 +226,17 @@ impl Handshake {
     }
 
     pub fn is_over(&mut self, now_ms: u64, connected: impl Fn(u16) -> bool) -> bool {
-        if self.answered.len() < self.thresholds.quorum() {
+        // One that is fenced only wants to learn how far the relay chain has got, from anybody.
+        let heard = match self.fenced.contains(self.me) {
+            true => self.thresholds.indices().filter(|&peer| self.is_heard(peer)).count(),
+            false => self.answered.len(),
+        };
+        if heard < self.thresholds.quorum() && !self.can_do_without_a_quorum() {
             return false;
         }
         let quorum_ms = *self.quorum_ms.get_or_insert(now_ms);
-        let is_heard = |peer| self.answered.contains(peer) || self.fenced.contains(peer);
-        now_ms.abs_diff(quorum_ms) >= GRACE_MS
-            || self.thresholds.indices().all(|peer| is_heard(peer) || !connected(peer))
+        now_ms.abs_diff(quorum_ms) >= self.grace_ms
+            || self.thresholds.indices().all(|peer| self.is_heard(peer) || !connected(peer))
     }
 
     /// It is worked out once, from genuine certificates, so liars cannot keep a validator out.
@@ -200,12 +251,8 @@ impl Handshake {
             }
             certificates.extend(newest.cloned());
         }
-        let abouts = || certificates.iter().map(|(about, _)| about);
-        // A notarized view must still be skipped if a power cut has lost its block everywhere.
-        let open = abouts().map(|about| about.view + u64::from(about.kind != Kind::Notarize));
-        let skips_from = open.fold(final_view + 1, u64::max);
-        let highest = abouts().map(|about| about.view).fold(final_view, u64::max);
-        Opening { certificates, skips_from, endorses_from: highest + UNSEEN_VIEWS + 1 }
+        let highest = certificates.iter().map(|(about, _)| about.view).fold(final_view, u64::max);
+        Opening { certificates, skips_from: highest + 1, endorses_from: highest + UNSEEN_VIEWS + 1 }
     }
 
     fn is_my_vote(&self, rng: &mut impl CryptoRng, encoded: &Bytes) -> bool {

@@ -90,6 +90,12 @@ impl Voice {
         view >= self.0.signs_from.load(Ordering::SeqCst)
     }
 
+    /// Signs the intent that goes ahead of a vote to finalize `view`.
+    pub fn intent(&self, view: u64) -> BlsSignature {
+        let Inner { validator_set, keys, .. } = &*self.0;
+        BlsSignature::vote(validator_set, keys, &super::intents::statement(validator_set, view))
+    }
+
     fn message<D: Digest>(&self, subject: Subject<D>) -> Vec<u8> {
         union_unique(subject.namespace(&self.0.multisig.namespace), &subject.message())
     }

@@ -182,7 +182,11 @@ fn a_vote_that_was_set_aside_is_used_without_being_sent_again() {
         net.meddle(|from, _, lane, message| {
             let is_first = matches!(
                 EngineMessage::decode(&message),
-                Some(EngineMessage::Vote { again: false, .. } | EngineMessage::Ready { .. })
+                Some(
+                    EngineMessage::Vote { again: false, .. }
+                        | EngineMessage::Intent { again: false, .. }
+                        | EngineMessage::Ready { .. }
+                )
             );
             (from != 3 || lane != Lane::Engine || is_first).then_some(message)
         });

@@ -3,13 +3,18 @@
 
 use crate::net::{Net, run};
 use bytes::Bytes;
+use commonware_runtime::{Clock, Supervisor};
 use lattice_consensus::{
     Mode,
-    wire::{About, EngineMessage, Kind, Shown},
+    wire::{About, ConsensusMessage, EngineMessage, Kind, Shown},
 };
 use lattice_net::Lane;
 use lattice_protocol::ValidatorIndex;
 use lattice_store::disk::Image;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 /// Waits until all are idle in a view that has no proposal yet. Gives it, and its leader.
 async fn idle(net: &Net) -> (u64, ValidatorIndex) {
@@ -106,19 +111,73 @@ fn the_answer_of_a_fenced_peer_does_not_count() {
     });
 }
 
-/// It cannot tell this from a power cut, after which its vote to skip may be needed.
+/// It cannot tell this from a power cut, after which its vote to skip may be needed. So its vote to
+/// finalize must not have left.
 #[test]
-#[should_panic(expected = "both nullified and finalized")] // Open bug 12.
 fn a_validator_that_alone_saw_a_notarization_and_forgot_it_does_not_skip_the_view() {
     run(4, 305, async |net| {
         let (view, leader) = idle(net).await;
         let victim = (leader + 1) % 4;
         let (old, helper) = (net.disks[usize::from(victim)].copy(), (leader + 2) % 4);
         sift(net, move |from, to, _| to == victim || (from, to) == (leader, helper));
-        until_it_signs(net, (victim, view, Kind::Finalize)).await;
+        until_it_signs(net, (helper, view, Kind::Notarize)).await;
+        net.sleep(100).await;
+        assert!(net.consensus(victim).certified_height() > net.top());
         sift(net, |_, _, _| false);
         restore(net, victim, &old);
         goes_on(net, victim).await;
+    });
+}
+
+/// Everybody restarts, so its vote is known to nobody, and it cannot get the block again.
+#[test]
+fn a_validator_that_forgot_its_vote_to_finalize_does_not_skip_a_view_that_is_only_notarized() {
+    run(4, 307, async |net| {
+        let (view, leader) = idle(net).await;
+        let victim = (leader + 1) % 4;
+        let old = net.disks[usize::from(victim)].copy();
+        sift(net, move |from, _, about| from != victim && about.kind != Kind::Finalize);
+        until_it_signs(net, (victim, view, Kind::Finalize)).await;
+        (0..4).for_each(|validator| net.crash(validator));
+        net.disks[usize::from(victim)].restore(&old);
+        net.meddle(|_, _, lane, message| {
+            let greets = matches!(
+                EngineMessage::decode(&message),
+                Some(EngineMessage::Hello | EngineMessage::Shown(_))
+            );
+            (lane == Lane::Engine && greets).then_some(message)
+        });
+        (0..4).for_each(|validator| net.start(validator));
+        net.sleep(5000).await;
+        net.world().meddler = None;
+        net.advance(3, 20_000).await;
+    });
+}
+
+/// Nobody who starts will skip a notarized view, so no power cut may lose its block.
+#[test]
+fn no_vote_for_a_block_leaves_before_the_block_is_synced() {
+    run(4, 308, async |net| {
+        idle(net).await;
+        for disk in &net.disks {
+            let (clock, syncs) = (net.context.child("uneven"), AtomicU64::new(0));
+            let next_ms = move || syncs.fetch_add(1, Relaxed).pow(2) % 23;
+            disk.set_sync_latency(move || clock.sleep(Duration::from_millis(next_ms())));
+        }
+        let (disks, mut newest) = (net.disks.clone(), Bytes::new());
+        net.meddle(move |from, _, lane, message| {
+            match (lane, ConsensusMessage::decode(&message), EngineMessage::decode(&message)) {
+                (Lane::Log, Some(ConsensusMessage::Block(block)), _) => newest = block,
+                (Lane::Engine, _, Some(EngineMessage::Vote { vote, .. }))
+                    if About::read(&vote)?.kind == Kind::Notarize =>
+                {
+                    assert!(disks[usize::from(from)].has_synced(&newest));
+                }
+                _ => {}
+            }
+            Some(message)
+        });
+        net.advance(20, 30_000).await;
     });
 }
 

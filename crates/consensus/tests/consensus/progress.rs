@@ -263,3 +263,27 @@ fn a_block_is_synced_while_its_votes_travel() {
         assert!(net.time_an_entry(0, 3000).await < 4 * SYNC_MS);
     });
 }
+
+/// The others are a bare quorum. Of the liars' messages only announcements and false intents arrive.
+#[test]
+fn liars_who_skip_their_views_and_forge_intents_hold_up_no_block_that_is_notarized() {
+    crate::net::share_signature_work();
+    run(16, 26, async |net| {
+        net.advance(2, 5000).await;
+        net.meddle(|from, _, lane, message| match EngineMessage::decode(&message) {
+            _ if from >= 5 => Some(message),
+            _ if lane != Lane::Engine => None,
+            Some(EngineMessage::Intent { view, signature, again }) => {
+                Some(EngineMessage::Intent { view: view + 1, signature, again }.encode())
+            }
+            Some(EngineMessage::Ready { .. }) => Some(message),
+            _ => None,
+        });
+        for _ in 0..24 {
+            let height = net.consensus(5).certified_height() + 1;
+            let is_notarized = |net: &Net| net.consensus(5).certified_height() >= height;
+            net.until("it is notarized", 7 * LEADER_MS, is_notarized).await;
+            net.until("it is final", LEADER_MS / 2, |net| net.height(5) >= height).await;
+        }
+    });
+}
