@@ -76,6 +76,10 @@ finds a contradiction in the random seeds (seed 24, when we tried).
 With them, `disputes_one_after_another_do_not_add_up` once waited for 43.9 s, against its limit of 40 s. Other runs gave 26 to 36 s with them, and 30 to 39 s without.
 The cause was [in the disputes](bug-23-late-accusations.md#the-joined-disputes-still-ended-one-after-another). Once that was mended, the test's own seed and the next two gave 16.5, 19.0 and 19.3 s with the intents.
 
+With the intents `fixed_seeds_keep_every_promise` failed too, though no promise was broken. It demands that its seeds bring a false dispute, and only seed 7 had brought one.
+The simulated liars gave turns at accusing to allies who never accuse. So the one accuser in that seed had every sixth block, in a run of five blocks. Now only accusers take turns, which is harsher
+for mixed liars and the same where all accuse. The test and its seeds are unchanged. Adding seeds would have passed too, but is weaker.
+
 ## What the seeds found on the way
 
 Seed 157 halted for good, through an older fault. A power cut had kept a finalization in one validator's archive

@@ -210,3 +210,6 @@ A second reader found these replacements less strict than the tests that they re
 
 **A race in the simulator's tests.** `World::run_heights(1)` returned once one validator had the first relay block. The others still took the relay chain for stalled and refused blocks, so a test that handed
 one in only once passed by luck. The helper now waits for them. `crash_at` had a wait of its own for that, which was as strict: it counts its points from the hand-in, so it still covers the block's whole life.
+
+**Only the liars who accuse take turns at false disputes,** after `fixed_seeds_keep_every_promise` had none with [the fix of bug 12](bug-12-old-disks.md#why-the-intents-were-held-back-at-first).
+No test changed, and each accuser has at least as many turns as before. Nobody else has checked this yet.

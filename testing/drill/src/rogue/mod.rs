@@ -111,7 +111,8 @@ impl Seams for Rogue {
     fn network(&mut self, parts: &Parts, mut network: Network) -> Network {
         let Orders { attack, allies, .. } = &self.schedule.orders;
         if let Some(Attacker { behaviours, .. }) = attack.clone() {
-            let plot = Plot { behaviours, allies: allies.clone(), from_ms: NEVER };
+            let (allies, accusers) = (allies.clone(), allies.clone());
+            let plot = Plot { behaviours, allies, accusers, from_ms: NEVER };
             let liar = Liar::new(plot, parts.validator_set.clone(), parts.keys.clone(), parts.me);
             network = liar.network(parts.context.child("liar"), network);
             self.liar = Some(liar);
