@@ -55,3 +55,8 @@ Three roads to a sibling needed no liar. Each has a test that failed first.
 These held, by reading. A replayed header is passed over unless it is a child of the newest block, and valid. A loser that is alive on an old disk ends first, and the saved block is then rebuilt.
 A stranger can cause the reading of old chunks only once, and later answers come from memory. A gateway starts whenever a quorum answers, so liars can hold it up only if they could stop the relay chain too.
 But with 199 of them silent, it needs the API of every honest validator. The three scripted validators only gained an answer for the new route, and assert what they did.
+
+## A race that a tester found
+
+A wiped gateway's saved block was included while a post was being encoded, and the post was then signed on the old parent. Looks at the chain take no lock, so the parent
+is now checked once more before the block is written down or given out. `it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post` failed before. Such a post gets 503.

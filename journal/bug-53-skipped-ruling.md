@@ -13,3 +13,6 @@ validator calls no block `received`, `backed` or `saved`: it gives a ruling from
 **The test.** `a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_received`, in `sim/durability`, fails without the fix. The tester's script now holds. The change to `/v1/offences` has no test of its own.
 
 **The cost.** After a snapshot or a lost disk, blocks that are not included yet get 503 until those rulings are here.
+
+**A damaged ruling.** A second tester flipped one bit of the archive. The read that found it answered `received`, since it went by what was known before the read. Both moments now count.
+`the_read_that_finds_a_ruling_damaged_does_not_call_the_block_received` failed before.

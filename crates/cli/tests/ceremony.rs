@@ -257,3 +257,17 @@ fn a_file_of_holes_is_not_read() {
     fs::File::create(room.file("choice-0")).unwrap().set_len(160 << 20).unwrap();
     assert_eq!(room.folder().new_choices().next().map(|bytes| bytes.len()), Some(0));
 }
+
+/// Each founder endorses the first sound choice that it reads, and only once.
+#[test]
+#[should_panic(expected = "two founders read different choices")] // Open bug 87.
+fn a_choice_that_is_written_slowly_is_the_same_for_all() {
+    let room = Room::new(4);
+    let read = |folder: &mut Folder| folder.new_choices().collect::<Vec<_>>();
+    let (mut early, mut late) = (room.folder(), room.folder());
+    fs::write(room.file("choice-0"), b"a choic").unwrap();
+    let mut first = read(&mut early);
+    fs::write(room.file("choice-0"), b"a choice").unwrap();
+    first.extend(read(&mut early));
+    assert_eq!(first, read(&mut late), "two founders read different choices");
+}

@@ -74,6 +74,14 @@ impl Gateway {
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
+        // Looks take no lock, so one may have found a child of the parent meanwhile.
+        let is_newest = {
+            let ledger = self.ledger.borrow();
+            ledger.terms.as_ref().is_ok_and(|terms| ledger.newest(terms) == Some(parent))
+        };
+        if !is_newest {
+            return Err(Code::Unavailable.because("the chain's tip has just moved"));
+        }
         self.enqueue(draft).await
     }
 

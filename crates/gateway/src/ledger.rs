@@ -17,8 +17,6 @@ pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
 
-/// A post is decided by a look at the chain that began at most this long before it arrived.
-const POST_LOOK_AGE: Duration = Duration::from_secs(2);
 /// Without a look that began so lately, the gateway is not ready. Two slow looks fit into it.
 const READY_LOOK_AGE: Duration = Duration::from_secs(10);
 
@@ -173,9 +171,9 @@ impl Ledger {
         self.looked_at.is_none_or(|at| at.elapsed() > READY_LOOK_AGE)
     }
 
-    /// Whether the terms may decide a post that arrived then.
+    /// Whether the terms may decide a post that arrived then. Its sender may just have changed them.
     pub fn is_fresh_for(&self, arrived: Instant) -> bool {
-        self.looked_at.is_some_and(|at| at + POST_LOOK_AGE >= arrived)
+        self.looked_at.is_some_and(|at| at >= arrived)
     }
 
     pub fn is_moving(&self) -> bool {

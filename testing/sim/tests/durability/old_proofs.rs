@@ -175,3 +175,25 @@ fn a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_receive
     })
     .unwrap();
 }
+
+#[test]
+fn the_read_that_finds_a_ruling_damaged_does_not_call_the_block_received() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(81, 7) }, async |world| {
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        world.run_for(2000).await;
+        assert!(world.holds(6, &truth));
+        let handle = world.handle(6).unwrap();
+        for _ in 0..40 {
+            world.machine(6).disk.flip_bit_in("archive");
+            let found = proofs::amid_forgeries(world, |_| {}, handle.find(truth.id())).await;
+            let stage = found.map(|known| known.stage);
+            assert!(matches!(stage, Ok(Stage::Invalid) | Err(Missing::Unavailable)), "{stage:?}");
+            world.run_for(1000).await;
+        }
+    })
+    .unwrap();
+}
