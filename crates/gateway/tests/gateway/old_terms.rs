@@ -2,12 +2,12 @@
 //! is how it is just after a pause.
 
 use crate::stand_in::{Gateway, Validators, ZEROS, no, until};
-use axum::{Json, response::IntoResponse};
+use axum::{body::Body, response::IntoResponse};
 use lattice_client::{Code, wire::ChainInfo};
 use lattice_protocol::{BlockId, Digest, Head, Tip};
 use lattice_relay::testing::rules;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
 
 async fn change_unseen(validators: &Validators, change: impl FnOnce(&mut ChainInfo)) {
     validators.script(|_, path| no(Code::Busy).filter(|_| matches!(path, ["chains", _])));
@@ -77,21 +77,24 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
     validators.chain.lock().rules = rules(1).hash();
     let gateway = validators.gateway().await;
     wait_for_readiness(&gateway, 200).await;
-    let (asked, mut asks) = tokio::sync::mpsc::unbounded_channel();
+    let (chain, (looks, seen)) = (validators.clone(), watch::channel(None));
     validators.script(move |_, path| {
-        no(Code::Busy).filter(|_| matches!(path, [_, _, "rules"]) && asked.send(()).is_ok())
+        if matches!(path, ["chains", _]) {
+            looks.send_modify(|count| *count = count.map(|count: u32| count + 1));
+        }
+        matches!(path, [_, _, "rules"]).then(|| {
+            chain.chain.lock().included = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+            looks.send_modify(|count| *count = count.or(Some(0)));
+            let mut seen = seen.clone();
+            // No look asks over eight times, so by then one has seen the rival and ended.
+            let late = async move {
+                _ = seen.wait_for(|count| *count > Some(8)).await;
+                serde_json::to_vec(&rules(1))
+            };
+            Body::from_stream(futures::stream::once(late)).into_response()
+        })
     });
-    let include = async {
-        timeout(Duration::from_secs(60), asks.recv()).await.expect("the rules are asked for");
-        validators.chain.lock().included =
-            Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
-        // A look comes every half second.
-        sleep(Duration::from_secs(2)).await;
-        validators.script(|_, path| {
-            matches!(path, [_, _, "rules"]).then(|| Json(rules(1)).into_response())
-        });
-    };
     let on_origin = format!("parent={ZEROS}");
-    let ((status, body), ()) = tokio::join!(gateway.post_as_is(&on_origin, "a sibling"), include);
+    let (status, body) = gateway.post_as_is(&on_origin, "\0\0\0\0\0\0\0\0").await;
     assert_eq!(status, 503, "{body}");
 }
