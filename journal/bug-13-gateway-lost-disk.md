@@ -60,3 +60,14 @@ But with 199 of them silent, it needs the API of every honest validator. The thr
 
 A wiped gateway's saved block was included while a post was being encoded, and the post was then signed on the old parent. Looks at the chain take no lock, so the parent
 is now checked once more before the block is written down or given out. `it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post` failed before. Such a post gets 503.
+
+## Failed blocks pushed a saved one out of the lists
+
+A tester found it on real processes, with no liar. Block 65 was saved and waited for its chain's rate. Then 120 posts on top of it failed for a wrong head, but their chunks had been spread.
+If no number was final, a full list dropped its oldest header. That was the saved one, so a wiped gateway signed its sibling.
+
+Now the number with the most headers makes room. At most 16 numbers are open, so each keeps four headers at least. The middle one goes: a gateway's good try at a number is its last,
+but repair may write it first. The reading after a restart goes by the same rule. The three tests with `Step::Failed` in `validator/src/held/tests.rs` failed before, and the tester's case now gives 409.
+
+A list is still bounded. A saved header can be lost if at least two failed siblings of its own number reach a holder before it and two after it, while the list is full of open numbers.
+A gateway signs none after it, so that takes chunks that are delayed or replayed, and more than 64 blocks that are not final. No test shows this.

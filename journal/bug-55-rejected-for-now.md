@@ -11,3 +11,11 @@
 **The test.** `an_upgrade_that_waits_for_a_place_is_not_rejected` in `cli/tests/clients/exits.rs` failed before. In the tester's case the command now waits, and says no such thing.
 
 **The cost.** On an idle chain the command waits for two minutes before it gives the reason.
+
+## Another chain's blocks
+
+A second reader suspected this, and two tests showed it. A chain whose allowance was cut keeps its old rules for a while, and they count against the network's room for modules and its checkers.
+So a registration or a higher allowance was rejected, and fitted once a block of that other chain was final.
+
+`State::blocks_may_lift` now also moves every other chain on to its last rules, which can only make room. The tests, named `…_is_not_rejected_for_good`, are in `capacity.rs` and `tenants.rs` of `relay/tests/machine`.
+The cost is the same wait of two minutes, if that other chain is idle.

@@ -2,14 +2,18 @@
 //!
 //! A block that is saved and not included is in no state, and is found only by its id. A gateway
 //! that has lost its disk has no ids, so it asks for these, and signs no sibling of such a block.
+//! They also tell a backer which of a suspended chain's blocks a saved one may be waiting for.
 
 use crate::{
     Handle, Missing,
     chunks::{Chunks, Stored},
 };
-use lattice_protocol::{BlockId, ChainName, SignedHeader, WINDOW};
+use lattice_protocol::{BlockId, ChainName, Header, SignedHeader, WINDOW};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+};
 
 /// A window that is on its way, and three that an asker who lags may not know to be final.
 const KEPT: usize = 4 * WINDOW as usize;
@@ -24,6 +28,13 @@ pub(crate) struct HeldHeaders {
     by_chain: Mutex<BTreeMap<ChainName, VecDeque<SignedHeader>>>,
     /// An asker may hang up halfway.
     reading: tokio::sync::Mutex<Reading>,
+}
+
+impl HeldHeaders {
+    pub(crate) fn has_child_of(&self, parent: &Header) -> bool {
+        let (tip, by_chain) = (parent.tip(), self.by_chain.lock());
+        by_chain.get(&parent.chain).into_iter().flatten().any(|one| one.body.extends(&tip))
+    }
 }
 
 /// How far the chunks of an earlier run have been read, newest first.
@@ -60,7 +71,7 @@ impl Chunks {
     }
 
     fn keep(&self, header: &SignedHeader, age: Age) {
-        let mut by_chain = self.headers.by_chain.lock();
+        let mut by_chain = self.index.headers.by_chain.lock();
         let kept = by_chain.entry(header.body.chain.clone()).or_default();
         match age {
             _ if kept.contains(header) => return,
@@ -68,15 +79,29 @@ impl Chunks {
             Age::Oldest => kept.push_front(header.clone()),
         }
         if kept.len() > KEPT {
-            // Repair writes old blocks after new ones, so those that the chain has passed go first.
-            let lowest = kept.iter().enumerate().min_by_key(|(_, one)| one.body.number);
-            let passed = lowest.filter(|(_, one)| self.is_number_final(&one.body));
-            kept.remove(passed.map_or(0, |(place, _)| place));
+            kept.remove(self.least_needed(kept));
         }
     }
 
+    /// The place of the header that is least likely to be a saved block's.
+    fn least_needed(&self, kept: &VecDeque<SignedHeader>) -> usize {
+        let mut by_number = BTreeMap::<u64, Vec<usize>>::new();
+        for (place, one) in kept.iter().enumerate() {
+            by_number.entry(one.body.number).or_default().push(place);
+        }
+        // Repair writes old blocks after new ones, so those that the chain has passed go first.
+        let mut oldest = by_number.values().map(|places| places[0]);
+        oldest.find(|&place| self.is_number_final(&kept[place].body)).unwrap_or_else(|| {
+            // Only a window of numbers is open, so failed tries crowd some number. The good try is
+            // the last that was made, and repair may write it first. So both ends stay.
+            let crowded =
+                by_number.values().min_by_key(|places| (Reverse(places.len()), places[0]));
+            crowded.map_or(0, |places| places[(places.len() - 1) / 2])
+        })
+    }
+
     async fn read_earlier(&self, data_chunks: usize) {
-        let mut reading = self.headers.reading.lock().await;
+        let mut reading = self.index.headers.reading.lock().await;
         while let Some(block) = reading.next(self).await {
             let is_final = self.is_final(&block);
             let has_enough =
@@ -96,13 +121,21 @@ impl Chunks {
 
     async fn held(&self, chain: &ChainName, after: u64, data_chunks: usize) -> Vec<SignedHeader> {
         self.read_earlier(data_chunks).await;
-        let by_chain = self.headers.by_chain.lock();
+        let by_chain = self.index.headers.by_chain.lock();
         let kept = by_chain.get(chain).into_iter().flatten();
         kept.filter(|header| header.body.number > after).cloned().collect()
     }
 }
 
 impl Handle {
+    /// Call it before [`Self::may_hand_in`]. Whether a suspended chain's block is taken can depend
+    /// on a header from before a restart. For any other chain it does nothing.
+    pub async fn recall_held(&self, chain: &ChainName) {
+        if self.state().chain(chain).is_some_and(|chain| chain.is_suspended()) {
+            self.0.chunks.read_earlier(self.validator_set().thresholds().data_chunks()).await;
+        }
+    }
+
     /// The newest headers of `chain` above number `after` whose chunks were taken here.
     ///
     /// The list denies every block that it leaves out, so a disk that is not whole gives none.

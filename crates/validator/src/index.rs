@@ -1,7 +1,7 @@
 //! What the stages may know of the disk. It is all in memory, and they cannot change it.
 
-use crate::ages::Ages;
-use lattice_protocol::{BlockId, Digest};
+use crate::{ages::Ages, held::HeldHeaders};
+use lattice_protocol::{BlockId, Digest, Header};
 use lattice_store::{Key, SegmentStore};
 use std::sync::Arc;
 
@@ -44,15 +44,21 @@ pub struct ChunkIndex {
     index: Arc<dyn Index>,
     archive: Arc<dyn Index>,
     ages: Ages,
+    pub(crate) headers: Arc<HeldHeaders>,
 }
 
 impl ChunkIndex {
     pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>, ages: Ages) -> Self {
-        Self { index, archive, ages }
+        Self { index, archive, ages, headers: Arc::default() }
     }
 
     pub fn contains(&self, block: &BlockId) -> bool {
         self.index.kept_until(block.0).is_some()
+    }
+
+    /// Whether a chunk of this block is here, or one of a block that cannot be final without it.
+    pub fn holds_it_or_a_child(&self, header: &Header) -> bool {
+        self.contains(&header.id()) || self.headers.has_child_of(header)
     }
 
     pub fn count(&self) -> usize {

@@ -57,6 +57,14 @@ pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
     net.refuses(&high, "keeps a lower limit");
     net.prints(&low);
     assert_eq!(net.json(&high)["limits"]["bundle_bytes"], 5000);
+
+    // Block 1 has the limit that is asked for, and blocks 2 to 16 do not.
+    let cut = limits(&["--bundle-bytes=1000", "--from=2"]);
+    net.prints(&cut);
+    net.prints(&limits(&["--bundle-bytes=5000"]));
+    net.refuses(&high, "block 2 keeps a lower limit");
+    net.prints(&cut);
+    net.prints(&high);
 }
 
 /// A backer's refusal or silence proves nothing about the block.

@@ -161,6 +161,20 @@ async fn the_rules_of_a_final_block_are_not_answered_with_those_of_the_next() {
     assert_eq!(status, 409, "{problem}");
 }
 
+/// Between the gateway's two questions the next block becomes final, or gets other rules.
+#[tokio::test]
+async fn the_next_blocks_rules_are_not_denied_because_the_chain_moves_on() {
+    let validators = Validators::start(4).await;
+    validators.chain.lock().rules = lattice_relay::testing::rules(1).hash();
+    let gateway = validators.gateway().await;
+    for code in [Code::Stale, Code::WrongRules] {
+        validators.script(move |_, path| no(code).filter(|_| path.last() == Some(&"rules")));
+        let (status, problem) = gateway.get("/v1/chains/chain-0/rules").await;
+        assert_eq!(status, 503, "{problem}");
+        assert_eq!(gateway.get("/v1/chains/chain-0/rules?number=1").await.0, 409);
+    }
+}
+
 /// An earlier run, whose disk may be gone, can have given the newer tip.
 #[tokio::test]
 async fn the_final_tip_after_a_start_is_not_that_of_validators_who_lag() {

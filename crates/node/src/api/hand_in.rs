@@ -129,6 +129,7 @@ async fn answer(
     let backers = team(&api, backers)?;
     let (block, chain, number) = (header.body.id(), &header.body.chain, header.body.number);
     tracing::debug!(target: "lattice::block", %block, %chain, number, "handed in");
+    api.validator.recall_held(chain).await;
     let turn = api.header_checks.wait(Caller::current()).await;
     let sender = sender(&api, &header, pass);
     let work = begin(api, header, sender, backers, connection, body);
@@ -308,7 +309,7 @@ pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode
         let validator_set = api.validator.validator_set();
         state.check_chain_update(validator_set, &chain_update).map_err(|why| {
             if state.blocks_may_lift(validator_set, &chain_update) {
-                return Code::Busy.because(format!("{why}, which the chain's blocks may change"));
+                return Code::Busy.because(format!("{why}, which final blocks may change"));
             }
             problems::rejected_chain_update(&state, &chain_update.body, why)
         })?;

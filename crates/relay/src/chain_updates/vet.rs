@@ -77,15 +77,26 @@ impl State {
         }
     }
 
-    /// Whether the chain's blocks alone can lift the rejection of this chain update. Final blocks
-    /// free the places and the quota of old rules, and an orphaning takes the included tip back.
+    /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,
+    /// the quota and the checkers of old rules, and an orphaning takes the included tip back.
     /// Whoever has seen the update could then still have it obeyed.
     pub fn blocks_may_lift(
         &self,
         validator_set: &ValidatorSet,
         signed: &SignedChainUpdate,
     ) -> bool {
-        let Some(chain) = self.chain(signed.body.chain()) else { return false };
+        if self.vet_chain_update(validator_set, signed).is_ok() {
+            return false;
+        }
+        // Another chain only ever makes room by moving on, so its last rules are the best case.
+        let (name, mut later) = (signed.body.chain(), self.clone());
+        for other in self.chains().filter(|other| other.name != *name) {
+            if let Some(from) = other.reachable_starts(None).skip(1).last() {
+                later.edit_chain(&other.name).skip_to(from);
+            }
+        }
+        let fits = |state: &State| state.vet_chain_update(validator_set, signed).is_ok();
+        let Some(chain) = self.chain(name) else { return fits(&later) };
         let own = match signed.body {
             ChainUpdate::Upgrade { from_number, .. }
             | ChainUpdate::UpgradeToStored { from_number, .. } => Some(from_number),
@@ -93,18 +104,11 @@ impl State {
             | ChainUpdate::LowerAllowance { from_number, .. } => from_number,
             _ => None,
         };
-        // Nothing changes between two starts of rules. No chain gets near the last number.
-        let starts = chain.schedule().map(|(from, _)| from).chain(own);
-        let mut starts =
-            starts.filter(|from| (chain.finalized.number + 1..u64::MAX / 2).contains(from));
-        self.vet_chain_update(validator_set, signed).is_err()
-            && starts.any(|from| {
-                let mut later = self.clone();
-                let chain = later.edit_chain(&chain.name);
-                (chain.finalized.number, chain.included.number) = (from - 1, from - 1);
-                chain.forget_the_past();
-                later.vet_chain_update(validator_set, signed).is_ok()
-            })
+        chain.reachable_starts(own).any(|from| {
+            let mut later = later.clone();
+            later.edit_chain(name).skip_to(from);
+            fits(&later)
+        })
     }
 
     /// The chain, if it is this signer's turn to give it this chain update.
@@ -170,6 +174,18 @@ fn vet_upgrade_count(waiting: usize) -> Result<(), Rejection> {
 }
 
 impl Chain {
+    /// Nothing changes between two starts of rules. No chain gets near the last number.
+    fn reachable_starts(&self, new: Option<u64>) -> impl Iterator<Item = u64> {
+        let starts = self.schedule().map(|(from, _)| from).chain(new);
+        starts.filter(|from| (self.finalized.number + 1..u64::MAX / 2).contains(from))
+    }
+
+    /// As if every block before this one were final, and no other included.
+    fn skip_to(&mut self, number: u64) {
+        (self.finalized.number, self.included.number) = (number - 1, number - 1);
+        self.forget_the_past();
+    }
+
     fn vet_start(&self, from_number: u64) -> Result<(), Rejection> {
         let included = self.included.number;
         (from_number > included).then_some(()).ok_or(Rejection::UpgradeInThePast { included })

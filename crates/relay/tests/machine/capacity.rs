@@ -108,6 +108,20 @@ fn rules_that_are_still_in_force_count_after_their_allowance_is_cut() {
 }
 
 #[test]
+fn a_registration_that_another_chains_final_blocks_make_room_for_is_not_rejected_for_good() {
+    let mut net = stating(2, 1);
+    let new = register(&net, 1, 1000);
+    assert!(!crate::blocks_may_lift(&net, &new));
+    net.step(&[allow(&net, |it| it.limits.fuel = 1000, Some(2))]);
+    assert_beyond_the_checkers(&net, new.clone());
+    let was_foreseen = crate::blocks_may_lift(&net, &new);
+    let serial = net.include(&chain(0));
+    net.approve(serial);
+    net.step(&[new]);
+    assert!(was_foreseen);
+}
+
+#[test]
 fn no_genesis_allows_a_block_that_could_not_be_run_three_times_in_a_minute() {
     let mut params = Params { least_checkers: 1000, ..Params::default() };
     params.caps.fuel = u64::MAX;

@@ -46,3 +46,8 @@ fn convict(net: &mut Net, serial: Serial) -> Applied {
     voters.sort_by_key(|&v| !net.state.may_accuse(v));
     net.step(&votes(net, voters, serial, Verdict::Invalid))
 }
+
+fn blocks_may_lift(net: &Net, entry: &Entry) -> bool {
+    let Entry::ChainUpdate(signed) = entry else { panic!("it is no chain update") };
+    net.state.blocks_may_lift(&net.validator_set, signed)
+}

@@ -158,6 +158,26 @@ fn owners_cannot_use_up_another_chains_room_for_modules() {
 }
 
 #[test]
+fn a_quota_that_another_chains_final_blocks_make_room_for_is_not_rejected_for_good() {
+    let params = Params { total_module_bytes: 2 * (256 << 10), ..Params::default() };
+    let mut net = Net::at_genesis(4, 2, params);
+    net.step(&net.commitments_due());
+    let large = upload(&mut net, 1, &padded(1, 200_000), 1);
+    net.step(&[large]);
+    net.step(&[upgrade(&net, 1, rules(2), 2)]);
+    net.step(&[allow(&net, 1, |a| a.module_quota = 10_000)]);
+    let [raise, too_much] =
+        [100_000, 300_000].map(|more| allow(&net, 0, |a| a.module_quota += more));
+    refused(&net, raise.clone(), "all module quotas");
+    assert!(!crate::blocks_may_lift(&net, &too_much));
+    let was_foreseen = crate::blocks_may_lift(&net, &raise);
+    let serial = net.include(&chain(1));
+    net.approve(serial);
+    net.step(&[raise]);
+    assert!(was_foreseen);
+}
+
+#[test]
 fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
     let (mut net, bytes) = (Net::new(4, 2), MAX_MODULE_BYTES as usize);
     let large = padded(1, bytes);

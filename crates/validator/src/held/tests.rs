@@ -19,6 +19,11 @@ enum Step {
     /// More blocks than are read or kept, of the chain with this index.
     Final(usize),
     NeverRuled(usize),
+    /// More blocks than are kept, which all fail. They share so many numbers, from `above` the saved one.
+    Failed {
+        above: u64,
+        numbers: u64,
+    },
     /// From here on bundles are so small that all of their chunks are read.
     Small,
     Asked,
@@ -66,6 +71,14 @@ fn is_listed_after(steps: &[Step]) -> bool {
                         chunks.hold(header, chunk.clone(), 0).await.unwrap();
                     }
                 }
+                Step::Failed { above, numbers } => {
+                    for attempt in 0..2 * KEPT as u64 {
+                        let mut header = headers[0].clone();
+                        header.body.number += above + attempt % numbers;
+                        header.body.bundle_bytes += 1 + attempt as u32;
+                        chunks.hold(header, chunk.clone(), 0).await.unwrap();
+                    }
+                }
                 Step::Asked => _ = chunks.held(&chain(0), 0, 1).await,
                 Step::Restart => chunks = start(),
             }
@@ -94,4 +107,29 @@ fn blocks_that_never_become_final_hide_no_saved_block_from_a_restarted_validator
 #[test]
 fn its_own_chains_restored_blocks_hide_no_saved_block_from_a_restarted_validator() {
     assert!(is_listed_after(&[Step::SavedAhead, Step::Small, Step::Final(0), Step::Restart]));
+}
+
+#[test]
+fn later_blocks_that_fail_do_not_displace_a_saved_one() {
+    for numbers in [1, WINDOW - 1] {
+        let failed = Step::Failed { above: 1, numbers };
+        assert!(is_listed_after(&[Step::Asked, Step::Saved, failed]));
+    }
+}
+
+#[test]
+fn later_blocks_that_failed_hide_no_saved_block_from_a_restarted_validator() {
+    for numbers in [1, WINDOW - 1] {
+        assert!(is_listed_after(&[Step::Saved, Step::Failed { above: 1, numbers }, Step::Restart]));
+    }
+}
+
+/// They were made before it, but repair writes them after it.
+#[test]
+fn failed_siblings_do_not_displace_a_saved_block_in_either_order() {
+    let failed = Step::Failed { above: 0, numbers: 1 };
+    for [first, second] in [[failed, Step::Saved], [Step::Saved, failed]] {
+        assert!(is_listed_after(&[Step::Asked, first, second]));
+        assert!(is_listed_after(&[first, second, Step::Restart]));
+    }
 }

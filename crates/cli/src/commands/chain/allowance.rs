@@ -56,15 +56,19 @@ impl SetLimits {
                 }
             };
             let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
-            if let Some(number) = from_number {
+            if let Some(first) = from_number {
                 // The relay chain raises only a limit that was at the old allowance.
-                let limits = chain.rules_at(number).limits;
-                ensure!(
-                    self.limits.or(limits) == limits,
-                    "the allowance is in force, but block {number} keeps a lower limit, which its \
-                     owner chose or which an earlier raise ends later. To lift it, set the \
-                     allowance to that limit, and raise it again with --from"
-                );
+                let starts = chain.schedule.iter().map(|rules| rules.from_number);
+                for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
+                    let limits = chain.rules_at(number).limits;
+                    ensure!(
+                        self.limits.or(limits) == limits,
+                        "the allowance is in force, but block {number} keeps a lower limit. Its \
+                         owner may have chosen that, and then nothing need be done. Or it is left \
+                         from an earlier allowance. To lift it, the registrar sets the allowance \
+                         to that limit and raises it again, both with --from {number}"
+                    );
+                }
             }
             show(&chain, output)
         })
