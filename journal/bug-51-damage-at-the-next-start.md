@@ -21,3 +21,19 @@ and with a bad sector or file header that only the scrub finds. Its twin for the
 
 **The cost.** Each pass also reads every index file, and every segment that has none, of which only the open one can be large. Writes wait while records are copied, for up to one segment.
 The damaged file stays until it is pruned, so each start until then finds the hole, and reads the inventories again.
+
+## A tester broke the fix
+
+**How it showed.** A sealed segment with an index file got a bad record header, and later lost its last 512 bytes. Each was repaired, at three validators of four in turn. After a restart, 7 of 11 final blocks were lost.
+
+**The cause.** An opening used the index file only if it matched the segment's length. The examination took that length from memory, and so called the segment safe. The opening took it from the file, and stopped at the old bad header.
+
+**The fix** has two parts, and either cures that case. An opening now takes all that the index file lists, whatever the segment's length. It calls the records beyond the file's end lost, and goes from header to header
+only behind the last one listed. And a segment in which a read has failed is examined without its index file, so known damage never depends on that file.
+
+**The tests** are `an_index_file_still_serves_when_its_segment_has_shrunk_or_grown` and `a_bad_header_that_was_made_good_does_not_leave_its_segment_to_the_index_file`. Both fail without the fix.
+
+**The cost.** After a failed read the whole segment is read once, even if it has an index file. Without damage nothing changes.
+
+**What is left.** While the index file is sound, nothing reads the header of a dead record. If that header is bad, and the index file is then lost or unused (the newest segment is opened without it) before
+the next pass, it is damage that nothing found before the restart.

@@ -16,6 +16,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
+/// A longer index file is read only this far, in case damage made it so long.
+const MOST_INDEX_BYTES: u64 = 256 << 20;
 
 pub struct Recovered<B> {
     pub index: Index,
@@ -30,6 +32,12 @@ struct RecoveredRecord {
     offset: u32,
     header: Header,
     is_sound: bool,
+}
+
+impl RecoveredRecord {
+    fn end(&self) -> u32 {
+        self.offset + self.header.record_bytes()
+    }
 }
 
 struct Contents {
@@ -158,7 +166,7 @@ async fn recover_last<E: Storage + Clock>(
         replay.lose_segment(number);
         return begin_segment(files, number + 1, replay).await;
     };
-    let mut contents = read_segment(&*blob, number, len).await?;
+    let mut contents = read_segment(&*blob, number, len, Vec::new()).await?;
     if contents.has_bad_sector {
         // A write beside a bad sector may fail too, so this file takes no more.
         blob.sync().await?;
@@ -232,43 +240,48 @@ pub async fn open_index<E: Storage + Clock>(
     }
 }
 
+/// Takes from the index file all that it lists, and reads only what lies beyond. How much it lists
+/// must not depend on the segment's length: an examination knows only what that should be.
 async fn read_sealed(
     source: &dyn Source,
     index: Option<IndexFile>,
     segment: u32,
     len: u32,
 ) -> Result<Contents, Error> {
-    match read_index(index, segment, len).await? {
-        Some(contents) => Ok(contents),
-        None => read_segment(source, segment, len).await,
+    let mut records = read_index(index, segment).await?;
+    let Some(end) = records.last().map(RecoveredRecord::end).filter(|end| *end >= len) else {
+        return read_segment(source, segment, len, records).await;
+    };
+    for record in records.iter_mut().filter(|record| record.header.value_bytes > 0) {
+        record.is_sound = record.end() <= len;
     }
+    Ok(Contents { records, end: len, synced: end, has_bad_sector: false })
 }
 
-/// A sealed segment's records, if its index file accounts for every byte of it.
-async fn read_index(
-    index: Option<IndexFile>,
-    segment: u32,
-    segment_len: u32,
-) -> Result<Option<Contents>, Error> {
-    let Some((blob, len)) = index else { return Ok(None) };
-    let bytes = blob.read_if_sound(0, len.min(segment_len.into()) as u32).await?;
-    let Some(bytes) = bytes else { return Ok(None) };
+/// A sealed segment's records, as far as its index file is legible.
+async fn read_index(index: Option<IndexFile>, segment: u32) -> Result<Vec<RecoveredRecord>, Error> {
+    let Some((blob, len)) = index else { return Ok(Vec::new()) };
+    let bytes = blob.read_if_sound(0, len.min(MOST_INDEX_BYTES) as u32).await?;
     let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
-    for bytes in bytes.chunks(HEADER_BYTES) {
+    for bytes in bytes.unwrap_or_default().chunks(HEADER_BYTES) {
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
         records.push(RecoveredRecord { offset, header, is_sound: true });
         offset += header.record_bytes();
     }
-    let contents = Contents { records, end: offset, synced: offset, has_bad_sector: false };
-    Ok((offset == segment_len).then_some(contents))
+    Ok(records)
 }
 
-/// Reads and checks records until one has no legible header.
-async fn read_segment(source: &dyn Source, segment: u32, len: u32) -> Result<Contents, Error> {
+/// Reads and checks the records that follow `records`, until one has no legible header.
+async fn read_segment(
+    source: &dyn Source,
+    segment: u32,
+    len: u32,
+    mut records: Vec<RecoveredRecord>,
+) -> Result<Contents, Error> {
     let mut window =
         Window { source, len, start: 0, bytes: Bytes::new(), bad_before: 0, has_failed: false };
     let mut synced = decode_marks(segment, window.read(0, FIRST_OFFSET).await?);
-    let (mut records, mut offset) = (Vec::new(), FIRST_OFFSET);
+    let mut offset = records.last().map_or(FIRST_OFFSET, RecoveredRecord::end);
     loop {
         let bytes = window.read(offset, HEADER_BYTES as u32).await?;
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };

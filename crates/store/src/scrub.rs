@@ -110,7 +110,9 @@ async fn examine(shared: &Shared, store: Option<&SegmentStore>, segment: u32) {
 /// Whether an opening would now find every record that was alive in the segment.
 async fn make_safe(store: &SegmentStore, segment: u32) -> Result<bool, Error> {
     let files = store.ask(|reply| Request::Probe { segment, reply }).await?;
-    let Some(files) = files else { return Ok(true) };
+    let Some(mut files) = files else { return Ok(true) };
+    // Damage that is known must not be left for the index file to cover, since that may go next.
+    files.index.take_if(|_| store.shared.index.lock().suspects.contains_key(&segment));
     let len = files.len;
     let end = files.legible_end().await.map_err(|_| Error::Closed)?;
     Ok(end >= len || store.ask(|reply| Request::Rescue { segment, end, reply }).await?)

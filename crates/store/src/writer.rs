@@ -341,11 +341,11 @@ impl<E: Storage + Clock> Writer<E> {
         self.open.sync().await?;
         self.open.mark(false).await?;
         let number = self.open.number;
+        // A crash may have left one, and it or the segment may have been damaged since.
+        if self.indexed.remove(&number) {
+            self.files.remove(File::Index(number)).await?;
+        }
         if self.open.len >= INDEXED_FROM_BYTES {
-            // A crash may have left one, and its header may have rotted since.
-            if self.indexed.remove(&number) {
-                self.files.remove(File::Index(number)).await?;
-            }
             let (index, _) = self.files.open(File::Index(number)).await?;
             self.indexed.insert(number);
             let headers = std::mem::take(&mut self.open.headers);

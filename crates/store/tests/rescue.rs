@@ -3,7 +3,9 @@
 mod common;
 
 use common::{key, open, simulate, value};
-use commonware_runtime::{Clock, Runner, Storage, Supervisor, deterministic::Context, tokio};
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Runner, Storage, Supervisor, deterministic::Context, tokio,
+};
 use lattice_store::{Config, Error, SegmentStore, disk::SimDisk};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
@@ -147,4 +149,48 @@ fn a_files_own_bad_header_is_found_and_a_sound_file_is_left_alone() {
         }
     });
     runner().start(async |context| expect_all(&open(&context).await, 0..6).await);
+}
+
+/// Gives the first segment another length, while no store is open.
+async fn resize(disk: &SimDisk, by: i64) {
+    let any = BlobVersion::new(0)..=BlobVersion::new(u16::MAX);
+    let (blob, len, _) = disk.open_versioned("test", &[0; 5], any).await.unwrap();
+    blob.resize(len.saturating_add_signed(by)).await.unwrap();
+    blob.sync().await.unwrap();
+}
+
+/// The examination goes by the length in memory, and so an opening must not go by the file's.
+#[test]
+fn an_index_file_still_serves_when_its_segment_has_shrunk_or_grown() {
+    for by in [-512, 512] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            fill(&store, 0..1).await;
+            fill(&store, 0..360).await;
+            assert!(disk.spoil_sector_at("test", 16));
+            disk.crash();
+            resize(&disk, by).await;
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            expect_all(&store, 0..300).await;
+            assert!(store.damage_at_open() > 0);
+            assert_eq!(store.lost(9).1, usize::from(by < 0), "only what was cut off");
+        });
+    }
+}
+
+#[test]
+fn a_bad_header_that_was_made_good_does_not_leave_its_segment_to_the_index_file() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        fill(&store, 0..360).await;
+        assert!(disk.spoil_sector_at("test", 16));
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        fill(&store, 0..1).await;
+        context.sleep(Duration::from_secs(1)).await;
+        disk.remove("test", Some(&[0, 0, 0, 0, 1])).await.unwrap();
+        disk.crash();
+        expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 0..360).await;
+    });
 }
