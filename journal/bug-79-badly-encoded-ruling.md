@@ -8,6 +8,6 @@
 
 **The test.** `replacing_disks_in_turn_keeps_the_ruling_on_a_badly_encoded_block`, in `sim/tests/durability/evidence.rs`. Each of seven new disks has the ruling when it reports that it is done.
 
-**A wait that the test showed.** The first four new disks rebuild the block, see the bad encoding, and give their chunks up. The fifth finds too few chunks to see it. To that
+**A wait that the test showed** is [bug 88](bug-88-repair-waits-for-bad-encoding.md). The first four new disks rebuild the block, see the bad encoding, and give their chunks up. The fifth finds too few chunks to see it. To that
 validator the block looks like any saved one whose holders withhold it, so `chunks_missing` stays above 0 until the block's day is over. Nothing is lost, but the operator waits.
 Repair could give an invalid block up once enough validators deny it. That was not done, since most invalid blocks can be rebuilt and are owed for their day like any other.

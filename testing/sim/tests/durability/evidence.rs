@@ -125,3 +125,17 @@ fn replacing_disks_in_turn_keeps_the_ruling_on_a_badly_encoded_block() {
     })
     .unwrap();
 }
+
+#[test]
+#[should_panic(expected = "repair does not wait")] // Open bug 88.
+fn replacing_disks_in_turn_does_not_wait_for_a_badly_encoded_block() {
+    simulate(&with_lying_backers(83), async |world| {
+        throw_out(world, Flaw::BadEncoding).await;
+        proofs::grow_old(world, 1).await;
+        for validator in 0..7 {
+            wipe(world, validator);
+            world.expect("repair does not wait", 180_000, |it| is_done(it, validator)).await;
+        }
+    })
+    .unwrap();
+}
