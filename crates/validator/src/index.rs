@@ -61,6 +61,10 @@ impl ChunkIndex {
         self.contains(&header.id()) || self.headers.has_child_of(header)
     }
 
+    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
+        self.index.kept_until(block.0)
+    }
+
     pub fn count(&self) -> usize {
         self.index.count()
     }

@@ -5,15 +5,17 @@
 
 use super::{evidence, key};
 use crate::{
-    index::Index,
+    ages::Ages,
+    index::{ChunkIndex, Index},
     wire::{Query, Series},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Proof, Serial};
+use lattice_protocol::{BlockId, Proof, Serial};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     ops::RangeInclusive,
     sync::Arc,
 };
@@ -33,6 +35,26 @@ pub struct Marks {
     first_deadline_ms: Option<u64>,
     /// Whether any proof is known to have had its life.
     has_forgotten: bool,
+    stale_until: StaleUntil,
+}
+
+/// A chunk whose deadline is no later was here when a ruling on a dropped block was skipped for
+/// good. It comes last in the marks and takes no bytes until then, so older marks stay legible.
+#[derive(Clone, Copy, Default)]
+struct StaleUntil(Option<u64>);
+
+impl BorshSerialize for StaleUntil {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.map_or(Ok(()), |ms| ms.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for StaleUntil {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        Ok(Self((!rest.is_empty()).then(|| u64::try_from_slice(&rest)).transpose()?))
+    }
 }
 
 /// What it proves that an id is not in the archive.
@@ -57,12 +79,13 @@ struct Inner {
 #[derive(Clone)]
 pub struct Coverage {
     index: Arc<dyn Index>,
+    ages: Ages,
     inner: Arc<Mutex<Inner>>,
 }
 
 impl Coverage {
-    pub fn new(index: Arc<dyn Index>) -> Self {
-        Self { index, inner: Arc::default() }
+    pub fn new(index: Arc<dyn Index>, ages: Ages) -> Self {
+        Self { index, ages, inner: Arc::default() }
     }
 
     fn deadline_ms(&self, series: &Series, number: u64) -> Option<u64> {
@@ -94,6 +117,13 @@ impl Coverage {
         let through = marks.spans.get(&Series::Dropped).map_or(0, |span| span.through);
         let tip = state.as_ref().map_or(0, |state| state.dropped());
         tip == 0 || through >= tip && !is_damaged
+    }
+
+    /// Whether the chunk of `block` may have outlasted a ruling that never reached this disk, as
+    /// after days switched off. It is then no sign that the block has had no ruling.
+    pub fn is_stale(&self, chunks: &ChunkIndex, block: &BlockId) -> bool {
+        let StaleUntil(until_ms) = self.inner.lock().marks.stale_until;
+        until_ms.is_some_and(|until_ms| chunks.kept_until(block).is_none_or(|ms| ms <= until_ms))
     }
 
     /// The serials of the blocks whose disputes have disabled somebody.
@@ -161,6 +191,9 @@ impl Coverage {
         marks.has_forgotten = true;
         let span = marks.spans.entry(series.clone()).or_default();
         *is_unsaved |= span.over < number;
+        if *series == Series::Dropped && span.through < number {
+            marks.stale_until = StaleUntil(Some(self.ages.life_until_ms()));
+        }
         *span = Span { over: span.over.max(number), through: span.through.max(number) };
     }
 
@@ -219,7 +252,8 @@ fn the_proof_of_a_tip_is_not_pruned_unnoticed() {
     let series = Series::Final(chain(0));
     let deadlines = [(1, 20), (2, 20), (3, 10)];
     let index = deadlines.map(|(number, ms)| (key(&series.query(number)), ms));
-    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))));
+    let ages = Ages::new(net.validator_set.params(), 0, Default::default(), || 0);
+    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))), ages);
     coverage.follow(Arc::new(net.state.clone()));
     (1..=3).for_each(|number| coverage.note_here(&series, number));
     coverage.note_pruning(15);

@@ -197,3 +197,34 @@ fn the_read_that_finds_a_ruling_damaged_does_not_call_the_block_received() {
     })
     .unwrap();
 }
+
+/// The same, but it stays down until the ruling has had its life. Its chunk does not age meanwhile.
+#[test]
+fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(80, 10) }, async |world| {
+        world.run_heights(2).await;
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.producers[0].hand_in(&truth);
+        world.expect("it has its chunk", 30_000, |world| world.holds(6, &truth)).await;
+        world.machine(6).kill();
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        world.age(52 * HOUR_MS).await;
+        world.run_heights(280).await;
+        for _ in 0..2 {
+            world.machine(6).start();
+            world.expect("repair is done", 120_000, |world| is_done(world, 6)).await;
+            world.run_for(10_000).await;
+            assert!(world.holds(6, &truth));
+            for validator in [6, 5] {
+                let handle = world.handle(validator).unwrap();
+                let found = proofs::amid_forgeries(world, |_| {}, handle.find(truth.id())).await;
+                assert_eq!(found.map(|known| known.stage), Err(Missing::NoRecord));
+            }
+            world.machine(6).kill();
+        }
+    })
+    .unwrap();
+}
