@@ -32,6 +32,7 @@ The damaged file stays until it is pruned, so each start until then finds the ho
 only behind the last one listed. And a segment in which a read has failed is examined without its index file, so known damage never depends on that file.
 
 **The tests** are `an_index_file_still_serves_when_its_segment_has_shrunk_or_grown` and `a_bad_header_that_was_made_good_does_not_leave_its_segment_to_the_index_file`. Both fail without the fix.
+The tester's script now loses nothing. It had to learn that the damaged file may be emptied and pruned before it can be cut.
 
 **The cost.** After a failed read the whole segment is read once, even if it has an index file. Without damage nothing changes.
 

@@ -26,7 +26,7 @@ validator calls no block `received`, `backed` or `saved`: it gives a ruling from
 **The fix.** When a ruling on a dropped block is skipped for good, the archive's marks note the running time. The chunks from before then are *stale*. A stale chunk gives no stage, so the peers are asked.
 A lookup would still find the header, at the holder itself too. So the holder sends it with `released` set, which honest validators never did before. That is no denial, and repair uses the header as ever, but a client's lookup ignores it.
 
-**The test.** `a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received`, in `sim/durability`, fails without the fix. It asks the holder and a peer, also after a restart.
+**The test.** `a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received`, in `sim/durability`, fails without the fix. It asks the holder and a peer, also after a restart. The tester's script now holds.
 
 **The cost.** The marks grow by eight bytes at the first such skip. A block that is saved but not included gets "try again" if the chunks of all its holders are stale, until it is included.
 A lying peer can still bring the header of a block whose ruling is over, and no validator can tell that from a block that never had one.
