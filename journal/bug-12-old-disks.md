@@ -65,6 +65,7 @@ finds a contradiction in the random seeds (seed 24, when we tried).
 
 - After any start, a validator helps with no block for two views. If it is needed for a quorum, that costs up to two deadlines.
   After three hours of skipped views, when a deadline is 10 s, the relay chain went on after 21 s instead of 11 s.
+  A test in `consensus/leaders` demands one deadline although the next leaders are up, and is expected to fail.
   When all start together, as at founding, the leaders give up those views at once.
 - While a third or more are fenced or down, a starting validator stays `starting`.
 - Finality takes one more round through the collectors, and no more syncs. Each validator signs once more and checks one more sum in each view. In the gate, a block's mean wait

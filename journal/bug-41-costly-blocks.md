@@ -53,11 +53,11 @@ The second and third rows play the cap, which is now a tenth of what it was. `no
 | test | change |
 |---|---|
 | `a_valid_block_that_takes_half_a_minute_of_a_large_allowance_is_included` | It asserts that the fuel for 32 s is refused, and plays the cap on backers of half the speed. |
-| the case `too_slow` | It asserts that 2 × 10¹⁰ is refused, and plays 96% of the cap. |
+| the case `too_slow` | It asserts that 2 × 10¹⁰ is refused, and plays 96% of the cap. That no longer reaches bug 31's ending, which the case `slow_backers` demands. |
 | `a_backers_time_limit_follows_the_fuel_and_not_the_interval` | It takes the cap in place of 3 × 10⁹. |
 | the simulator's `slow-fuel` and `memory-hog` | They spend the cap in place of 10¹⁰. A slice of fuel is a fifth as large, so they take as many slices, and as long, as before. |
-| two tests of neighbours in `costly_neighbours` | They keep their runs of 104 s, although no allowance gives that any more. |
-| `quick_checks_cannot_evict_a_slow_honest_check_for_ever` | Its genesis states 50 checkers, so that its eight chains may still have the caps. Its validators have three, as before. |
+| two tests of neighbours in `costly_neighbours` | They keep their runs of 104 s, although no allowance gives that any more. Honest backers would end those after 24 s, so the tests give them ten times as long, which is the 240 s that they had. |
+| `quick_checks_cannot_evict_a_slow_honest_check_for_ever` | Its genesis states 99 checkers, so that its eight chains may still have the caps, and three blocks pending each. It asserts that each evictor has its 20 blocks included. Its validators have three, as before. |
 | `junk_under_an_honest_header_neither_blocks_nor_charges_its_chain`, `repeated_hand_ins_of_a_block_that_awaits_a_worker_take_no_more_room` | They wait until both backers have the first relay block, which they had by luck. |
 | the helper `checker` in `validator/src/approval/tests.rs` | It no longer picks a validator that is its own collector, which it had avoided by luck. |
 | the relay's test chains | They have 10⁸ fuel, so that tests of the window of 16 can still fill it. None runs for long. |
@@ -66,19 +66,23 @@ The second and third rows play the cap, which is now a tenth of what it was. `no
 
 - The genesis has a new field. At its default it is left out of the hash, so older files stay valid unless their chains are beyond the new limits.
 - A block may use a tenth of the fuel that it could: about 0.6 s of ordinary rules. The Ethereum experiment's block of 500 transfers needs 3 × 10⁹, and must be split.
-  A drill's block of 400 ms is shorter than that on a machine that is twice as fast as ours.
+  The cap also shortens a drill's dearest blocks, and the drill then ends with `NOT PLAYED`. That strikes `flapping` (400 ms) from 124,000 rounds a millisecond, and `churn-hour` (300 ms) from 166,000.
+  Our machines gave 135,000 to 188,000, so **`flapping` cannot be played on them as it is written.** Blocks of up to 124 ms fit on any machine, and no other scenario or test asks for over 100.
 - A chain of 6 s with the default fuel may have three blocks pending, where it had up to 16. It falls behind while blocks take over 18 s.
 - The default genesis admits 36 chains with the default limits. The brief's sixty chains of 100 ms need 36 workers for one block each, and 71 for three.
-  The simulator, drills and devnets state as many as their chains need, which is more than they have.
+  The simulator, drills and devnets state as many as their chains need, which is more than they have. So two tests in `relay/capacity` ask the default genesis for the sixty chains, and are expected to fail.
 - The strategy `unmeasured-chain` has a new genesis, and so new draws. It gave 24 to 39.4 s over four seeds, where 19 to 32 s were recorded, and its limit is 40 s. We did not find out whether that is the draws or the bound.
 - Checks may reserve 264 MiB more for each worker but the first.
 
 ## What a new genesis hash showed
 
-Leaders and draws follow from the genesis's hash. Our first version changed every hash, and two tests that have nothing to do with fuel then failed. The simulator and the tests of consensus now keep the genesis that their seeds were chosen with, so those tests play what they played before. **Both findings stand, and neither is fixed.**
+Leaders and draws follow from the genesis's hash. Our first version changed every hash, and two tests that have nothing to do with fuel then failed. The simulator and the tests of consensus now keep the genesis that their seeds were chosen with, so those tests play what they played before.
+Some worlds of the simulator got a new hash all the same, and so new leaders and draws: those with `slow-fuel`, with `memory-hog`, with costs over 125 ms, or with raised checkers.
 
-- `a_block_is_final_one_deadline_after_a_quorum_is_back` took over two deadlines when the next two leaders were up. That is the cost that bug 12 records, so the test passes only by its order of leaders.
+- `a_block_is_final_one_deadline_after_a_quorum_is_back` took over two deadlines when the next two leaders were up. That is the cost that bug 12 records, so the test passes only by its order of leaders. **It is not fixed.**
+  The same test with `_although_the_next_leaders_are_up` shows it among 16 validators, and is expected to fail: it takes 2.3 s, against 1.4.
 - `no-hints.toml` held a block for over 100 s in two of twelve runs, one of them with blocks so cheap that the new bound allows the whole window. In the one that we traced, the relay chain finalized nothing from 26 s on, while views were skipped. The cause is not known. That was before the fix of bug 69, which may be the same.
+  After that fix, on 00d856f, we played seeds 1 to 12, each of which has another genesis hash. All passed, and their longest waits were 15.8 to 25.6 s. Twelve runs would miss a failure of one in six about once in nine times.
 
 ## What is left
 

@@ -213,3 +213,16 @@ one in only once passed by luck. The helper now waits for them. `crash_at` had a
 
 **Only the liars who accuse take turns at false disputes,** after `fixed_seeds_keep_every_promise` had none with [the fix of bug 12](bug-12-old-disks.md#why-the-intents-were-held-back-at-first).
 No test changed, and each accuser has at least as many turns as before. Nobody else has checked this yet.
+
+Another reading, of the changes since the fix of [bug 41](bug-41-costly-blocks.md), found these.
+
+| test | what had been lost | now |
+|---|---|---|
+| two tests of neighbours in `sim/costly_neighbours` | Honest backers ended the runs of 104 s after 24 s. | They allow 240 s again. |
+| `quick_checks_cannot_evict_a_slow_honest_check_for_ever` | Each chain had room for one pending block, which could throttle the evictors. | Each has room for three, and must have 20 included. No check is evicted in either form. |
+| `crash_at` in `sim/restarts` | The helper's wait for all to begin gives up in silence. | It demands that all have begun. |
+| `sim/retention` | Only a restart had to free the space. | Five tests demand it before the restart too. |
+| the pinned genesis, and `make_room` | They hid a slow return of finality, and that the default genesis is too small for the brief. | Three tests show those, and are expected to fail. |
+| the drills | The cap on fuel shortened dear blocks in silence. | Such a run is `NOT PLAYED`. |
+| the case `too_slow` | The ending of bug 31. | The case `slow_backers` demands it. |
+| the act `ageing` | It measured disks after 132 to 192 s, and not 96. | The act `freeing` plays the old order too. |

@@ -28,7 +28,7 @@ def chunk_bytes(server):
         return chunk_bytes(server)
 
 
-def ageing(net):
+def ageing(net, hurry_first=False):
     """Data really expires while clocks jump, and validators start with wrong clocks, restart and are wiped (bugs 1 to 5, 10, 16, 17, 33)."""
     signal.alarm(700)  # It takes longer than the 400 s that other acts get.
     net.n, net.retention_s = 4, 24
@@ -52,19 +52,32 @@ def ageing(net):
     drain(net, [large])
     deadline, net.busy, saved = net.now() + 4 * net.retention_s, busy, len(net.saved)
     files = {server: list(server.data.glob("chunks/*")) for server in v}
+
+    def note_usage():
+        for server in v:
+            old_files = sum(path.exists() for path in files[server])
+            net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
+
+    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
+    if hurry_first:
+        hurry(net)
     sleep(deadline - net.now())
+    if hurry_first:
+        note_usage()
     old = [piece for piece in net.saved if piece[0] == "large"]
     for server in v:
         for _, _, block in old[:2] + old[-2:]:
             for part in ("bundle", "proof"):
                 net.ask(server, f"/v1/blocks/{block}/{part}", over=True)
-    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
-    # That comes after the questions, since a chunk that is left must not change an answer (bug 86).
-    hurry(net), sleep(1.5 * net.retention_s)
-    for server in v:
-        old_files = sum(path.exists() for path in files[server])
-        net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
+    # Otherwise that comes after the questions, since a chunk that is left must not change an answer (bug 86).
+    if not hurry_first:
+        hurry(net), sleep(1.5 * net.retention_s), note_usage()
     drain(net, [busy]), audit(net, v[2:], 8)
+
+
+def freeing(net):
+    """As `ageing`, but the periods pass first. So the space must be free after four retentions, where `ageing` allows up to eight."""
+    ageing(net, hurry_first=True)
 
 
 def losses(net):
@@ -319,4 +332,4 @@ def blackouts(net):
 
 
 # The flood gets the cores to itself.
-TURNS = [[ageing, losses, rot, rollbacks, liars], [forgetful, backers, names, blackouts], [flood]]
+TURNS = [[ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [flood]]

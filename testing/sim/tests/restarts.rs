@@ -28,6 +28,12 @@ fn crash_at(point: Point) -> bool {
     let mut struck = false;
     simulate(&Setup::new(2, 4), async |world| {
         world.run_heights(1).await;
+        // That has waited up to 5 s for all to begin, but gives up in silence.
+        let has_begun = |one| {
+            let status = world.handle(one).map(|handle| handle.status());
+            status.is_some_and(|status| status.synced && status.height > 0)
+        };
+        world.require((0..4).all(has_begun), "all have begun");
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);
         let victim = world.machine(VICTIM);

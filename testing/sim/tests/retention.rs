@@ -88,6 +88,10 @@ fn the_fewest_honest_holders_rebuild_a_block_until_its_day_is_over() {
         world.require(world.now_ms() < day_over_ms, "it is rebuilt in the day's last seconds");
 
         world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        world.require(
+            !(2..7).any(|one| world.holds(one, &truth)),
+            "its space is freed without a restart",
+        );
         restart_all(world).await;
         world.require(!(2..7).any(|one| world.holds(one, &truth)), "its space is freed");
         let answer = world.rebuild(2, truth.id()).await;
@@ -130,6 +134,7 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
         world.require(world.holds(1, &truth), "it is held when it is asked for");
 
         world.age_until(day_over_ms + 2 * HOUR_MS).await;
+        world.require(!world.holds(1, &truth), "its space is freed without a restart");
         restart_all(world).await;
         world.require(!world.holds(1, &truth), "its space is freed");
     })
@@ -170,6 +175,7 @@ fn repair_gives_a_block_that_was_only_saved_one_life_and_no_more() {
         world.run_for(60_000).await;
         assert_eq!(holders(world, &truth), [2, 3], "who has let it go does not restore it");
         world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
         restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
@@ -373,6 +379,7 @@ fn repair_restores_a_block_that_was_saved_twice_in_the_last_minutes_of_its_secon
         let truth = saved_twice_and_restored(world).await;
         assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
         world.age(25 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
         restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
@@ -418,6 +425,7 @@ fn an_orphan_that_is_saved_again_lasts_a_day_from_then() {
         let answer = world.rebuild(2, truth.id()).await;
         world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
         world.age_until(day_over_ms + 14 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
         restart_all(world).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
     })

@@ -163,6 +163,28 @@ fn a_block_is_final_one_deadline_after_a_quorum_is_back() {
     });
 }
 
+/// The test above passes only because the leaders that come next are down, so their views are skipped
+/// at once. A validator that has just started helps with no block for two views, and if their leaders
+/// are up, each of those lasts until its deadline.
+#[test]
+#[should_panic(expected = "not in time: a block is final")] // Open bug 12.
+fn a_block_is_final_one_deadline_after_a_quorum_is_back_although_the_next_leaders_are_up() {
+    run(16, 36, async |net| {
+        net.advance(1, 5000).await;
+        let view = (0..16).map(|validator| net.last_signed(validator)).max().unwrap();
+        let leaders: Vec<_> = (view..view + 5).map(|view| net.rotation.leader(view)).collect();
+        let down: Vec<_> = (0..16).filter(|one| !leaders.contains(one)).take(6).collect();
+        down.iter().for_each(|&validator| net.crash(validator));
+        net.sleep(4000).await;
+        let top = net.top();
+        net.start(down[0]);
+        let back_ms = net.now_ms();
+        net.until("the relay chain goes on at all", 4 * DEADLINE_MS, |net| net.top() > top).await;
+        let took_ms = net.now_ms() - back_ms;
+        assert!(took_ms <= DEADLINE_MS + 200, "not in time: a block is final after {took_ms} ms");
+    });
+}
+
 /// Has validators 0 and 1 ban validator 3. Validator 2 is left frozen.
 async fn ban_the_fourth(net: &Net) {
     net.advance(2, 5000).await;

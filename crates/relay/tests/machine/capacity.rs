@@ -149,3 +149,29 @@ fn sixty_chains_need_the_checkers_that_the_guide_gives() {
     let table = table.map(|fuel| [1, 3].map(|blocks| needed(fuel, blocks)));
     assert_eq!(table, [[8, 15], [14, 28], [36, 71], [79, 157]]);
 }
+
+/// The brief's load is sixty chains whose blocks take 100 ms, for which the guide gives this fuel.
+/// Test networks state as many checkers as their chains need, so no other test asks this of the default.
+/// Each chain needs room for three blocks to keep its rate while a third lie.
+#[test]
+#[should_panic(expected = "the default genesis leaves room for 1")] // Open bug 41.
+fn the_default_genesis_admits_the_briefs_sixty_chains_at_their_rate() {
+    let rules = Rules { limits: Limits { fuel: 400_000_000, ..Limits::default() }, ..rules(0) };
+    let mut net = Net::founded(10, 60, Params::default(), rules);
+    net.step(&net.commitments_due());
+    let blocks = fill(&mut net).len();
+    assert!(blocks >= 3, "the default genesis leaves room for {blocks} of a chain's blocks");
+}
+
+#[test]
+#[should_panic(expected = "number of checkers")] // Open bug 41.
+fn the_default_genesis_admits_sixty_chains_with_the_default_limits() {
+    let mut net = stating(Params::default().least_checkers, 1);
+    for index in 1..60 {
+        let update = register(&net, index, Limits::default().fuel);
+        if let Err(why) = net.try_step(std::slice::from_ref(&update)) {
+            panic!("after {index} chains: {why}");
+        }
+        net.step(&[update]);
+    }
+}

@@ -57,6 +57,10 @@ impl Producer {
     }
 
     fn rounds(&self, turn: &Turn) -> u32 {
+        // A lighter load than the scenario's could only help the network to pass.
+        if let Some(what) = rules::shortening(turn.cost_ms, self.stage.rounds_per_ms) {
+            self.stage.net.unplayed(what);
+        }
         rules::rounds_for(turn.cost_ms, self.stage.rounds_per_ms)
     }
 

@@ -23,10 +23,21 @@ pub fn calibrate() -> u32 {
 /// The rounds of a block that is to take `cost_ms`. On a machine so fast that they would not fit the
 /// cap on fuel, the block takes less.
 pub fn rounds_for(cost_ms: f64, rounds_per_ms: u32) -> u32 {
+    ((cost_ms * f64::from(rounds_per_ms)).ceil() as u64).min(most_rounds()) as u32
+}
+
+fn most_rounds() -> u64 {
     let for_the_bundle = toy::fuel_for(0, MAX_BUNDLE_BYTES as usize);
     let for_a_round = toy::fuel_for(1, 0) - toy::fuel_for(0, 0);
-    let most = (Params::default().caps.fuel - for_the_bundle) / for_a_round;
-    ((cost_ms * f64::from(rounds_per_ms)).ceil() as u64).min(most) as u32
+    (Params::default().caps.fuel - for_the_bundle) / for_a_round
+}
+
+/// What the report must say if [`rounds_for`] makes this block cheaper than the scenario asks.
+pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
+    let most_ms = most_rounds() as f64 / f64::from(rounds_per_ms);
+    (cost_ms > most_ms).then(|| {
+        format!("blocks were cut to {most_ms:.0} ms, which is all that the cap on fuel allows here")
+    })
 }
 
 /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
@@ -67,4 +78,16 @@ fn admitted_shape(chain: &Toy, limits: Limits) -> Rules {
 /// prepare. Each `salt` gives another module.
 pub fn slow_to_prepare(chain: &Toy, limits: Limits, salt: u64) -> Rules {
     costly::shaped(chain.variant, limits, Shape::named(WORST_SHAPES[0]), PART_BYTES, salt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_that_the_cap_shortens_is_reported_and_the_briefs_blocks_never_are() {
+        assert!(shortening(400.0, 200_000).is_some_and(|what| what.contains("249 ms")));
+        assert_eq!(shortening(400.0, 100_000), None);
+        assert_eq!(shortening(100.0, MOST_ROUNDS_PER_MS), None);
+    }
 }
