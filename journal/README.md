@@ -123,8 +123,8 @@ The fourth round only fixes bugs. These were found in commit 5a09828, and are nu
 | [2](bug-02-repair-after-a-jump.md) | After a jump of the clocks, repair skipped blocks that were owed and said "done". | fixed |
 | [3](bug-03-outage-while-saving.md) | A block whose saving an outage interrupted was lost five hours after it was saved. | fixed |
 | [4](bug-04-repair-shortens-a-life.md) | Repair shortened the life of a chunk that was being signed for. | fixed |
-| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed in part |
-| [6](bug-06-damaged-chunks.md) | Damaged chunks were found and not repaired, and lost files were not noticed. | **fixed in part** |
+| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed |
+| [6](bug-06-damaged-chunks.md) | Damaged chunks were found and not repaired, and lost files were not noticed. | fixed |
 | [7](bug-07-payments-producer.md) | The payments producer could lose its chain's state for good. | fixed |
 | [8](bug-08-gateway-disk.md) | A gateway could lose a block that got 200, and hung on a full disk. | fixed |
 | [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
@@ -151,23 +151,58 @@ The fourth round only fixes bugs. These were found in commit 5a09828, and are nu
 | [28](bug-28-replayed-notarizations.md) | Replayed notarizations restarted the engine for as long as they came. | fixed |
 | [29](bug-29-evicted-for-ever.md) | A slow check was evicted for ever. | fixed |
 | [30](bug-30-busy-chains-terms.md) | At 600 validators nobody could learn a busy chain's terms. | fixed |
-| [31](bug-31-endless-delivery.md) | A delivery never ended, and its chain was stuck. | **fixed in part** |
+| [31](bug-31-endless-delivery.md) | A delivery never ended, and its chain was stuck. | fixed |
 | [32](bug-32-unfinished-messages.md) | Liars could park gigabytes in unfinished messages. | fixed |
-| [33](bug-33-skipped-views.md) | A long run of skipped views filled memory and disk. | **fixed in part** |
+| [33](bug-33-skipped-views.md) | A long run of skipped views filled memory and disk. | fixed |
 | [34](bug-34-buried-event-loops.md) | Messages within their budgets buried an event loop. | fixed |
 | [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
-| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **open** |
+| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
 | [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | **fixed in part** |
 | [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **open** |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
 | [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
-| [41](bug-41-costly-blocks.md) | Nothing bounds the cost of the blocks that are included. | **open** |
+| [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | **fixed in part** |
 | [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | **fixed in part** |
-| [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | **fixed in part** |
-| [44](bug-44-crowded-out.md) | A producer is kept out of its own places at a backer. | **open** |
+| [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | fixed |
+| [44](bug-44-crowded-out.md) | A producer was kept out of its own places at a backer. | fixed |
 | [45](bug-45-too-little-cpu.md) | With too little CPU, accepted blocks wait for minutes. | **open** |
-| [46](bug-46-the-odds.md) | The odds of the 60 s are too kind. | **open** |
+| [46](bug-46-the-odds.md) | The odds of the 60 s are too kind. | **fixed in part** |
 | [47](bug-47-flaky-tests.md) | Tests failed now and then, with nothing wrong in the system. | fixed |
 | [48](bug-48-slow-ci.md) | CI took 72 of its 90 minutes, and had lost a check. | fixed |
 | [49](bug-49-mild-checkers.md) | Checkers excuse too much, and most scenarios are never played. | **fixed in part** |
 | [50](bug-50-documents.md) | Documents said what was false, or promised less after a failure. | **fixed in part** |
+| [51](bug-51-damage-at-the-next-start.md) | Damage that had been repaired took the rest of its segment at the next start. | fixed |
+| [52](bug-52-gateway-old-terms.md) | After a pause a gateway decided posts by old terms. | fixed |
+| [53](bug-53-skipped-ruling.md) | A validator that skipped a ruling called an invalid block "received". | **fixed in part** |
+| [54](bug-54-retry-on-expired-tip.md) | A retry of a post got 409, and its block became final. | fixed |
+| [55](bug-55-rejected-for-now.md) | A chain update was called "rejected", and took effect when a block became final. | fixed |
+| [56](bug-56-old-unknown-chain.md) | A gateway said `unknown-chain` of a chain that exists. | fixed |
+| [57](bug-57-another-blocks-rules.md) | A gateway gave another block's rules. | fixed |
+| [58](bug-58-cut-bundle.md) | `lattice fetch` exited with 0 and left a cut bundle. | fixed |
+| [59](bug-59-another-registration.md) | `chain register` exited with 0 though the chain had other terms. | fixed |
+| [60](bug-60-limits-from.md) | `chain limits --from N` exited with 0 though block N kept a lower limit. | fixed |
+| [61](bug-61-ceremony-strangers.md) | A stranger who only added files stalled the ceremony. | fixed |
+| [62](bug-62-stale-no.md) | A validator that was just cut off, or on an empty disk, denied what exists. | **fixed in part** |
+| [63](bug-63-gateway-flipped-bit.md) | One flipped bit on a gateway's disk gave a false final tip. | fixed |
+| [64](bug-64-not-saved.md) | `submit --backers` said "was not saved" of a final block. | fixed |
+| [65](bug-65-suspended-saved-blocks.md) | A suspended chain's saved blocks did not become final. | fixed |
+| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | fixed |
+| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | fixed |
+| [68](bug-68-evidence-expired.md) | After 48 hours nobody had the evidence against a disabled validator. | fixed |
+| [69](bug-69-lost-small-blocks.md) | If small relay blocks were lost on their way, the relay chain stalled. | fixed |
+| [70](bug-70-offence-height.md) | `verify --offences` passed an offence with any height. | fixed |
+| [71](bug-71-check-unreadable.md) | `chain check --json` called a file that it could not read invalid. | fixed |
+| [72](bug-72-watch-expired.md) | `watch` waited for ever for a proof that had expired. | fixed |
+| [73](bug-73-ledger-checksum.md) | The payments producer believed a damaged ledger. | fixed |
+| [74](bug-74-gateway-tip-after-restart.md) | A gateway's final tip could go back after a restart. | fixed |
+| [75](bug-75-saved-ms.md) | A block that was never saved had a `saved_ms`. | fixed |
+| [76](bug-76-moved-validators.md) | Once a third of the validators had moved, no gateway could start. | fixed |
+| [77](bug-77-stopped-without-a-cause.md) | A full disk sometimes ended with "the validator's runtime stopped". | fixed |
+| [78](bug-78-held-after-repair.md) | After a wipe and a restart, the list of held blocks might omit a saved one. | fixed |
+| [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
+| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
+| [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
+| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
+| [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
+| [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | **open** |
+| [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | **open** |

@@ -1,6 +1,6 @@
 # Bug 53: a validator that skipped a ruling called an invalid block "received"
 
-**Fixed.**
+**Fixed in part.** A lying peer can still bring the header of a block whose ruling has had its life.
 
 **How it showed.** A tester of the core's part killed a validator that held a block's chunk. The block was found invalid, and the validator came back by a snapshot. Synced and with
 `chunks_missing` 0, it called the block `received` and `not-final` for good, and listed the offences without their proof.
@@ -30,3 +30,4 @@ A lookup would still find the header, at the holder itself too. So the holder se
 
 **The cost.** The marks grow by eight bytes at the first such skip. A block that is saved but not included gets "try again" if the chunks of all its holders are stale, until it is included.
 A lying peer can still bring the header of a block whose ruling is over, and no validator can tell that from a block that never had one.
+`a_liars_header_does_not_revive_an_invalid_block_whose_ruling_is_over` shows that, and is expected to fail.

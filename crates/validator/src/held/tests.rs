@@ -133,3 +133,11 @@ fn failed_siblings_do_not_displace_a_saved_block_in_either_order() {
         assert!(is_listed_after(&[first, second, Step::Restart]));
     }
 }
+
+/// Delayed or replayed chunks put it in the middle of its failed siblings.
+#[test]
+#[should_panic(expected = "it is displaced")] // Open bug 13.
+fn failed_siblings_on_both_sides_do_not_displace_a_saved_block() {
+    let failed = Step::Failed { above: 0, numbers: 1 };
+    assert!(is_listed_after(&[Step::Asked, failed, Step::Saved, failed]), "it is displaced");
+}

@@ -228,3 +228,32 @@ fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received()
     })
     .unwrap();
 }
+
+#[test]
+#[should_panic(expected = "it is called received")] // Open bug 53.
+fn a_liars_header_does_not_revive_an_invalid_block_whose_ruling_is_over() {
+    let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
+    let mut stage = Err(Missing::Unavailable);
+    simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(82, 7) }, async |world| {
+        let truth = world.producers[0].make(world.producers[0].tip(), Some(Flaw::WrongHead));
+        world.include(0, &truth).await;
+        let ending = |world: &World| world.checker().ending(truth.id()).flatten();
+        world.expect("a ruling", 120_000, |it| ending(it) == Some(RulingKind::Invalid)).await;
+        world.age(52 * HOUR_MS).await;
+        world.run_heights(280).await;
+        let header = truth.header.clone();
+        let send = forge(world, move |_, to, message| match (to, message) {
+            (0, Message::Lookup { nonce, query: Query::Block(_) }) => {
+                let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
+                let record = Some(Box::new(record));
+                Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
+            }
+            _ => Forgery::None,
+        });
+        let handle = world.handle(5).unwrap();
+        let found = proofs::amid_forgeries(world, send, handle.find(truth.id())).await;
+        stage = found.map(|known| known.stage);
+    })
+    .unwrap();
+    assert_ne!(stage, Ok(Stage::Received), "it is called received");
+}
