@@ -1,6 +1,6 @@
 # Bug 80: The empty inventories of peers that were wiped in turn added up to a proof
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** A tester suspected it by reading, and a test of repair confirmed it. One validator of seven is in a long repair, while four others are wiped one at a time. It reads each one's inventory while
 that is empty, and calls its disk whole without having heard from a holder. Never more than two were faulty.
@@ -13,3 +13,34 @@ wait for each other. It shares its messages with [bug 66](bug-66-votes-outlive-t
 **The test.** `peers_that_are_wiped_in_turn_during_a_long_repair_count_only_when_they_are_whole` fails without the fix.
 
 **What it cost.** Of two validators that are wiped together, one may have to wait for the other, if a third is down.
+
+## A loss whose nonce was not final yet
+
+**How it showed.** A tester broke that fix on seven real processes, and a saved block was lost. A and then V lost their chunks. V, cut off from the holders, settled A's empty list. A became whole. Then B
+lost its chunks and reached only V. B was still starting and had sent no nonce, but its empty list completed V's proof. V said `chunks_missing` 0, and a holder's disk was replaced.
+
+**The cause.** Repair learns of a peer's loss only from the nonce in its own state. The peer answered before there was one, and the asker's state may also trail the peer's.
+
+**The fix** has three parts, and changes no message.
+
+- A validator that is not whole gives no inventory and no "I lack it" until the nonce of its loss is final (`hides_a_loss` in `availability/serving.rs`). It still serves what it has. That waits only for the
+  relay chain, so two repairs never wait for each other.
+- When enough lists are settled, repair asks a quorum for the height, and ends only when its own state has reached it (`recovery/closing.rs`). It has then seen the nonce of everybody who answered. Giving up a
+  damaged chunk waits likewise, if a peer that was not whole was among those who denied it.
+- A nonce used to undo a peer's list, but not its denials, on which other peers' lists may have been settled. Now all are read again. A peer can cause that once in a repair, since after its nonce only the denials
+  that it gives when whole are counted.
+
+**Tests.** In `validator/src/recovery/repair/tests/proof.rs`, one for each part: `a_validator_is_no_witness_until_the_nonce_of_its_loss_is_final`,
+`a_list_proves_nothing_while_the_state_may_lack_the_nonce_of_its_sender` and `a_block_is_owed_again_if_one_who_lacked_it_turns_out_to_have_lost_its_disk_later`.
+Each fails without its part. The tester's script still loses the block with the old binary. With the new one V keeps its doubt and all seven serve the block, whether chunks or whole disks are lost.
+
+**A second loss in one run.** A tester noted that `Inventories::settled` is never cleared. It is: each loss voids everybody's word, at the first tick at which the validator has caught up. Until that tick the
+status could say 0, and now it cannot. `the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss` guards both.
+
+**What it cost.** Nothing where no disk is lost or damaged. A repair ends a round trip later, and only while a quorum answers. A validator that has lost data is silent about what it lacks until its nonce is
+final, so a lookup may wait out a wave for it. Each liar can make a repair read the inventories once more.
+
+**What is left.** An old copy of a disk keeps its mark, so until it is fenced it answers as after any restart. Its short list can then add up with those of earlier losses.
+`a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness` shows it, and is expected to fail. Silence during every start would close that, but changes the timing of all restarts, and was not tried.
+The other cure is for each page and denial to say whether its sender is whole, and which nonce announced its loss. That changes the messages, so CI's search for planted stalls must be run anew.
+Two more cases are known by reading. An old disk that is never fenced follows no nonces during its own proof ([bug 67](bug-67-an-unnoticed-old-disk.md)). And damage to a disk that is already not whole sends no second nonce.

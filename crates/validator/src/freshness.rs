@@ -9,7 +9,10 @@
 //! Those signs leave some seconds of doubt, which a "no" cannot bear. So a reader can also have the
 //! question asked. All who wait share the next one, and questions are paced by the network's size.
 
-use crate::{context::Context, wire::Message};
+use crate::{
+    context::{Context, HeightAnswer},
+    wire::Message,
+};
 use lattice_consensus::Consensus;
 use lattice_net::To;
 use lattice_protocol::{Thresholds, ValidatorIndex};
@@ -237,6 +240,19 @@ impl Freshness {
         };
         // The sender lives as long as `self`.
         let _ = settled.wait_for(|&settled| settled >= serial).await;
+    }
+
+    /// Like `until_current`, for a stage, whose state may be older than the clients'.
+    pub fn ask_height(self: &Arc<Self>) -> HeightAnswer {
+        let (this, serial) = (self.clone(), self.evidence.lock().want());
+        let height = std::sync::OnceLock::new();
+        Box::new(move || {
+            let mut evidence = this.evidence.lock();
+            let is_settled = *evidence.settled.borrow() >= serial;
+            // The question or its answers may be lost, and this reader never gives up.
+            evidence.is_wanted |= !is_settled;
+            is_settled.then(|| *height.get_or_init(|| evidence.height))
+        })
     }
 
     pub fn on_tick(&self, ctx: &mut Context) {

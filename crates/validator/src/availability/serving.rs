@@ -106,6 +106,7 @@ impl PeerServer {
         }
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
             && !ctx.chunks.contains(&block)
+            && !Self::hides_a_loss(ctx)
         {
             let answer = match Self::may_deny(ctx) {
                 true => Message::Released { block, rebuild },
@@ -144,6 +145,12 @@ impl PeerServer {
     /// validator that is starting cannot tell yet whether its disk is an old one.
     fn may_deny(ctx: &Context) -> bool {
         ctx.may_sign() && (ctx.is_disk_intact)()
+    }
+
+    /// A peer's repair learns of a loss only from its final nonce. Until then it would take this
+    /// validator's short inventory, or its "I lack it", for that of one it has allowed for.
+    fn hides_a_loss(ctx: &Context) -> bool {
+        !(ctx.is_disk_intact)() && !ctx.is_loss_announced
     }
 
     /// The relay chain's state says what is urgent, since a peer can name any purpose.
@@ -190,6 +197,9 @@ impl PeerServer {
         from: ValidatorIndex,
         before: Option<u64>,
     ) {
+        if Self::hides_a_loss(ctx) {
+            return;
+        }
         let is_paid = ctx.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, ctx.now);
         self.read(ctx, from, is_paid, Job::ReadInventory(from, before));
     }
@@ -223,6 +233,12 @@ impl PeerServer {
 
     pub fn on_answer(&mut self, ctx: &mut Context, to: ValidatorIndex, answer: &Message) {
         self.other_reads.end(to);
-        ctx.send(To::One(to), answer);
+        let shows_a_lack = match answer {
+            Message::Found(found) => found.record.is_none(),
+            other => matches!(other, Message::Inventory { .. }),
+        };
+        if !(shows_a_lack && Self::hides_a_loss(ctx)) {
+            ctx.send(To::One(to), answer);
+        }
     }
 }

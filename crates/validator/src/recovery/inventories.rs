@@ -141,6 +141,10 @@ impl Inventories {
         (0..).find(suffices).unwrap_or_default()
     }
 
+    pub fn settled(&self) -> Vec<ValidatorIndex> {
+        self.settled.iter().copied().collect()
+    }
+
     /// Once the sample is read, keeps as many more inventories open as are still needed.
     pub fn read_more(&mut self, ctx: &Context) {
         let wanted = self.unsettled(ctx).min(ctx.policy.sample_peers);

@@ -3,6 +3,7 @@
 //! It takes each block that repair wants through four steps: look in the archive, look it up among
 //! peers if it is not there, rebuild it, and store this validator's chunk.
 
+pub mod closing;
 pub mod fetch;
 pub mod inventories;
 pub mod lookups;

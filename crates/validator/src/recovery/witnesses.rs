@@ -7,6 +7,9 @@
 //! The proof allows for `faulty` peers whose lists are short. But while one long repair goes on, any
 //! number of others can be wiped in turn. So a peer that loses its disk meanwhile counts again only
 //! once it is whole.
+//!
+//! Only a final nonce tells of such a loss. So a validator gives no inventory and no "I lack it"
+//! before its nonce is final, and repair ends only on a state that is newer than all that it counts.
 
 use crate::{context::Context, wire::Message};
 use lattice_consensus::Mode;
@@ -23,6 +26,8 @@ pub struct Witnesses {
     unfit: Signers,
     /// Those that have been fenced since the loss.
     wiped: Signers,
+    /// Those whose "I lack it, and am not whole" has been taken.
+    leaned_on: Signers,
     ask_at: u64,
     /// The loss has yet to end an epoch.
     is_unannounced: bool,
@@ -36,6 +41,31 @@ impl Witnesses {
     /// Whether this validator itself is still in the epoch of its lost disk.
     pub fn is_early(ctx: &Context) -> bool {
         ctx.state.epoch() < ctx.witnesses.epoch
+    }
+
+    /// Whether to count a peer's "I lack it, and am not whole". Only a loss from before this
+    /// validator's own is allowed for.
+    pub fn takes_lost(ctx: &mut Context, from: ValidatorIndex) -> bool {
+        let is_taken = !ctx.witnesses.wiped.contains(from);
+        if is_taken && from != ctx.me {
+            ctx.witnesses.leaned_on.insert(from);
+        }
+        is_taken
+    }
+
+    /// Whether a nonce that is not seen yet could undo a denial that has been counted.
+    pub fn leans(&self) -> bool {
+        self.leaned_on.iter().next().is_some()
+    }
+
+    /// Whether a denial has been counted that may have come from a later loss. A peer can cause
+    /// this only once, as no such denial of its is taken again.
+    pub fn take_misled(&mut self) -> bool {
+        let is_misled = self.leaned_on.iter().any(|peer| self.wiped.contains(peer));
+        if is_misled {
+            self.leaned_on = self.leaned_on.iter().filter(|&it| !self.wiped.contains(it)).collect();
+        }
+        is_misled
     }
 
     /// True if the peer's word now begins to count. A liar gains nothing by a false answer, since
@@ -112,5 +142,7 @@ impl LossNotice {
             }
             Self::Pending { .. } | Self::Given => {}
         }
+        // A fence ends only once its nonce is final.
+        ctx.is_loss_announced = matches!(self, Self::Given) && ctx.may_sign();
     }
 }

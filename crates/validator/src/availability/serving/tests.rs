@@ -100,6 +100,7 @@ fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
     for (mode, is_intact) in [(Mode::Voting, false), (Mode::Starting, true), (Mode::Fenced, true)] {
         let (mut h, mut server) = (Harness::new(7), PeerServer::default());
         (h.facts().mode, h.facts().is_disk_intact) = (mode, Box::new(move || is_intact));
+        h.ctx.is_loss_announced = !is_intact;
         server.on_want(&mut h.ctx, 1, BlockId::ZERO, Purpose::Repair(9), false);
         assert!(matches!(h.sent()[..], [(_, Message::Lost { .. }), (_, Message::Lack { .. })]));
         server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));

@@ -1,7 +1,13 @@
 //! When "done" needs a proof, and whose word counts for it.
 
 use super::*;
-use crate::{absence::Denials, wire::Message};
+use crate::{
+    absence::Denials,
+    availability::serving::PeerServer,
+    recovery::witnesses::LossNotice,
+    wire::{Found, Message, Purpose},
+};
+use lattice_consensus::Mode;
 use lattice_protocol::{Digest, Entry, Nonce, Signed};
 
 /// Puts a nonce of `validator` on the relay chain, as its fence would.
@@ -66,6 +72,101 @@ fn peers_that_are_wiped_in_turn_during_a_long_repair_count_only_when_they_are_wh
         assert!(!hears(&mut h, &mut repair, &[peer], 1, false), "after the empty list of {peer}");
     }
     assert!(hears(&mut h, &mut repair, &[1, 2, 3, 4], 1, true));
+}
+
+/// Whether the validator gives an inventory, and each of the two kinds of "I lack it".
+fn testifies(h: &mut Harness) -> [bool; 3] {
+    let mut server = PeerServer::default();
+    server.on_ask_inventory(&mut h.ctx, 1, None);
+    let lists = !h.jobs().is_empty();
+    server.on_want(&mut h.ctx, 1, block(1), Purpose::Repair(7), false);
+    let is_lost = h.sent().iter().any(|(_, it)| matches!(it, Message::Lost { .. }));
+    server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)));
+    h.jobs();
+    let nothing = Message::Found(Found { nonce: 7, record: None, released: false });
+    server.on_answer(&mut h.ctx, 1, &nothing);
+    [lists, is_lost, !h.sent().is_empty()]
+}
+
+#[test]
+fn a_validator_is_no_witness_until_the_nonce_of_its_loss_is_final() {
+    for mode in [Mode::Starting, Mode::Fenced, Mode::Behind, Mode::Voting] {
+        let (mut h, mut notice) = (after_a_loss(Harness::new(7)).0, LossNotice::default());
+        h.facts().mode = mode;
+        notice.on_tick(&mut h.ctx);
+        assert_eq!(testifies(&mut h), [false; 3], "{mode:?}");
+        if mode != Mode::Fenced {
+            h.facts().mode = Mode::Voting;
+            notice.on_tick(&mut h.ctx);
+        }
+        fence(&mut h, 0);
+        h.facts().mode = Mode::Voting;
+        notice.on_tick(&mut h.ctx);
+        assert_eq!(testifies(&mut h), [true; 3], "two repairs must not wait for each other");
+    }
+}
+
+/// A disk that is an old copy still has its mark, and is fenced only once peers have answered.
+#[test]
+#[should_panic(expected = "Open bug 80")]
+fn a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness() {
+    let mut h = Harness::new(7);
+    h.facts().mode = Mode::Starting;
+    assert_eq!(testifies(&mut h), [false; 3], "Open bug 80");
+}
+
+/// A quorum says that the relay chain is one block further than this validator's state.
+fn trail(h: &mut Harness) {
+    let height = h.ctx.state.height() + 1;
+    h.facts().ask_height = Box::new(move || Box::new(move || Some(height)));
+}
+
+#[test]
+fn a_list_proves_nothing_while_the_state_may_lack_the_nonce_of_its_sender() {
+    let (mut h, mut repair) = after_a_loss(Harness::new(7));
+    trail(&mut h);
+    assert!(!hears(&mut h, &mut repair, &[1, 2, 3, 4], 0, false));
+    assert!(repair.progress(&h.ctx).missing > 0);
+    fence(&mut h, 4);
+    assert!(!hears(&mut h, &mut repair, &[1, 2, 3, 4], 1, false));
+    assert!(hears(&mut h, &mut repair, &[1, 2, 3, 4], 1, true));
+}
+
+#[test]
+fn a_block_is_owed_again_if_one_who_lacked_it_turns_out_to_have_lost_its_disk_later() {
+    for is_nonce_first in [false, true] {
+        let (mut h, mut repair) = wiped([&[block(1)], &[block(1)], &[]]);
+        trail(&mut h);
+        assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+        assert!(Witnesses::takes_lost(&mut h.ctx, 3));
+        if is_nonce_first {
+            fence(&mut h, 3);
+            repair.on_tick(&mut h.ctx);
+        }
+        repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::NotOwed));
+        assert!(!is_done(&mut h, &mut repair));
+        if !is_nonce_first {
+            fence(&mut h, 3);
+        }
+        assert!(!is_done(&mut h, &mut repair));
+        assert!(!repair.put_aside.contains(&block(1)));
+        assert!(!Witnesses::takes_lost(&mut h.ctx, 3));
+    }
+}
+
+#[test]
+fn the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss() {
+    let (mut h, mut repair) = after_a_loss(Harness::new(4));
+    assert!(hears(&mut h, &mut repair, &[1, 2, 3], 0, true));
+    h.facts().is_disk_intact = Box::new(|| true);
+    repair.on_tick(&mut h.ctx);
+    h.facts().is_disk_intact = Box::new(|| false);
+    assert!(repair.progress(&h.ctx).missing > 0, "even before the next tick");
+    LossNotice::default().on_tick(&mut h.ctx);
+    assert!(!hears(&mut h, &mut repair, &[], 0, true));
+    fence(&mut h, 0);
+    assert!(!hears(&mut h, &mut repair, &[], 1, true));
+    assert!(hears(&mut h, &mut repair, &[1, 2, 3], 1, true));
 }
 
 /// The disk is an old copy that no peer has noticed, so it still has its mark.
