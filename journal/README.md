@@ -115,7 +115,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 
 ## The bugs
 
-The fourth round only fixes bugs. These were found in commit 5a09828, and are numbered worst first.
+The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first. Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
 
 | bug | what happened | now |
 |---|---|---|
@@ -200,9 +200,10 @@ The fourth round only fixes bugs. These were found in commit 5a09828, and are nu
 | [77](bug-77-stopped-without-a-cause.md) | A full disk sometimes ended with "the validator's runtime stopped". | fixed |
 | [78](bug-78-held-after-repair.md) | After a wipe and a restart, the list of held blocks might omit a saved one. | fixed |
 | [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
-| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
+| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | **fixed in part** |
 | [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
 | [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
 | [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | **open** |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | **open** |
+| [89](bug-89-rate-without-room.md) | Idle chains can hold a chain below the rate that it was granted. | **open** |

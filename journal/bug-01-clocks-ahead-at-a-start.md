@@ -53,3 +53,5 @@ extended a chunk's deadline rots, the chunk has its first deadline again. Neithe
 
 **The seeds' aftermath** had stopped judging waits. That hid no bug, as no block is made in it: the checker takes the median of all times at which a height was learned, and new disks learn old heights again.
 It now judges to the end, and leaves only those repeats out.
+
+**Who found it.** The review of commit 5a09828.

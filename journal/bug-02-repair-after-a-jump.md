@@ -17,3 +17,5 @@ unless it is pending, newly ruled on, or handed in again.
 ## The second reading
 
 Repair was read against new disks, lost milestones and blocks that are saved again after their note. It held.
+
+**Who found it.** The review of commit 5a09828.

@@ -27,3 +27,5 @@ the votes an hour after the chunks were written, and kept the certificate back, 
 
 **Two tests were changed for it.** `a_validator_that_restarts_in_every_period_still_prunes` and `a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned` stalled the relay chain for the first two of their
 26 hours, after which the chunk is now owed for longer. They stall it for one. The limit of 26 hours, the seeds and all that they assert are the same.
+
+**Who found it.** The review of commit 5a09828.

@@ -15,3 +15,5 @@
 ## The second reading
 
 Both orders of two writes were read, and a write that races with pruning. No deadline is shortened: an extension that comes too late finds no record, and the chunk is written anew.
+
+**Who found it.** The review of commit 5a09828.

@@ -53,3 +53,5 @@ Broken three times, and fixed. Each test failed before.
 
 By reading, 200 liars of 600 can neither stop the walk early nor keep it from ending: 201 must agree, and the 400 others suffice. Genuine old proofs that liars give to clients'
 lookups are still verified on the event loop, up to 500 a second, as before this fix. That was not measured.
+
+**Who found it.** The review of commit 5a09828.

@@ -74,3 +74,5 @@ every opening reads the values that are in doubt. A passing error therefore stil
 
 These held, by reading. Writing a key off touches only the set of lost keys, so it cannot undo a put that races it. Each name in `NAME-bounds` is true before it is made, so
 no power cut reads as damage. A bad header that takes the rest of a segment is reported, and so repaired. A damaged proof in the archive reaches repair (bug 5).
+
+**Who found it.** The review of commit 5a09828.

@@ -27,3 +27,5 @@ a sync and power cuts over two commands, on the model of a folder in `lattice_fi
 
 It held, by reading. A gateway whose tip lags behind the ledger makes the command fail, and neither moves the ledger back nor removes a block. A block's file goes only once it cannot follow a synced ledger.
 `expired` and `dropped` are not reported as refusals.
+
+**Who found it.** The review of commit 5a09828.

@@ -26,3 +26,5 @@ a folder's sync, and puts a folder back to its last one. No real power was cut.
 ## The second reading
 
 It held, by reading: a kill, a failed sync and a power cut were put between the steps of accepting, burying, finalizing and starting. The removals that are not synced can only bring back a block that has ended, and it ends again.
+
+**Who found it.** The review of commit 5a09828.

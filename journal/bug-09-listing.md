@@ -15,3 +15,5 @@ Tests: `store/listing`. The cost: four bytes of memory for each copy, and a list
 Broken once, and fixed. Pruning showed a batch of copies to listings before it was synced. A cursor could pass a record's old place, and a power cut then put the record back
 there. Each batch is now synced first, at the cost of one sync for each 4 MiB copied. `a_listing_that_goes_on_after_a_power_cut_during_pruning_skips_nothing` failed before.
 A chunk is put again only after it was lost, so that exception hides nothing that a peer held throughout.
+
+**Who found it.** The review of commit 5a09828.

@@ -25,3 +25,5 @@ The third now has its peers send their lengths, one of them falsely, and allows 
 
 It held, by reading: a paused reading keeps its doubts and settles nothing, and the lengths that peers claim decide nothing. The test of the count at full load keeps its
 load, and is stricter than it was.
+
+**Who found it.** The review of commit 5a09828.

@@ -18,3 +18,5 @@ those periods end ([bug 3](bug-03-outage-while-saving.md)), and it sees that onl
 ## The second reading
 
 Snapshots within a period and across several were read, with the block pending, included or ruled on in the skipped stretch, and kills before each write. It held.
+
+**Who found it.** The review of commit 5a09828.

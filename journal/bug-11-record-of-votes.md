@@ -79,3 +79,5 @@ new. A full disk gives an error, at a write and at a start, and after making roo
 The replaced tests are as strict, with one exception. The double put's last case, one bit in each copy, had no successor. It has now, and it found the first break.
 `a_damaged_record_never_stops_a_validator_for_good` needs six fences where it needed one. The simulated disk now refuses an overwrite while it is over its capacity,
 which keeps `a_disk_that_fails_stops_the_validator_before_another_vote_leaves` unchanged: a vote no longer lengthens a file.
+
+**Who found it.** The review of commit 5a09828.

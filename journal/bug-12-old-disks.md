@@ -100,3 +100,5 @@ in again until the engine has it, and does the same for the archive's finalizati
 - Both arguments above hold. The first shows only that no rule at the start can help.
 - The two changed tests are as strict as before. The planted bug now breaks two rules, but `a_rolled_back_validator_is_fenced` and `a_rollback_within_one_stalled_view_is_seen` still assert the fence alone.
 - The checker also excused a vote to finalize that was sent *after* the rollback, which the old one did not. It no longer does.
+
+**Who found it.** The review of commit 5a09828.

@@ -71,3 +71,5 @@ but repair may write it first. The reading after a restart goes by the same rule
 
 A list is still bounded. A saved header can be lost if at least two failed siblings of its own number reach a holder before it and two after it, while the list is full of open numbers.
 A gateway signs none after it, so that takes chunks that are delayed or replayed, and more than 64 blocks that are not final. No test shows this.
+
+**Who found it.** The review of commit 5a09828.

@@ -23,3 +23,5 @@ again and compared, which refuses an added one at any depth. Nothing is printed 
 It held. Read again for a proof of another kind of ruling, repeated and added members, a list that holds only in part, and output before a refusal.
 `offences.rs` and outside check 6 are as strict as before: only the option is new. One new test framed "the next validator", who may be the other guilty backer
 after any change to the draw. It now names an innocent one.
+
+**Who found it.** The review of commit 5a09828.

@@ -39,3 +39,5 @@ Three things broke. Each has a test in `client/tests/thirds`, which was seen to 
 - **Liars' statuses were kept until a survey's end,** at up to 16 MiB each, and compared with each other. A status now has 64 KiB at most.
 
 The changes to `deliveries/warmth.rs`, `fuzz/answers.rs` and the callers of `chain` are as strict as before, or stricter. No limit, timing or seed was changed.
+
+**Who found it.** The review of commit 5a09828.

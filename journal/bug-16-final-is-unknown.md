@@ -32,3 +32,5 @@ switched off no longer ages anything and the bundle was still served. It now wai
 
 No road was found to `unknown-block`, `no-record` or `expired` for a final block within its time. A tip could stay at "try again" for good, in two ways, and an invalid
 block can still be called unknown early: see bug 5. The drill's check of rebuilds takes `no-record` exactly where it took `unknown-block`, after the block's time, so it is as strict.
+
+**Who found it.** The review of commit 5a09828.

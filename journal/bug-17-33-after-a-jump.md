@@ -43,3 +43,5 @@ Given room, it restored the 18 chunks that it lacked.
 **The cost.** The reserve, 1.6% more disk, and one `statvfs` for each write. A validator on a file system with less than the reserve free holds no new chunks, where before it worked until the last byte.
 A write that fails all the same still stops the validator, having confirmed nothing. That takes a neighbour that also uses up the ballast's room, a quota that `statvfs` does not show, or a disk
 whose quarter is too small for the proofs.
+
+**Who found it.** The review of commit 5a09828.

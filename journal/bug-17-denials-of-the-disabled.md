@@ -38,3 +38,5 @@ or not whole still looks in its index before it says so. So while `data_chunks` 
 
 The replaced tests are as strict. The new test of a disabled validator pins both sides of the threshold. The forged denials, and those of the lookups' helper, would deny nothing without their
 flag. The flood keeps its load and its range, and asks for 1,000 answers of "unknown" where it asked for 3,000, since the earlier ones were the bug.
+
+**Who found it.** The review of commit 5a09828.

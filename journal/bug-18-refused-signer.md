@@ -24,3 +24,5 @@ A dropped block that the network includes is shown so, and the gateway builds on
 
 It held, by reading. `losers_and_their_children_end_rightly` is as strict as before: it names one exact ending, and the same words.
 `testing/outside/questions.py` uses its list of ends only to know when to stop asking, so adding `dropped` loosens no judgement.
+
+**Who found it.** The review of commit 5a09828.

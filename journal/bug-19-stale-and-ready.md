@@ -42,3 +42,5 @@ relay time gained on true time: up to 4 s for the block after an answer, and for
 A machine that is frozen together with both its clocks cannot tell until one of them is put right.
 
 `search.rs` only gained the two new messages in its list of those that are needed, and is as strict as before.
+
+**Who found it.** The review of commit 5a09828.

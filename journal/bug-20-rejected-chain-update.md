@@ -21,3 +21,5 @@ The command also said "had no effect" of an update that a later one had overwrit
 ## The second reading
 
 It held, by reading: liars with a validator that lags, with one that has seen the update, and a registration whose name it took itself. No old test was changed.
+
+**Who found it.** The review of commit 5a09828.

@@ -33,3 +33,5 @@ in `client/tests/crowds.rs`; and `gateway/tests/gateway/answers.rs`, whose five 
 Twelve liars could still make a gateway say `not-final`, of a saved or final block's *bundle*, and of a chain's rules. The library takes that code from a few validators without confirming it.
 No honest validator gives it for those questions, so it now counts as a lie there. `liars_cannot_make_a_bundle_or_the_rules_not_final` failed before.
 The proofs, the choice of a parent and `pulse.rs` held, by reading.
+
+**Who found it.** The review of commit 5a09828.

@@ -23,3 +23,5 @@ An error's words may still be a liar's: only its code is agreed.
 
 It held, by reading. An error's words can still be a liar's, but they are one printable line, and no decision rests on them.
 `certain_chains` keeps a tally for each name that anybody gives, so 199 liars with 1,024 invented names each can cost `lattice status` about a gigabyte, by estimate. No gateway calls it.
+
+**Who found it.** The review of commit 5a09828.

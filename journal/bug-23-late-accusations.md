@@ -50,3 +50,5 @@ most votes against it, since those may make the later ones moot. No rule of the 
 | after | 18.0 s | 16.0 s | 19.4 s |
 
 **What it cost.** If an approved block is invalid after all, validators may have checked later blocks of its chain in vain.
+
+**Who found it.** The review of commit 5a09828.

@@ -33,3 +33,5 @@ No lock of a store is held across a read, and a stop waits for the event loop's 
 
 In a devnet of 64 validators and six chains on four cores, each had 14 threads on average and 17 at most. So 600 on one machine need about 10,000, of the 32,768
 that Linux often allows. That is reckoned, and 600 were not started. No old test was changed.
+
+**Who found it.** The review of commit 5a09828.

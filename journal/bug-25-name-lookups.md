@@ -24,3 +24,5 @@ On 13 real validators with a silent name server, there were 101 relay blocks in 
 
 It held, by reading. The client follows no redirect, so a liar cannot add hosts to its table. Only an experiment and an example call `sockets::connect`, which
 makes a lookup for each call. The tests of `names` give the same result in every order of their threads. No old test was changed.
+
+**Who found it.** The review of commit 5a09828.

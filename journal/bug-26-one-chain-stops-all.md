@@ -42,3 +42,5 @@ A chain at the default cap on fuel may keep a backer's run going for 240 s, on i
 
 It held. A backing of 240 s has one place, and after 12.5 s that is in the last pool, so only other runs of over 12.5 s wait for it. Its chain's other runs use spare memory, and give that up to any check with a place.
 The reproducers kept their limits, loads and seeds.
+
+**Who found it.** The review of commit 5a09828.

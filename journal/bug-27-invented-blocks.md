@@ -33,3 +33,5 @@ them two days of blocks where one is owed, and old invalid or orphaned ones. `li
 `a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over` failed before.
 
 By reading, neither retired keys nor a slow allowance make repair call a saved block unsaved: it stays in doubt, and "done" waits for at most a chunk's life. The charges that a restart forgets were left as they are.
+
+**Who found it.** The review of commit 5a09828.

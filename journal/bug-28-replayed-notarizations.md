@@ -40,3 +40,5 @@ None that we know of.
 ## The second reading
 
 It held, by reading. Every newer finalization sets the count to zero, so a healthy run renews nothing, and old certificates never raise it. The changed unit test is as strict as before.
+
+**Who found it.** The review of commit 5a09828.

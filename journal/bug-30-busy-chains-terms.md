@@ -28,3 +28,5 @@ Liars and two honest validators who lag can agree on an old tip, but only on one
 The sockets broke. Each survey was bounded but their number was not, and each reader of a gateway begins one: 80 in an outage held 4,040 sockets, and a gateway admits 1,024 reads.
 Surveys now take turns at 3,072 sockets, which is 32 at a time among 600 validators. So a flood of reads delays the gateway's own questions, and its "saved", but no block.
 The test is `many_questions_in_an_outage_open_no_more_sockets_than_a_few_dozen`.
+
+**Who found it.** The review of commit 5a09828.

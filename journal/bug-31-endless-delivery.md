@@ -24,3 +24,5 @@ Before the fix its delivery had not ended after 120 s, and now it ends after 25 
 ## The second reading
 
 The fixed part held, by reading. The verdict is this machine's own, so a liar cannot have a valid block refused, and can put the refusal off by only 12 s.
+
+**Who found it.** The review of commit 5a09828.

@@ -36,3 +36,5 @@ Three more roads were found in the mesh and in catching up. Each is fixed, with 
 
 The reproducer `unfinished.rs` and the mesh's fuzzer only gained the new field, and are as strict as before.
 The check of a whole bundle's length held too: every fetch takes whole bundles through it.
+
+**Who found it.** The review of commit 5a09828.

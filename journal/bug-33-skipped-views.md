@@ -34,3 +34,5 @@ Every 256 skipped views, the view under way begins its deadline again. Every 64,
 
 A validator that restarts with 256 skipped views in its record renews its engine as soon as its peers have answered. That lost the certificates in their answers,
 and a liar could use it to stop the relay chain for good. [Bug 12](bug-12-old-disks.md#the-second-reading) has the fix and the test.
+
+**Who found it.** The review of commit 5a09828.

@@ -48,3 +48,5 @@ is the first case. It reads the clock, so it runs only with `--ignored`.
 It held, by reading. A liar's rebuild ties up only the senders whose pieces it uses, and only until that job ends. Pieces that wait meanwhile are kept.
 
 A second reader found no way round the part on backings. A false backing costs only its sender's place, and a block without a candidate looks up its group again at each tick, so no early backing is missed.
+
+**Who found it.** The review of commit 5a09828.

@@ -36,3 +36,5 @@ limit of 17 s. The first quick answer undoes that. A link on which a MiB takes o
 ## The second reading
 
 It held, by reading. Liars can lengthen the waits only up to the old limit, and the counts return to zero near the tip.
+
+**Who found it.** The review of commit 5a09828.

@@ -46,3 +46,5 @@ Nothing said why, either.
 A validator that learns from the answers that a third or more are fenced now logs an error, and `lattice doctor` points to that. It then gives the finality proofs on its disk, and the bundles of which it holds a chunk,
 since those never go stale (`validator/src/handle/salvage.rs`). All else stays 503. The fenced must be running, or it cannot tell this from an outage.
 `a_stopped_network_still_serves_its_bundles_and_proofs_after_restarts` asks over HTTP.
+
+**Who found it.** The review of commit 5a09828.

@@ -24,3 +24,5 @@ It held, by reading. No instruction gives more than one operand, so reachable co
 Honest backers decline it, and `stalls/unchecked.rs` shows that it stops no other chain when liars back it.
 
 `dead_calls.rs` keeps its workload and its limit, and measures the thread's CPU time. `a_panic_in_any_task_ends_the_process` only moved into a shared function, and still needs exit code 70.
+
+**Who found it.** The review of commit 5a09828.

@@ -8,3 +8,5 @@
 It has not been brought back, and why it slows `second-crash` is still not known. Bugs 39 and 40 are likely to be part of the cause. The drill has not been played since their fixes.
 
 **The test.** `thin_links_keeps_its_limits` in `sim/late_scenarios` plays the file in the simulator, with slow start, and is expected to fail. Before the fixes of bugs 39 and 40 its longest wait was 93 s.
+
+**Who found it.** The review of commit 5a09828.

@@ -42,3 +42,5 @@ With that sorting, forgiving nobody also gave 17.5 s with five. That was not kep
 `nor_do_they_among_eight_liars_who_share_in_each_certificate` showed that, with 114 to 116 s on five seeds.
 
 The scripted validators of `deliveries/queues.rs` now answer for their status, which a report of "saved" needs (bug 15).
+
+**Who found it.** The review of commit 5a09828.

@@ -34,3 +34,5 @@ On a path where a whole bundle takes over 0.7 s, it is also asked of the second 
 
 It held, by reading. Only the time up to the last backer's turn is excused, which is 1.4 s at most, so a full link still shows. A holder that delays its chunk is passed over at the time-out, and asked last from then on.
 The changed test keeps its times and its assertion, and `lost_hints` is unchanged.
+
+**Who found it.** The review of commit 5a09828.

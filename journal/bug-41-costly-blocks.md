@@ -92,3 +92,7 @@ Some worlds of the simulator got a new hash all the same, and so new leaders and
 No rule can give three workers both the brief's load and this bound. Sixty blocks with the fuel for 100 ms (4 × 10⁸) can take 2.6 s each. If all are disputed, half of the honest validators must run each one, which is 26 s of
 three workers. The load needs three blocks of each chain under way while a third lie, and that is 78 s. The gap is that the slowest fuel takes twenty times as long as ordinary fuel.
 Closer prices would narrow it. Letting late checks go before backing and quick chains would need about a third as many workers. Neither was tried.
+
+The bound can also hold a fast chain below its rate: [bug 89](bug-89-rate-without-room.md).
+
+**Who found it.** The review of commit 5a09828.

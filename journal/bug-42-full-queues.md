@@ -34,3 +34,5 @@ A queue can exceed its 3 s by one block of each such chain.
 ## The second reading
 
 It held, by reading. One claim was too strong, and is corrected: that these blocks take at most half of the workers. The reproducer kept its limits and its load.
+
+**Who found it.** The review of commit 5a09828.

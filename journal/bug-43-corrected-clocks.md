@@ -64,3 +64,5 @@ On real processes, a block that is due 1.5 s after the step is final 1.6 s after
 A step of over an hour still held every block up until relay time followed, a minute later. Hand-ins were taken, but a holder whose clock was that far past relay time
 signed for no chunk, since it might have slept through a period. It now signs if a quorum has shown, within an hour by both its clocks, that its state is current.
 `a_forward_step_of_hours_holds_up_no_block` failed before. `a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock` now loses the quorum's answers, and asserts the same.
+
+**Who found it.** The review of commit 5a09828.

@@ -23,3 +23,5 @@ Whoever can read a producer's requests can replay its passes until the block is 
 **What failed on the way.** The plan was room for one bundle of each chain, but 1,024 chains would need 5 GB. A first line sent a chain back once it had held room for 10 s in all.
 It passed the tests, but an honest chain then pays for the attempts in which it was cut off, and attackers who time their own turns stay ahead of it.
 At first only hand-ins with a pass got reserved connections, and `a_network_among_strangers` showed that idle strangers then cut the others off.
+
+**Who found it.** The review of commit 5a09828.

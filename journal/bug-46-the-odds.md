@@ -19,3 +19,5 @@
   The cure is a beacon that the ceremony makes after the genesis is fixed.
 
 A disputed block may still exceed the 60 s once in 240 times, if an attack wastes every allowance. That has not been measured by simulation.
+
+**Who found it.** The review of commit 5a09828.

@@ -28,3 +28,5 @@ All fourteen seeds and the assertion stay. Four more were added, in each of whic
 - **A tenth of the fuel for "Loop"** was tried in `a_healthy_network`, and was less strict, so it was undone. The test no longer showed that the *default* fuel runs out within 60 s,
   and it took the branch in which the child is orphaned less surely.
 - **The seeds** are as many, and judged alike. But running one commit again no longer tries new ones.
+
+**Who found it.** The review of commit 5a09828.

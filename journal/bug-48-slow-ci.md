@@ -24,3 +24,5 @@ Both changes make the planted stalls less strict, and neither touches a check of
 - With `--unpatched`, a search has many tries where it had one. And a wait of 40 to 60 s in the unpatched code, which such a search used to turn red by chance, is now passed over.
 
 A find must still be three times the control's wait, and stay under 20 s without the patch. A strategy that breaks a promise without the patch still ends the search and fails it, as does a replay that cannot be run.
+
+**Who found it.** The review of commit 5a09828.

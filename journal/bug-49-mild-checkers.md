@@ -11,3 +11,5 @@ Most attacks have been played only in the simulator, and the search limits its h
 **The test.** `some_seeds_play_the_default_block_time` in `sim/seeds` shows the first of these, and is expected to fail.
 
 **What it cost.** CI takes a few minutes longer.
+
+**Who found it.** The review of commit 5a09828.

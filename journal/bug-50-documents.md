@@ -8,3 +8,5 @@
 The patch that switches each mechanism off no longer applies, and the newest mechanisms have no switch.
 
 **The test.** `the_switches_of_the_mechanisms_still_find_their_lines` in `sim/experiments` is expected to fail.
+
+**Who found it.** The review of commit 5a09828.

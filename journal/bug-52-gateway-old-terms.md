@@ -18,3 +18,4 @@ A repeat of a block that was taken is answered as before, since that needs no te
 
 **What a second tester broke.** A post that was sent just after `chain resume` had ended still got 403, since the first fix took a look from up to 2 s before the post. The look must now begin after the post has arrived.
 `a_look_from_just_before_a_post_refuses_nothing` failed before. Every new block now waits for one whole look.
+With validators 300 ms away a tester then measured 1.2 s for a post. With 4 of 13 paused it took up to 7.7 s, and one post of 14 got 503.

@@ -11,3 +11,5 @@ The ruling says only "invalid", so the block looks like any saved one whose hold
 **What could be done.** No fix has been tried. Repair could give an invalid block up once enough validators deny it. That needs care, since most invalid blocks can be rebuilt, and are owed for their day like any other.
 
 **The test.** `replacing_disks_in_turn_does_not_wait_for_a_badly_encoded_block`, in `sim/tests/durability/evidence.rs`, is expected to fail.
+
+**Who found it.** The developer who tested bug 79.

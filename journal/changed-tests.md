@@ -212,7 +212,7 @@ A second reader found these replacements less strict than the tests that they re
 one in only once passed by luck. The helper now waits for them. `crash_at` had a wait of its own for that, which was as strict: it counts its points from the hand-in, so it still covers the block's whole life.
 
 **Only the liars who accuse take turns at false disputes,** after `fixed_seeds_keep_every_promise` had none with [the fix of bug 12](bug-12-old-disks.md#why-the-intents-were-held-back-at-first).
-No test changed, and each accuser has at least as many turns as before. Nobody else has checked this yet.
+No test changed, and each accuser has at least as many turns as before. A second reader found it as strict.
 
 Another reading, of the changes since the fix of [bug 41](bug-41-costly-blocks.md), found these.
 

@@ -175,3 +175,17 @@ fn the_default_genesis_admits_sixty_chains_with_the_default_limits() {
         net.step(&[update]);
     }
 }
+
+/// A block is pending for two relay blocks at least, so this chain needs room for two.
+#[test]
+#[should_panic(expected = "it has room for 1")] // Open bug 89.
+fn a_rate_is_granted_only_with_the_room_that_it_needs() {
+    let mut net = stating(Params::default().least_checkers, 36);
+    let interval_ms = net.validator_set.params().block_time_ms;
+    let faster = [allow(&net, |allowance| allowance.interval_ms = interval_ms, None)];
+    if net.try_step(&faster).is_ok() {
+        net.step(&faster);
+        let blocks = fill(&mut net).len();
+        assert!(blocks >= 2, "it has room for {blocks}");
+    }
+}
