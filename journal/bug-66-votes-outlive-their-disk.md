@@ -1,6 +1,6 @@
 # Bug 66: Availability votes outlived the disks that they vouched for, and a saved block was lost
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** The tester of the operator's tasks found it, on seven real processes. A backer got the votes of two holders and was paused. Their disks were replaced in turn, and each said
 `chunks_missing` 0. The backer came back and got three more votes. The block was called saved with three chunks, and one more fault lost it. A lying backer needs no pause: it keeps the votes.
@@ -26,3 +26,12 @@ when disks are replaced in quick turn. Having the last signers tell it of the bl
 
 **What is left to the faulty third.** An old disk that no peer notices sends no nonce, so its forgotten votes count until their periods are over (R12). So do the votes for a chunk that is damaged while the disk
 is already not whole.
+
+## Old disks that nobody notices
+
+A tester lost a saved block in just that way, on seven real processes. Two holders voted, and came back on copies that were taken during a short stall, so nobody fenced them. Both said `chunks_missing` 0. The backer
+completed its certificate with their forgotten votes, on three disks, and replacing one more lost the block. No operator can see that those two still count as faulty, so this is open.
+`nor_do_those_of_old_disks_that_nobody_notices` shows it, and is expected to fail.
+
+**Left to try.** No fix has been tried. Let every start end a disk epoch, by a `LossNotice` that leaves the mark "whole", and let every start give the proof of a lost disk, with its `Witnesses`. That would also
+close what is left of [bug 67](bug-67-an-unnoticed-old-disk.md). It adds a nonce and two thirds of the inventories to every restart, so the gate and the search for planted stalls must be run anew.

@@ -1,6 +1,6 @@
 # Bug 67: An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** The tester of the core protocol found it, on four real processes. One validator came back on an old copy of its disk, after the others had restarted and forgotten its votes. It was not fenced,
 restored 10 of 26 chunks, and said `chunks_missing` 0. The next disk was replaced, and ten saved blocks were lost. In the control, a fenced disk never finished, because the registrar had slowed the chain.
@@ -19,3 +19,24 @@ restarted validator read two thirds of the inventories, and take a day's allowan
 
 **What was not taken.** Clearing the mark "whole" at every start that finds itself behind. Such a disk gives no denials and no list of held blocks, so a rolling restart beside one liar could stop every gateway for a day.
 An unnoticed old disk therefore still denies what it has lost. It counts among the faulty third for that, and the count now shows for how long.
+
+## When the holders' lists do not come
+
+**How it showed.** A tester broke that fix on six real processes. V came back on an old copy, and lost its links to two holders. A third holder had just lost its chunks. V read three lists, gave up on the
+silent two, and said `chunks_missing` 0. Those two disks were replaced, and a saved block was lost.
+
+**The cause.** A start became suspect only if a list named something. Silence raised no suspicion.
+
+**The fix.** With fewer than 20 validators, a start is also suspect if one of its lists is abandoned, or is still open when "done" stops waiting.
+`a_start_at_which_lists_do_not_come_keeps_counting_until_a_holder_must_have_answered` fails without it. In the tester's script V now keeps counting and gets its chunk, and all six serve the block.
+
+**What it cost.** Nothing if every peer answers. In such a network, a restart while a peer is down needs n − `data_chunks` inventories. If n is a multiple of three and a full third is down, `chunks_missing` stays above 0
+until one of them is back, or the blocks in doubt would have expired.
+
+**What is left.** From 20 validators on, a start is content with 12 lists that name nothing, however many others are silent, and those 12 need not include a holder.
+`a_start_is_not_done_on_the_word_of_a_sample_that_may_include_no_holder` shows it, and is expected to fail. A suspect start also lacks the guards of
+[bug 80](bug-80-empty-inventories-in-turn.md) against peers that lose their disks meanwhile.
+
+**What was tried.** The same rule at every size: `is_start_in_doubt` without its second condition. It failed `a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk` in `sim/repair`, which requires
+a restart to be done in 60 s while all of a block's holders are silent. A validator cannot tell that case from this bug, so that half of the test has to be replaced first, and the cost accepted.
+Even then a whole sample may answer and include no holder. Left to try for that, and for the guards: give every start the whole proof, as [bug 66](bug-66-votes-outlive-their-disk.md) describes.

@@ -103,6 +103,8 @@ pub struct Inventories {
     /// Those whose whole inventory named only blocks that are now here, or proven not to be owed.
     settled: BTreeSet<ValidatorIndex>,
     swept: bool,
+    /// A list that was to be read at the start has not come to its end.
+    has_missed_a_first: bool,
     spot_check_at: u64,
     moved_at: u64,
 }
@@ -224,6 +226,13 @@ impl Inventories {
         firsts.map(|(&peer, _)| peer).collect()
     }
 
+    /// Whether silence at the start calls for the proof. It does only where the proof takes no more
+    /// lists than a sample waits for. A larger network goes by its sample, which is open bug 67.
+    pub fn is_start_in_doubt(&self, ctx: &Context) -> bool {
+        let sample = ctx.policy.sample_peers / 2;
+        self.has_missed_a_first && includes_a_holder(ctx.thresholds(), sample + 1)
+    }
+
     /// The depth at which `peer` is being read, if it owes a page.
     pub fn owed_by(&self, peer: ValidatorIndex) -> Option<Depth> {
         let sweep = self.sweeps.get(&peer)?;
@@ -297,6 +306,7 @@ impl Inventories {
         let (enough, awaited) = (self.read_enough(ctx), self.awaited() > 0);
         let straggling = enough && awaited && idle;
         if straggling {
+            self.has_missed_a_first |= !self.firsts().is_empty();
             self.sweeps.values_mut().for_each(|sweep| sweep.depth = sweep.depth.unawaited());
             let planned = std::mem::take(&mut self.planned).into_iter();
             self.planned = planned.map(|((peer, d), at)| ((peer, d.unawaited()), at)).collect();
@@ -332,6 +342,7 @@ impl Inventories {
             Page::Paused => _ = self.bookmarks.insert(peer, (sweep.before, sweep.left_a_doubt)),
             _ => {}
         }
+        self.has_missed_a_first |= sweep.depth == Depth::Thorough && sweep.page != Page::Last;
         let rereads = self.rereads.entry(peer).or_default();
         let unsettled = sweep.left_a_doubt || sweep.page != Page::Last;
         if sweep.depth.is_whole() && !unsettled {

@@ -77,3 +77,43 @@ fn a_block_that_is_being_saved_when_a_disk_is_replaced_is_saved_without_another_
     })
     .unwrap();
 }
+
+/// The same, but 0 and 1 come back on copies that were taken during a stall. They have forgotten no
+/// vote on the relay chain, so nobody fences them, and no epoch ends.
+#[test]
+#[should_panic(expected = "Open bug 66")]
+fn nor_do_those_of_old_disks_that_nobody_notices() {
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(80, 7) }, async |world| {
+        world.run_heights(2).await;
+        let truth = orphan(world);
+        let holders = |world: &World| (0..7).filter(|&one| world.holds(one, &truth)).count();
+        [2, 3, 4].into_iter().for_each(|one| world.machine(one).pause());
+        world.run_for(4000).await;
+        let copies = [0, 1].map(|one| (one, world.machine(one).disk.copy()));
+        deliver_only_to(world, &[0, 1, 6]);
+        world.producers[0].hand_in_to(&truth, vec![6]);
+        world.run_for(1000).await;
+        world.require(holders(world) == 3, "three have voted");
+        world.machine(6).pause();
+        for (one, copy) in copies {
+            let machine = world.machine(one);
+            machine.crash();
+            machine.disk.restore(&copy);
+            machine.start();
+        }
+        [2, 3, 4].into_iter().for_each(|one| world.machine(one).resume());
+        world.run_for(2000).await;
+        let are_done = |world: &World| is_done(world, 0) && is_done(world, 1);
+        world.expect("their repairs are done", 60_000, are_done).await;
+
+        deliver_only_to(world, &[2, 5, 6]);
+        world.machine(6).resume();
+        world.producers[0].hand_in_to(&truth, vec![6, 5]);
+        let end_ms = world.now_ms() + 10_000;
+        let is_over = |world: &World| is_saved(world, &truth) || world.now_ms() >= end_ms;
+        world.expect("it is saved, or time passes", 20_000, is_over).await;
+        let is_earned = !is_saved(world, &truth) || holders(world) >= 5;
+        world.require(is_earned, "Open bug 66: votes of old disks do not save it");
+    })
+    .unwrap();
+}

@@ -186,3 +186,24 @@ fn a_block_that_a_start_cannot_restore_keeps_counting_although_the_disk_is_marke
     assert_eq!(repair.progress(&h.ctx).missing, 0, "the proof ends the doubt");
     assert!(!repair.may_have_lost(&h.ctx));
 }
+
+/// Of six, this validator and three others may all lack a saved block that the silent two hold.
+#[test]
+fn a_start_at_which_lists_do_not_come_keeps_counting_until_a_holder_must_have_answered() {
+    let (mut h, mut repair) = (Harness::new(6), Repair::default());
+    repair.on_synced(&h.ctx);
+    hears(&mut h, &mut repair, &[1, 2, 3], 0, true);
+    assert!(repair.progress(&h.ctx).missing > 0);
+    hears(&mut h, &mut repair, &[1, 2, 3, 4], 0, true);
+    assert_eq!(repair.progress(&h.ctx).missing, 0);
+}
+
+/// Of 22, this validator and thirteen others may all lack a saved block that the silent eight hold.
+#[test]
+#[should_panic(expected = "Open bug 67")]
+fn a_start_is_not_done_on_the_word_of_a_sample_that_may_include_no_holder() {
+    let (mut h, mut repair) = (Harness::new(22), Repair::default());
+    repair.on_synced(&h.ctx);
+    hears(&mut h, &mut repair, &Vec::from_iter(1..14), 0, true);
+    assert!(repair.progress(&h.ctx).missing > 0, "Open bug 67");
+}
