@@ -369,3 +369,32 @@ fn endless_empty_pages_do_not_hold_repair_up() {
 fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
     outlasts_an_endless_inventory(512);
 }
+
+/// The block was never saved. One holder is honest, and the other tells those who lack it nothing.
+#[test]
+#[should_panic(expected = "it stays in doubt")] // Open bug 90.
+fn a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending() {
+    let mut has_ended = false;
+    simulate(&Setup::new(21, 4), async |world| {
+        world.run_heights(1).await;
+        let _ = forge(world, |from, to, message| match (from, to, message) {
+            (1, 2 | VICTIM, _) => Forgery::Loss,
+            (_, 2 | VICTIM, Message::ChunkDelivery(_) | Message::Whole { .. }) => Forgery::Loss,
+            _ => Forgery::None,
+        });
+        let truth = orphan(world);
+        world.producers[0].hand_in_to(&truth, vec![0, 1]);
+        world.expect("a backer holds its chunk", 10_000, |world| world.holds(0, &truth)).await;
+        world.run_for(40_000).await;
+        // It forgets the bundle.
+        world.machine(0).kill();
+        world.machine(0).start();
+        world.run_for(10_000).await;
+        wipe(world);
+        world.run_for(120_000).await;
+        assert!(is_idle(world));
+        has_ended = is_done(world);
+    })
+    .unwrap();
+    assert!(has_ended, "it stays in doubt");
+}
