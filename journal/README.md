@@ -186,8 +186,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [63](bug-63-gateway-flipped-bit.md) | One flipped bit on a gateway's disk gave a false final tip. | fixed |
 | [64](bug-64-not-saved.md) | `submit --backers` said "was not saved" of a final block. | fixed |
 | [65](bug-65-suspended-saved-blocks.md) | A suspended chain's saved blocks did not become final. | fixed |
-| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | fixed |
-| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | fixed |
+| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | **fixed in part** |
+| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | **fixed in part** |
 | [68](bug-68-evidence-expired.md) | After 48 hours nobody had the evidence against a disabled validator. | fixed |
 | [69](bug-69-lost-small-blocks.md) | If small relay blocks were lost on their way, the relay chain stalled. | fixed |
 | [70](bug-70-offence-height.md) | `verify --offences` passed an offence with any height. | fixed |
@@ -207,3 +207,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | **open** |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | **open** |
 | [89](bug-89-rate-without-room.md) | Idle chains can hold a chain below the rate that it was granted. | **open** |
+| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **open** |
