@@ -173,6 +173,9 @@ impl Recovery {
                 }
                 return ctx.job(Job::Restore(Box::new(known), bundle));
             }
+            // A dropped block may be badly encoded. New disks then get no chunk of it, until too few
+            // are left to show that.
+            Err(Failure::NotOwed) if known.stage > Stage::Final => Failure::NotOwed,
             Err(Failure::NotOwed | Failure::Scarce)
                 if retention(ctx, &known).is_certainly_owed() =>
             {

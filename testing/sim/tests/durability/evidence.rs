@@ -127,7 +127,6 @@ fn replacing_disks_in_turn_keeps_the_ruling_on_a_badly_encoded_block() {
 }
 
 #[test]
-#[should_panic(expected = "repair does not wait")] // Open bug 88.
 fn replacing_disks_in_turn_does_not_wait_for_a_badly_encoded_block() {
     simulate(&with_lying_backers(83), async |world| {
         throw_out(world, Flaw::BadEncoding).await;
