@@ -63,6 +63,7 @@ pub struct Shared {
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
+    pub started_at_genesis: AtomicBool,
     pub counters: Counters,
 }
 
@@ -116,6 +117,7 @@ impl Shared {
             certified_height: AtomicU64::new(0),
             unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
+            started_at_genesis: AtomicBool::new(false),
             counters,
         }
     }
@@ -179,6 +181,12 @@ impl Consensus {
     /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).
     pub fn lacks_a_quorum(&self) -> bool {
         self.shared.lacks_a_quorum.load(Ordering::Relaxed)
+    }
+
+    /// Whether a quorum knew of no certificate when this validator started. Then no block was final,
+    /// since a vote to finalize leaves only once any quorum would show its view (R11).
+    pub fn started_at_genesis(&self) -> bool {
+        self.shared.started_at_genesis.load(Ordering::Relaxed)
     }
 
     /// A final block of the last hour. One that is damaged or missing is fetched for next time.

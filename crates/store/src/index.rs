@@ -80,6 +80,8 @@ pub struct Index {
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
+    /// How many records have been lost since the opening.
+    pub losses: u64,
     pub extensions: Extensions,
 }
 
@@ -115,6 +117,7 @@ impl Index {
 
     /// Forgets a damaged record, and remembers that it is lost.
     pub fn lose(&mut self, key: &Key) {
+        self.losses += 1;
         self.lost.extend(self.deadline_ms(key).map(|deadline_ms| (*key, deadline_ms)));
         self.forget(key);
     }

@@ -242,6 +242,11 @@ impl SegmentStore {
         (index.lost().take(limit).copied().collect(), index.lost().len())
     }
 
+    /// A number that rises with each record that damage takes, and never falls while it is open.
+    pub fn losses(&self) -> u64 {
+        self.shared.index.lock().losses
+    }
+
     /// How many segments have damage that might cost more records at the next opening. The segment
     /// store copies those forward by itself, and is not whole until it has.
     pub fn suspect_segments(&self) -> usize {

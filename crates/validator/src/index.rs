@@ -16,6 +16,11 @@ pub trait Index: Send + Sync {
     fn lost(&self, _most: usize) -> (Vec<Key>, usize) {
         (Vec::new(), 0)
     }
+
+    /// A number that rises with each record that damage takes.
+    fn losses(&self) -> u64 {
+        0
+    }
 }
 
 impl Index for SegmentStore {
@@ -30,6 +35,10 @@ impl Index for SegmentStore {
     fn lost(&self, most: usize) -> (Vec<Key>, usize) {
         let (keys, count) = self.lost(most);
         (keys, count + self.suspect_segments())
+    }
+
+    fn losses(&self) -> u64 {
+        self.losses()
     }
 }
 
@@ -76,6 +85,11 @@ impl ChunkIndex {
 
     pub fn lost_count(&self) -> usize {
         self.index.lost(0).1
+    }
+
+    /// A number that rises with each chunk that is found damaged.
+    pub fn losses(&self) -> u64 {
+        self.index.losses()
     }
 
     /// Whether a chunk is here, and will be for the retention time from now.

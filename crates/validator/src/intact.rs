@@ -1,8 +1,8 @@
-//! Whether this disk still has every chunk that the validator signed an availability vote for.
+//! Whether this disk has every chunk that the validator signed for, as far as the disk can tell.
 //!
-//! Proving that repair has missed nothing takes two thirds of all inventories, which is too dear
-//! for every restart. So a mark on the disk says that it is not needed. An empty disk has no mark,
-//! and a restart in the middle of repair finds none.
+//! A mark on the disk says so. An empty disk has no mark, and a restart in the middle of repair finds
+//! none. An old copy has one, so repair does not go by it, and proves after every start that nothing
+//! is missing. But liars can put that proof off, so the denials that clients get need only the mark.
 //!
 //! The store of chunks keeps the mark itself, so that it cannot lose a chunk and keep the mark,
 //! whoever's read finds the damage. A chunk that is lost by name needs no proof: the disk is intact

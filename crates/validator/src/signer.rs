@@ -158,9 +158,9 @@ impl Signer {
         AvailabilityVote::in_epoch(&self.validator_set, &self.keys, held.block(), period, epoch)
     }
 
-    /// Begins a new disk epoch (R3). It lifts no fence, so it need not be fresh.
-    pub fn loss_notice(&self, number: u64) -> Signed<Nonce> {
-        let nonce = Nonce { validator: self.me, number, nonce: Digest::ZERO };
+    /// Begins a new disk epoch (R3). It lifts no fence.
+    pub fn loss_notice(&self, number: u64, nonce: Digest) -> Signed<Nonce> {
+        let nonce = Nonce { validator: self.me, number, nonce };
         Signed::new(&self.validator_set, &self.identity, nonce)
     }
 

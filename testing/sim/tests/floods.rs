@@ -109,7 +109,9 @@ fn one_peers_lookups_leave_reads_for_others_and_its_own_budget_for_chunks() {
             Fate::Deliver
         });
         world.machine(VICTIM).set_read_ms(50);
-        let lookup = |from| (from, Message::Lookup { nonce: 0, query: Query::Block(block) });
+        let lookup = |from| {
+            (from, Message::Lookup { nonce: 0, query: Query::Block(block), is_for_repair: false })
+        };
         for _ in 0..20 {
             let mut requests = vec![lookup(0); 400];
             requests.extend([lookup(1), (1, Message::AskInventory { before: None })]);

@@ -298,12 +298,12 @@ fn a_denied_block_comes_back_after_its_holders_records_were_slow() {
 /// Of 22 validators, only the eight that a saved block needs admit to holding it, and their
 /// inventories are slow. The other thirteen are more than a sample waits for.
 #[test]
-fn a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk() {
+fn a_sample_of_inventories_is_enough_neither_after_a_restart_nor_after_a_lost_disk() {
     simulate(&Setup::new(36, 22), async |world| {
         // Until a backer has seen a relay block, it declines the one hand-in.
         world.run_heights(1).await;
         let truth = saved_only(world).await;
-        let send = forge(world, |from, to, message| match (from, to, message) {
+        let forger = |from, to, message| match (from, to, message) {
             (VICTIM, 14.., Message::AskInventory { .. }) => Forgery::Loss,
             (VICTIM, _, Message::AskInventory { before }) => Forgery::Reply(Message::Inventory {
                 before,
@@ -312,11 +312,16 @@ fn a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk()
                 length: 0,
             }),
             _ => Forgery::None,
-        });
+        };
+        let send = forge(world, forger);
         world.machine(VICTIM).crash();
         world.machine(VICTIM).start();
-        world.expect("repair is done", 60_000, |world| (send(world), is_done(world)).1).await;
+        world.expect("repair idles", 60_000, |world| (send(world), is_idle(world)).1).await;
+        world.require(!is_done(world), "the disk may be an old one that lacks the chunk");
+        world.net().release();
+        world.expect("repair is done", 60_000, is_done).await;
 
+        let send = forge(world, forger);
         wipe(world);
         world.expect("repair idles", 60_000, |world| (send(world), is_idle(world)).1).await;
         world.require(!is_done(world), "repair is not done while the chunk is missing");
@@ -343,7 +348,7 @@ fn outlasts_an_endless_inventory(invented: usize) {
                 let blocks = (0..invented).map(invent).collect();
                 Forgery::Reply(Message::Inventory { before, blocks, next: Some(1), length: 0 })
             }
-            (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block) }) => {
+            (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block), .. }) => {
                 let record = headers.get(&block).map(|header| {
                     let header = producer.sign(header.clone());
                     Box::new(BlockRecord { header, proof: None, timeline: None })

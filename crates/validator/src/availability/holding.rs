@@ -172,7 +172,8 @@ impl Holder {
         held: Option<crate::chunks::Held>,
     ) {
         let waiting = self.writing.remove(&(block, period)).unwrap_or_default();
-        self.has_caught_up |= ctx.synced();
+        // A start before the first relay block needs no repair, so it must have no votes to forget.
+        self.has_caught_up |= ctx.synced() && ctx.state.height() > 0;
         if let Some(held) = held.filter(|_| ctx.may_sign() && self.has_caught_up) {
             ctx.meters.done("receipt");
             // The epoch is read after the write, so whoever has heard that this validator is in a

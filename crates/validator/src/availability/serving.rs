@@ -106,13 +106,12 @@ impl PeerServer {
         }
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
             && !ctx.chunks.contains(&block)
-            && !Self::hides_a_loss(ctx)
         {
-            let answer = match Self::may_deny(ctx) {
-                true => Message::Released { block, rebuild },
-                false => Message::Lost { block, rebuild },
-            };
-            ctx.send(To::One(from), &answer);
+            if Self::may_deny(ctx, matches!(purpose, Purpose::Repair(_))) {
+                ctx.send(To::One(from), &Message::Released { block, rebuild });
+            } else if !Self::hides_a_loss(ctx) {
+                ctx.send(To::One(from), &Message::Lost { block, rebuild });
+            }
         }
         let data_chunks = ctx.thresholds().data_chunks();
         let price = |chunk_bytes: usize| (chunk_bytes * data_chunks / BUNDLE_BYTES_PER_US) as u64;
@@ -143,14 +142,17 @@ impl PeerServer {
 
     /// Until a loss of data is made good, "I lack it" does not mean "I never signed for it". A
     /// validator that is starting cannot tell yet whether its disk is an old one.
-    fn may_deny(ctx: &Context) -> bool {
-        ctx.may_sign() && (ctx.is_disk_intact)()
+    ///
+    /// For a client, an old disk that nobody has noticed is one of the faulty third. A repair can
+    /// last long enough to meet any number of them in turn, so it gets only a proven disk's word.
+    fn may_deny(ctx: &Context, is_for_repair: bool) -> bool {
+        ctx.may_sign() && if is_for_repair { ctx.is_whole() } else { (ctx.is_disk_intact)() }
     }
 
     /// A peer's repair learns of a loss only from its final nonce. Until then it would take this
     /// validator's short inventory, or its "I lack it", for that of one it has allowed for.
     fn hides_a_loss(ctx: &Context) -> bool {
-        !(ctx.is_disk_intact)() && !ctx.is_loss_announced
+        !ctx.is_whole() && !ctx.is_loss_announced
     }
 
     /// The relay chain's state says what is urgent, since a peer can name any purpose.
@@ -180,13 +182,14 @@ impl PeerServer {
         from: ValidatorIndex,
         nonce: Nonce,
         query: Query,
+        is_for_repair: bool,
     ) {
         // "Nothing" would say that the proof has expired, when this validator is merely behind.
         if query.place().is_some_and(|(series, number)| series.tip(&ctx.state) < number) {
             return;
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);
-        let may_deny = Self::may_deny(ctx)
+        let may_deny = Self::may_deny(ctx, is_for_repair)
             && !matches!(&query, Query::Block(block) if ctx.chunks.contains(block));
         self.read(ctx, from, is_paid, Job::ReadRecord { from, nonce, query, may_deny });
     }
@@ -214,7 +217,7 @@ impl PeerServer {
 
     pub fn on_ask_epoch(ctx: &mut Context, from: ValidatorIndex) {
         if ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now) {
-            let (epoch, is_whole) = (ctx.state.epoch(), Self::may_deny(ctx));
+            let (epoch, is_whole) = (ctx.state.epoch(), Self::may_deny(ctx, true));
             ctx.send(To::One(from), &Message::Epoch { epoch, is_whole });
         } else {
             ctx.meters.dropped("peer_over_budget");
@@ -234,6 +237,7 @@ impl PeerServer {
     pub fn on_answer(&mut self, ctx: &mut Context, to: ValidatorIndex, answer: &Message) {
         self.other_reads.end(to);
         let shows_a_lack = match answer {
+            Message::Found(found) if found.released && (ctx.is_disk_intact)() => false,
             Message::Found(found) => found.record.is_none(),
             other => matches!(other, Message::Inventory { .. }),
         };

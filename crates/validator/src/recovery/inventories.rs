@@ -4,9 +4,9 @@
 //! is read again for as long as a chunk lives. So it is also the list of what to retry, which no
 //! flood can overflow.
 //!
-//! A sample of the lists finds nearly every block. After a loss of data that is not enough, and
-//! more are read until an honest holder of every saved block must be among those that left no
-//! doubt.
+//! A sample of the lists finds nearly every block. After a start or a loss of data that is not
+//! enough, and more are read until an honest holder of every saved block must be among those that
+//! left no doubt.
 
 #[cfg(test)]
 mod tests;
@@ -103,8 +103,6 @@ pub struct Inventories {
     /// Those whose whole inventory named only blocks that are now here, or proven not to be owed.
     settled: BTreeSet<ValidatorIndex>,
     swept: bool,
-    /// A list that was to be read at the start has not come to its end.
-    has_missed_a_first: bool,
     spot_check_at: u64,
     moved_at: u64,
 }
@@ -220,19 +218,6 @@ impl Inventories {
         self.moved_at = ctx.now;
     }
 
-    /// The peers whose lists are being read because the validator has started.
-    pub fn firsts(&self) -> Vec<ValidatorIndex> {
-        let firsts = self.sweeps.iter().filter(|(_, sweep)| sweep.depth == Depth::Thorough);
-        firsts.map(|(&peer, _)| peer).collect()
-    }
-
-    /// Whether silence at the start calls for the proof. It does only where the proof takes no more
-    /// lists than a sample waits for. A larger network goes by its sample, which is open bug 67.
-    pub fn is_start_in_doubt(&self, ctx: &Context) -> bool {
-        let sample = ctx.policy.sample_peers / 2;
-        self.has_missed_a_first && includes_a_holder(ctx.thresholds(), sample + 1)
-    }
-
     /// The depth at which `peer` is being read, if it owes a page.
     pub fn owed_by(&self, peer: ValidatorIndex) -> Option<Depth> {
         let sweep = self.sweeps.get(&peer)?;
@@ -306,7 +291,6 @@ impl Inventories {
         let (enough, awaited) = (self.read_enough(ctx), self.awaited() > 0);
         let straggling = enough && awaited && idle;
         if straggling {
-            self.has_missed_a_first |= !self.firsts().is_empty();
             self.sweeps.values_mut().for_each(|sweep| sweep.depth = sweep.depth.unawaited());
             let planned = std::mem::take(&mut self.planned).into_iter();
             self.planned = planned.map(|((peer, d), at)| ((peer, d.unawaited()), at)).collect();
@@ -342,7 +326,6 @@ impl Inventories {
             Page::Paused => _ = self.bookmarks.insert(peer, (sweep.before, sweep.left_a_doubt)),
             _ => {}
         }
-        self.has_missed_a_first |= sweep.depth == Depth::Thorough && sweep.page != Page::Last;
         let rereads = self.rereads.entry(peer).or_default();
         let unsettled = sweep.left_a_doubt || sweep.page != Page::Last;
         if sweep.depth.is_whole() && !unsettled {
@@ -379,12 +362,12 @@ impl Sweep {
             let is_silent = u64::from(self.tries) * ctx.policy.resend_ms >= ctx.policy.silence_ms;
             self.page = if is_silent { Page::Abandoned } else { Page::Due };
         }
-        if self.page == Page::Due && ctx.witnesses.unfit().contains(peer) {
-            // Its list would prove nothing yet.
-            if !ctx.peers.connected(peer) || ctx.now >= self.began_at + ctx.policy.silence_ms {
-                self.page = Page::Abandoned;
-            }
-        } else if self.page == Page::Due && gaps <= INVENTORY_PAGE {
+        // The list of a peer whose word does not count yet proves nothing, but it names blocks to
+        // restore. Most peers' word counts after a round trip, which is worth the wait.
+        let is_unfit = ctx.witnesses.unfit().contains(peer);
+        let waits = is_unfit && ctx.now < self.began_at + ctx.policy.resend_ms;
+        if self.page == Page::Due && gaps <= INVENTORY_PAGE && !waits {
+            self.left_a_doubt |= is_unfit;
             ctx.send(To::One(peer), &Message::AskInventory { before: self.before });
             let timeout_ms = if ctx.peers.connected(peer) { ctx.policy.resend_ms } else { 0 };
             self.page = Page::AskedUntil(ctx.now + timeout_ms);

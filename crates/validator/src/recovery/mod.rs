@@ -7,6 +7,7 @@ pub mod closing;
 pub mod fetch;
 pub mod inventories;
 pub mod lookups;
+pub mod loss_notice;
 pub mod proofs;
 pub mod rebuilds;
 pub mod repair;
@@ -20,11 +21,11 @@ use crate::{
     context::{Context, Job},
     recovery::{
         lookups::Lookups,
+        loss_notice::LossNotice,
         proofs::Proofs,
         rebuilds::Rebuilds,
         repair::{Outcome, Repair},
         unruled::Allowances,
-        witnesses::LossNotice,
     },
     wire::Query,
 };
@@ -63,7 +64,7 @@ impl Recovery {
             proofs: Proofs::default(),
             rebuilding: BTreeMap::new(),
             allowances: Allowances::default(),
-            loss_notice: LossNotice::default(),
+            loss_notice: LossNotice::new(nonce),
             nonce,
         }
     }
@@ -93,6 +94,8 @@ impl Recovery {
         self.lookups.on_tick(ctx);
         self.rebuilds.on_tick(ctx);
         self.advance(ctx);
+        // Nobody signs for a chunk before the first relay block, so no earlier run has done so.
+        ctx.is_start_proven |= (ctx.started_at_genesis)();
         self.loss_notice.on_tick(ctx);
         self.repair.on_tick(ctx);
         for query in self.proofs.on_tick(ctx) {
@@ -151,9 +154,8 @@ impl Recovery {
         if is_outlived || !retention(ctx, &known).is_worth_restoring(&ctx.chunks) {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
-        let may_have_lost = self.repair.may_have_lost(ctx);
         if self.is_hearsay(&block, &known)
-            && !self.allowances.has_room(ctx, &known.header, may_have_lost)
+            && !self.allowances.has_room(ctx, &known.header, !ctx.is_whole())
         {
             // It may have been saved all the same, so it stays in doubt.
             ctx.meters.dropped("repair_over_rate");

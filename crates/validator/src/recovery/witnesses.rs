@@ -1,5 +1,7 @@
 //! Whose inventories and denials count towards the proof that a loss of data is made good.
 //!
+//! Any start may be on an old copy of the disk, so each counts as a loss.
+//!
 //! A backer may have kept availability votes of the lost disk, for a block that is not saved *yet*.
 //! A peer's "I lack it" closes that case only if the peer will never add its vote to those. So its
 //! word counts once it has said that it is in a later disk epoch than any of them.
@@ -12,9 +14,8 @@
 //! before its nonce is final, and repair ends only on a state that is newer than all that it counts.
 
 use crate::{context::Context, wire::Message};
-use lattice_consensus::Mode;
 use lattice_net::To;
-use lattice_protocol::{Entry, Signers, ValidatorIndex};
+use lattice_protocol::{Signers, ValidatorIndex};
 
 /// By default nothing is lost, and everybody's word counts.
 #[derive(Default)]
@@ -24,7 +25,9 @@ pub struct Witnesses {
     /// The number of each validator's newest nonce, as last seen. Empty while nothing is lost.
     nonces: Vec<u64>,
     unfit: Signers,
-    /// Those that have been fenced since the loss.
+    /// Peers' word is being taken. The proof allows for those who were not whole as that began.
+    has_begun: bool,
+    /// Those whose nonces have come since then.
     wiped: Signers,
     /// Those whose "I lack it, and am not whole" has been taken.
     leaned_on: Signers,
@@ -34,6 +37,11 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
+    /// Nobody's word counts until this validator's next nonce has ended an epoch.
+    pub fn before_the_nonce() -> Self {
+        Self { is_unannounced: true, ..Self::default() }
+    }
+
     pub fn unfit(&self) -> &Signers {
         &self.unfit
     }
@@ -43,8 +51,8 @@ impl Witnesses {
         ctx.state.epoch() < ctx.witnesses.epoch
     }
 
-    /// Whether to count a peer's "I lack it, and am not whole". Only a loss from before this
-    /// validator's own is allowed for.
+    /// Whether to count a peer's "I lack it, and am not whole". Only a loss from before the
+    /// proof began is allowed for.
     pub fn takes_lost(ctx: &mut Context, from: ValidatorIndex) -> bool {
         let is_taken = !ctx.witnesses.wiped.contains(from);
         if is_taken && from != ctx.me {
@@ -71,7 +79,8 @@ impl Witnesses {
     /// True if the peer's word now begins to count. A liar gains nothing by a false answer, since
     /// its word is allowed for anyway.
     pub fn on_epoch(&mut self, from: ValidatorIndex, epoch: u32, is_whole: bool) -> bool {
-        let is_fit = epoch >= self.epoch && (is_whole || !self.wiped.contains(from));
+        let is_fit =
+            self.has_begun && epoch >= self.epoch && (is_whole || !self.wiped.contains(from));
         let is_news = is_fit && self.unfit.contains(from);
         if is_news {
             self.unfit = self.unfit.iter().filter(|&peer| peer != from).collect();
@@ -93,10 +102,13 @@ impl Witnesses {
             void.retain(|_| this.epoch > 0);
         } else {
             void.retain(|&one| this.nonces[usize::from(one)] != nonces[usize::from(one)]);
-            void.iter().for_each(|&one| _ = this.wiped.insert(one));
+            if this.has_begun {
+                void.iter().for_each(|&one| _ = this.wiped.insert(one));
+            }
         }
         void.iter().for_each(|&one| _ = this.unfit.insert(one));
         this.nonces = nonces;
+        this.has_begun = state.epoch() >= this.epoch;
         Self::ask(ctx);
         void
     }
@@ -108,41 +120,5 @@ impl Witnesses {
             ctx.witnesses.ask_at = ctx.now + ctx.policy.answer_ms;
             ctx.send(To::Some(unfit), &Message::AskEpoch);
         }
-    }
-}
-
-/// Sees to it that each loss ends a disk epoch. A fence does that by its nonce, but chunks can also
-/// be lost while the record of votes is not.
-#[derive(Default)]
-pub enum LossNotice {
-    #[default]
-    NothingLost,
-    Pending {
-        number: u64,
-        send_at: u64,
-    },
-    Given,
-}
-
-impl LossNotice {
-    pub fn on_tick(&mut self, ctx: &mut Context) {
-        let newest = ctx.state.nonce_number(ctx.me);
-        match *self {
-            _ if ctx.mode == Mode::Fenced => *self = Self::Given,
-            _ if (ctx.is_disk_intact)() => *self = Self::NothingLost,
-            _ if !ctx.synced() => {}
-            Self::NothingLost => {
-                ctx.witnesses = Witnesses { is_unannounced: true, ..Witnesses::default() };
-                *self = Self::Pending { number: newest.saturating_add(1), send_at: 0 };
-            }
-            Self::Pending { number, .. } if newest >= number => *self = Self::Given,
-            Self::Pending { number, send_at } if ctx.now >= send_at => {
-                ctx.submit(Entry::Nonce(ctx.signer.loss_notice(number)));
-                *self = Self::Pending { number, send_at: ctx.now + ctx.policy.silence_ms };
-            }
-            Self::Pending { .. } | Self::Given => {}
-        }
-        // A fence ends only once its nonce is final.
-        ctx.is_loss_announced = matches!(self, Self::Given) && ctx.may_sign();
     }
 }

@@ -70,7 +70,7 @@ fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
         world.expect("repair is done", 120_000, |world| is_done(world, 3)).await;
         assert!(world.handle(3).unwrap().block(first.id()).await.is_err());
         let send = forge(world, move |_, to, message| match (to, message) {
-            (0, Message::Lookup { nonce, query: Query::Block(_) }) => {
+            (0, Message::Lookup { nonce, query: Query::Block(_), .. }) => {
                 let record = Some(Box::new(record.clone()));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }
@@ -243,7 +243,7 @@ fn a_liars_header_does_not_revive_an_invalid_block_whose_ruling_is_over() {
         world.run_heights(280).await;
         let header = truth.header.clone();
         let send = forge(world, move |_, to, message| match (to, message) {
-            (0, Message::Lookup { nonce, query: Query::Block(_) }) => {
+            (0, Message::Lookup { nonce, query: Query::Block(_), .. }) => {
                 let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
                 let record = Some(Box::new(record));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))

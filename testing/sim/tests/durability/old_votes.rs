@@ -79,9 +79,8 @@ fn a_block_that_is_being_saved_when_a_disk_is_replaced_is_saved_without_another_
 }
 
 /// The same, but 0 and 1 come back on copies that were taken during a stall. They have forgotten no
-/// vote on the relay chain, so nobody fences them, and no epoch ends.
+/// vote on the relay chain, so nobody fences them.
 #[test]
-#[should_panic(expected = "Open bug 66")]
 fn nor_do_those_of_old_disks_that_nobody_notices() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(80, 7) }, async |world| {
         world.run_heights(2).await;
@@ -113,7 +112,7 @@ fn nor_do_those_of_old_disks_that_nobody_notices() {
         let is_over = |world: &World| is_saved(world, &truth) || world.now_ms() >= end_ms;
         world.expect("it is saved, or time passes", 20_000, is_over).await;
         let is_earned = !is_saved(world, &truth) || holders(world) >= 5;
-        world.require(is_earned, "Open bug 66: votes of old disks do not save it");
+        world.require(is_earned, "votes of old disks do not save it");
     })
     .unwrap();
 }

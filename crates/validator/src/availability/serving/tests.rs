@@ -43,7 +43,7 @@ fn a_peer_that_spends_one_budget_keeps_the_others() {
     };
     assert!((0..10_000).any(|_| !is_answered(&mut h, Purpose::Client(0))));
     assert!(is_answered(&mut h, Purpose::Approval));
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
     assert!(matches!(h.jobs()[..], [Job::ReadRecord { .. }]));
 }
 
@@ -66,10 +66,10 @@ fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
     let (mut h, mut server) = (Harness::new(7), PeerServer::default());
     let serial = h.net.include(&chain(0));
     h.net.approve(serial);
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
     assert!(h.ctx.effects.is_empty());
     h.follow();
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
+    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
     assert!(matches!(h.jobs()[..], [Job::ReadRecord { from: 1, .. }]));
 }
 
@@ -103,7 +103,7 @@ fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
         h.ctx.is_loss_announced = !is_intact;
         server.on_want(&mut h.ctx, 1, BlockId::ZERO, Purpose::Repair(9), false);
         assert!(matches!(h.sent()[..], [(_, Message::Lost { .. }), (_, Message::Lack { .. })]));
-        server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
+        server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
         assert!(matches!(h.jobs()[..], [Job::ReadRecord { may_deny: false, .. }]));
     }
 }

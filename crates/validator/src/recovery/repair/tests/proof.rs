@@ -4,15 +4,15 @@ use super::*;
 use crate::{
     absence::Denials,
     availability::serving::PeerServer,
-    recovery::witnesses::LossNotice,
+    recovery::loss_notice::LossNotice,
     wire::{Found, Message, Purpose},
 };
 use lattice_consensus::Mode;
 use lattice_protocol::{Digest, Entry, Nonce, Signed};
 
-/// Puts a nonce of `validator` on the relay chain, as its fence would.
+/// Puts a nonce of `validator` on the relay chain, as its fence or its notice would.
 fn fence(h: &mut Harness, validator: ValidatorIndex) {
-    let nonce = Nonce { validator, number: 1, nonce: Digest::ZERO };
+    let nonce = Nonce { validator, number: 1, nonce: Digest::of("loss", &0u64) };
     let nonce = Signed::new(&h.net.validator_set, &h.net.identity(validator), nonce);
     h.net.step(&[Entry::Nonce(nonce)]);
     h.follow();
@@ -38,6 +38,13 @@ fn hears(h: &mut Harness, repair: &mut Repair, peers: &[u16], epoch: u32, is_who
         }
     }
     is_marked
+}
+
+/// Its disk has the mark, as after a restart, and as an old copy has.
+fn just_started(validators: ValidatorIndex) -> Harness {
+    let mut h = Harness::new(validators);
+    h.ctx.is_start_proven = false;
+    h
 }
 
 fn after_a_loss(mut h: Harness) -> (Harness, Repair) {
@@ -81,7 +88,7 @@ fn testifies(h: &mut Harness) -> [bool; 3] {
     let lists = !h.jobs().is_empty();
     server.on_want(&mut h.ctx, 1, block(1), Purpose::Repair(7), false);
     let is_lost = h.sent().iter().any(|(_, it)| matches!(it, Message::Lost { .. }));
-    server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)));
+    server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), false);
     h.jobs();
     let nothing = Message::Found(Found { nonce: 7, record: None, released: false });
     server.on_answer(&mut h.ctx, 1, &nothing);
@@ -91,7 +98,7 @@ fn testifies(h: &mut Harness) -> [bool; 3] {
 #[test]
 fn a_validator_is_no_witness_until_the_nonce_of_its_loss_is_final() {
     for mode in [Mode::Starting, Mode::Fenced, Mode::Behind, Mode::Voting] {
-        let (mut h, mut notice) = (after_a_loss(Harness::new(7)).0, LossNotice::default());
+        let (mut h, mut notice) = (after_a_loss(Harness::new(7)).0, LossNotice::new(0));
         h.facts().mode = mode;
         notice.on_tick(&mut h.ctx);
         assert_eq!(testifies(&mut h), [false; 3], "{mode:?}");
@@ -108,11 +115,10 @@ fn a_validator_is_no_witness_until_the_nonce_of_its_loss_is_final() {
 
 /// A disk that is an old copy still has its mark, and is fenced only once peers have answered.
 #[test]
-#[should_panic(expected = "Open bug 80")]
 fn a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness() {
-    let mut h = Harness::new(7);
+    let mut h = just_started(7);
     h.facts().mode = Mode::Starting;
-    assert_eq!(testifies(&mut h), [false; 3], "Open bug 80");
+    assert_eq!(testifies(&mut h), [false; 3]);
 }
 
 /// A quorum says that the relay chain is one block further than this validator's state.
@@ -162,7 +168,7 @@ fn the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss() {
     repair.on_tick(&mut h.ctx);
     h.facts().is_disk_intact = Box::new(|| false);
     assert!(repair.progress(&h.ctx).missing > 0, "even before the next tick");
-    LossNotice::default().on_tick(&mut h.ctx);
+    LossNotice::new(0).on_tick(&mut h.ctx);
     assert!(!hears(&mut h, &mut repair, &[], 0, true));
     fence(&mut h, 0);
     assert!(!hears(&mut h, &mut repair, &[], 1, true));
@@ -173,7 +179,7 @@ fn the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss() {
 #[test]
 fn a_block_that_a_start_cannot_restore_keeps_counting_although_the_disk_is_marked_whole() {
     let (mut h, mut repair) = wiped([&[block(1)]; 3]);
-    h.facts().is_disk_intact = Box::new(|| true);
+    (h.facts().is_disk_intact, h.ctx.is_start_proven) = (Box::new(|| true), false);
     for _ in 0..TRIES {
         assert_eq!(wait(&mut h, &mut repair), [block(1)]);
         repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Scarce));
@@ -184,13 +190,13 @@ fn a_block_that_a_start_cannot_restore_keeps_counting_although_the_disk_is_marke
     }
     hears(&mut h, &mut repair, &[1, 2, 3], 0, true);
     assert_eq!(repair.progress(&h.ctx).missing, 0, "the proof ends the doubt");
-    assert!(!repair.may_have_lost(&h.ctx));
+    assert!(h.ctx.is_whole());
 }
 
 /// Of six, this validator and three others may all lack a saved block that the silent two hold.
 #[test]
 fn a_start_at_which_lists_do_not_come_keeps_counting_until_a_holder_must_have_answered() {
-    let (mut h, mut repair) = (Harness::new(6), Repair::default());
+    let (mut h, mut repair) = (just_started(6), Repair::default());
     repair.on_synced(&h.ctx);
     hears(&mut h, &mut repair, &[1, 2, 3], 0, true);
     assert!(repair.progress(&h.ctx).missing > 0);
@@ -200,10 +206,85 @@ fn a_start_at_which_lists_do_not_come_keeps_counting_until_a_holder_must_have_an
 
 /// Of 22, this validator and thirteen others may all lack a saved block that the silent eight hold.
 #[test]
-#[should_panic(expected = "Open bug 67")]
 fn a_start_is_not_done_on_the_word_of_a_sample_that_may_include_no_holder() {
-    let (mut h, mut repair) = (Harness::new(22), Repair::default());
+    let (mut h, mut repair) = (just_started(22), Repair::default());
     repair.on_synced(&h.ctx);
     hears(&mut h, &mut repair, &Vec::from_iter(1..14), 0, true);
-    assert!(repair.progress(&h.ctx).missing > 0, "Open bug 67");
+    assert!(repair.progress(&h.ctx).missing > 0);
+}
+
+/// A liar can keep restarted peers from being whole for a day.
+#[test]
+fn the_lists_of_peers_whose_word_does_not_count_still_name_blocks_to_restore() {
+    let (mut h, mut repair) = after_a_loss(Harness::new(4));
+    repair.on_tick(&mut h.ctx);
+    (1..4).for_each(|peer| fence(&mut h, peer));
+    let mut tried = Vec::new();
+    for _ in 0..10 {
+        tried.extend(wait(&mut h, &mut repair));
+        for (to, message) in h.sent() {
+            if let Message::AskInventory { before } = message {
+                repair.on_inventory(&mut h.ctx, to[0], before, vec![block(to[0] as u8)], None);
+            }
+        }
+    }
+    assert_eq!(tried.len(), 3);
+}
+
+/// After an outage the nonces come in several relay blocks. If each waited for all later ones to be
+/// whole, they would end one after another.
+#[test]
+fn peers_that_start_before_the_proof_begins_count_although_they_are_not_whole() {
+    let (mut h, mut repair) = after_a_loss(Harness::new(7));
+    fence(&mut h, 6);
+    for peer in 0..6 {
+        fence(&mut h, peer);
+        repair.on_tick(&mut h.ctx);
+    }
+    assert!(!hears(&mut h, &mut repair, &[1, 2, 3, 4], 2, false), "it is still in the old epoch");
+    while h.net.state.epoch() < 2 {
+        h.net.step(&[]);
+    }
+    h.follow();
+    assert!(hears(&mut h, &mut repair, &[1, 2, 3, 4], 2, false));
+}
+
+#[test]
+fn a_nonce_of_an_earlier_run_announces_nothing() {
+    let (mut h, mut notice) = (just_started(7), LossNotice::new(1));
+    notice.on_tick(&mut h.ctx);
+    fence(&mut h, 0);
+    (0..2).for_each(|_| notice.on_tick(&mut h.ctx));
+    assert_eq!(testifies(&mut h), [false; 3]);
+    let again = h.submitted();
+    assert!(matches!(&again[..], [Entry::Nonce(nonce)] if nonce.body.number == 2));
+    h.net.step(&again);
+    h.follow();
+    notice.on_tick(&mut h.ctx);
+    assert_eq!(testifies(&mut h), [true; 3]);
+}
+
+#[test]
+fn damage_to_a_disk_that_is_not_whole_sends_another_nonce() {
+    let (mut h, mut notice) = (just_started(7), LossNotice::new(0));
+    notice.on_tick(&mut h.ctx);
+    fence(&mut h, 0);
+    (0..2).for_each(|_| notice.on_tick(&mut h.ctx));
+    assert!(h.submitted().is_empty() && h.ctx.is_loss_announced);
+    h.damage_a_chunk();
+    (0..2).for_each(|_| notice.on_tick(&mut h.ctx));
+    assert!(h.submitted().len() == 1 && !h.ctx.is_loss_announced);
+}
+
+#[test]
+fn a_start_that_is_not_proven_denies_a_block_to_a_client_but_not_to_a_repair() {
+    for is_for_repair in [false, true] {
+        let (mut h, mut server) = (just_started(7), PeerServer::default());
+        let purpose = if is_for_repair { Purpose::Repair(7) } else { Purpose::Client(7) };
+        server.on_want(&mut h.ctx, 1, block(1), purpose, false);
+        let denies = h.sent().iter().any(|(_, it)| matches!(it, Message::Released { .. }));
+        server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), is_for_repair);
+        let [Job::ReadRecord { may_deny, .. }] = h.jobs()[..] else { panic!("no read") };
+        assert_eq!([denies, may_deny], [!is_for_repair; 2]);
+    }
 }
