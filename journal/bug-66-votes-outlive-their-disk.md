@@ -1,6 +1,6 @@
 # Bug 66: Availability votes outlived the disks that they vouched for, and a saved block was lost
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** The tester of the operator's tasks found it, on seven real processes. A backer got the votes of two holders and was paused. Their disks were replaced in turn, and each said
 `chunks_missing` 0. The backer came back and got three more votes. The block was called saved with three chunks, and one more fault lost it. A lying backer needs no pause: it keeps the votes.
@@ -24,14 +24,24 @@ its proof also waits for a relay block. Blocks that are being saved when an epoc
 **What was not taken.** Waiting out the three periods takes two to three minutes for each disk, and a wiped validator must be whole in 90 s. Refusing a wiped validator's votes for those periods would stop all saving
 when disks are replaced in quick turn. Having the last signers tell it of the block leaves the block on too few disks just when it is called saved.
 
-**What is left to the faulty third.** An old disk that no peer notices sends no nonce, so its forgotten votes count until their periods are over (R12). So do the votes for a chunk that is damaged while the disk
-is already not whole.
-
 ## Old disks that nobody notices
 
 A tester lost a saved block in just that way, on seven real processes. Two holders voted, and came back on copies that were taken during a short stall, so nobody fenced them. Both said `chunks_missing` 0. The backer
-completed its certificate with their forgotten votes, on three disks, and replacing one more lost the block. No operator can see that those two still count as faulty, so this is open.
-`nor_do_those_of_old_disks_that_nobody_notices` shows it, and is expected to fail.
+completed its certificate with their forgotten votes, on three disks, and replacing one more lost the block. No operator can see that those two still count as faulty.
 
-**Left to try.** No fix has been tried. Let every start end a disk epoch, by a `LossNotice` that leaves the mark "whole", and let every start give the proof of a lost disk, with its `Witnesses`. That would also
-close what is left of [bug 67](bug-67-an-unnoticed-old-disk.md). It adds a nonce and two thirds of the inventories to every restart, so the gate and the search for planted stalls must be run anew.
+**The fix.** A validator cannot tell a restart from a start on an old copy, so it no longer tries. Every start is a loss: it sends a nonce (`recovery/loss_notice.rs`), and the disk is not whole until repair has
+given the full proof. That also closes what was left of bugs [67](bug-67-an-unnoticed-old-disk.md) and [80](bug-80-empty-inventories-in-turn.md), and removes the rules by which a start became "suspect". Five details matter.
+
+- The nonce is marked with a random number. An earlier run may have sent one with the same count, and gone on voting after it.
+- Each damaged chunk sends a nonce, also on a disk that is not whole yet.
+- A start at which a quorum knows of no certificate needs no proof. No relay block is final then, and holders now sign nothing before the first. So founding a network costs nothing.
+- The proof allows for all who are not whole when it *begins*, which is after the epoch has ended. Otherwise validators that come back from one outage would wait for each other in a chain.
+- The lists of peers whose word does not count are still read, for blocks to restore. A liar can keep restarted peers in doubt ([bug 90](bug-90-doubt-for-a-day.md)), and that must not stop a new disk from filling.
+
+**Tests.** `nor_do_those_of_old_disks_that_nobody_notices` in `sim/durability` was expected to fail, and now passes unchanged. `validator/src/recovery/repair/tests/proof.rs` has one for each detail but the third.
+
+**What it cost.** Each restart puts a nonce on the relay chain and ends an epoch, so blocks that are being saved just then take another round trip. `chunks_missing` is above 0 after each restart: for one to about fifteen seconds in a
+small network, and by calculation for 90 minutes and 11 GB of lists with 600 validators at full load. It stays so while a third is down, if n is a multiple of three. A lookup has one more byte.
+
+**What failed on the way.** At first the founding start was a loss like any other. Four tests that count on a quiet first epoch failed, and 600 founders would have sent each other a million messages.
+Not reading the lists of peers who were not whole failed `repair_ends_although_a_silent_holder_might_have_what_it_seeks`.

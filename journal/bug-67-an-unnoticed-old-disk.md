@@ -1,6 +1,6 @@
 # Bug 67: An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks
 
-**Fixed in part.**
+**Fixed.** The first two fixes below left a hole, and the last section replaced them.
 
 **How it showed.** The tester of the core protocol found it, on four real processes. One validator came back on an old copy of its disk, after the others had restarted and forgotten its votes. It was not fenced,
 restored 10 of 26 chunks, and said `chunks_missing` 0. The next disk was replaced, and ten saved blocks were lost. In the control, a fenced disk never finished, because the registrar had slowed the chain.
@@ -33,10 +33,11 @@ silent two, and said `chunks_missing` 0. Those two disks were replaced, and a sa
 **What it cost.** Nothing if every peer answers. In such a network, a restart while a peer is down needs n − `data_chunks` inventories. If n is a multiple of three and a full third is down, `chunks_missing` stays above 0
 until one of them is back, or the blocks in doubt would have expired.
 
-**What is left.** From 20 validators on, a start is content with 12 lists that name nothing, however many others are silent, and those 12 need not include a holder.
-`a_start_is_not_done_on_the_word_of_a_sample_that_may_include_no_holder` shows it, and is expected to fail. A suspect start also lacks the guards of
-[bug 80](bug-80-empty-inventories-in-turn.md) against peers that lose their disks meanwhile.
+## From 20 validators on
 
-**What was tried.** The same rule at every size: `is_start_in_doubt` without its second condition. It failed `a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk` in `sim/repair`, which requires
-a restart to be done in 60 s while all of a block's holders are silent. A validator cannot tell that case from this bug, so that half of the test has to be replaced first, and the cost accepted.
-Even then a whole sample may answer and include no holder. Left to try for that, and for the guards: give every start the whole proof, as [bug 66](bug-66-votes-outlive-their-disk.md) describes.
+**How it showed.** By reading, and then in a test. A start was content with 12 lists that named nothing, however many others were silent, and those 12 need not include a holder.
+
+**The fix.** No start is trusted or suspected any more. Each gives the whole proof, as [bug 66](bug-66-votes-outlive-their-disk.md) describes, which also has the cost.
+
+**Tests.** `a_start_is_not_done_on_the_word_of_a_sample_that_may_include_no_holder` was expected to fail, and now passes. Half of
+`a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk` demanded the bug, and [is replaced](changed-tests.md).

@@ -1,6 +1,6 @@
 # Bug 80: The empty inventories of peers that were wiped in turn added up to a proof
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** A tester suspected it by reading, and a test of repair confirmed it. One validator of seven is in a long repair, while four others are wiped one at a time. It reads each one's inventory while
 that is empty, and calls its disk whole without having heard from a holder. Never more than two were faulty.
@@ -40,7 +40,12 @@ status could say 0, and now it cannot. `the_lists_that_proved_one_repair_prove_n
 **What it cost.** Nothing where no disk is lost or damaged. A repair ends a round trip later, and only while a quorum answers. A validator that has lost data is silent about what it lacks until its nonce is
 final, so a lookup may wait out a wave for it. Each liar can make a repair read the inventories once more.
 
-**What is left.** An old copy of a disk keeps its mark, so until it is fenced it answers as after any restart. Its short list can then add up with those of earlier losses.
-`a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness` shows it, and is expected to fail. Silence during every start would close that, but changes the timing of all restarts, and was not tried.
-The other cure is for each page and denial to say whether its sender is whole, and which nonce announced its loss. That changes the messages, so CI's search for planted stalls must be run anew.
-Two more cases are known by reading. An old disk that is never fenced follows no nonces during its own proof ([bug 67](bug-67-an-unnoticed-old-disk.md)). And damage to a disk that is already not whole sends no second nonce.
+## Old copies
+
+**How it showed.** By reading, and then in a test. An old copy of a disk keeps its mark, so until it was fenced it answered as after any restart, and its short list could add up with those of earlier losses.
+One that was never fenced followed no nonces during its own proof. And damage to a disk that was already not whole sent no second nonce.
+
+**The fix.** Every start and every damaged chunk is a loss, as [bug 66](bug-66-votes-outlive-their-disk.md) describes. A lookup says whether it is for repair, and only a disk that is proven whole denies that kind.
+
+**Tests.** `a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness` was expected to fail, and now passes. `damage_to_a_disk_that_is_not_whole_sends_another_nonce` and
+`a_start_that_is_not_proven_denies_a_block_to_a_client_but_not_to_a_repair` are new.

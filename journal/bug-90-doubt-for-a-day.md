@@ -1,13 +1,26 @@
 # Bug 90: one silent liar can keep repair in doubt for a day
 
-**Open.** Nothing is lost, and the count is true. But the operator may not replace the next disk meanwhile.
+**Fixed in part.** Nothing is lost, and the count is true. But the operator may not replace the next disk meanwhile.
 
 **How it shows.** A tester found it with `testing/promises/check.py storm --seed 1` on f3f20d8, once. One of seven validators withheld its chunks. A wiped validator stayed at `chunks_missing` 1 or 2 for the last six minutes of the run.
 After a plain restart of everybody, so did validators that had lost nothing.
 
-**The likely cause** is a block that was spread only in part, and that can be neither rebuilt nor denied while the liar is silent. The tester did not identify the block. Such a block looks like a saved one whose other holders are slow.
-That doubt was known after a lost disk. Since the fix of bug 67 any start may be on an old disk, so it can follow a restart too. That fix stays, since without it saved blocks were lost.
+It also failed a run of CI on 125200a. In the short form of `testing/outside`, a wiped validator and then four restarted ones stayed in doubt. The wiped one could deny nothing, so a gateway among liars could not either.
 
-**What is left to try.** A certificate that is known only to its producer is what makes the doubt necessary. If "saved" needed a trace on the relay chain, a block without one could be given up. No fix was tried.
+**The cause** is a block that was spread only in part, and that can be neither rebuilt nor denied while a liar is silent. Such a block looks like a saved one whose other holders are slow.
 
-**The test.** `a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending` in `sim/repair` shows the case of the lost disk, and is expected to fail.
+Honest backers made such blocks. They split the holders between them, and give out their shares while the rules run. One that found the block invalid dropped it at once, and so never covered for a backer that was slow or
+cut off. In that check a producer hands in invalid blocks while validators are paused and cut off. CI kept no record, but leaving out the first backer's share gives just the validators that it named.
+
+**The fix.** A backer that gives up a block, or sees a rival become final, first sends the chunks that nobody has voted for. And a holder that serves a wrong chunk counts as denying the block, which a liar could have done anyway.
+
+**The tests.** Both in `sim/tests/durability/half_spread.rs` fail without the fix.
+
+**What it cost.** Each backer of a refused block may send all of its chunks, and not only its share. A producer could already make it do so, by naming no other backer.
+
+**What is left.** Backers that lie, or that all crash in the middle, still leave a block half spread. `a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending` in `sim/repair` shows it, and is expected to fail.
+
+No rule of repair can end that doubt. Say that `data_chunks` − 1 validators give their chunks, one is silent, and the rest deny the block. Either the silent one lies and the block was never saved, or it is
+an honest holder behind a slow link, and `faulty` of the deniers signed and lie. The messages are the same, and in the second case "done" lets the operator destroy a saved block.
+What would tell them apart is a second round, in which two thirds store the certificate before any client is told "saved". A block whose certificate none of two thirds can show could then be given up.
+That doubles the signatures and syncs of saving, and changes the proof that clients check. It has not been tried, since the bug costs only time.

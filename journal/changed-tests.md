@@ -226,3 +226,13 @@ Another reading, of the changes since the fix of [bug 41](bug-41-costly-blocks.m
 | the drills | The cap on fuel shortened dear blocks in silence. | Such a run is `NOT PLAYED`. |
 | the case `too_slow` | The ending of bug 31. | The case `slow_backers` demands it. |
 | the act `ageing` | It measured disks after 132 to 192 s, and not 96. | The act `freeing` plays the old order too. |
+
+## Since every start counts as a loss
+
+These changed with the last fix of [bug 66](bug-66-votes-outlive-their-disk.md).
+
+| test | why | now |
+|---|---|---|
+| `a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk` | Its first half required a restart to be done while all of a block's holders were silent, which is bug 67. | `a_sample_of_inventories_is_enough_neither_after_a_restart_nor_after_a_lost_disk` requires it not to be done then, and to be done within the same 60 s once they answer. The second half is as it was. |
+| four tests of a start in `validator/src/recovery/repair/tests/proof.rs` | The harness plays a validator whose start is proven. | They clear that flag first. |
+| tests that build or match a `Lookup` | It has one more field. | Those that build one send a client's. |
