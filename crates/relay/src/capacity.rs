@@ -5,11 +5,12 @@
 //!
 //! The genesis says how many workers each validator has at least. Validators share those equally
 //! between chains, so each chain has an equal *part* of them. It may have as many blocks pending as
-//! fit in its part, and the registrar cannot grant what would leave some chain no room for one.
+//! fit in its part, and the registrar cannot grant what would leave some chain too little room
+//! for its rate.
 
 use crate::{Chain, Rejection, State};
 use lattice_executor::RUN_OVERHEAD_BYTES;
-use lattice_protocol::{ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW};
+use lattice_protocol::{Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW};
 
 /// The work that may be pending for each worker. It is a sixth of the promised minute, since a check
 /// is sure only of its share's third of the workers, and a slow one of half of that.
@@ -40,11 +41,23 @@ pub fn checkers_for(chains: usize, limits: Limits, blocks: u64) -> u32 {
     all_ms.div_ceil(WORKER_MS).try_into().unwrap_or(u32::MAX)
 }
 
+/// How long a block is pending in a healthy network, with some to spare: three relay blocks for its
+/// inclusion, its beacon and its certificate, and the time for their votes and for its check.
+pub fn calm_pending_ms(params: &Params) -> u32 {
+    3000 + 3 * params.block_time_ms
+}
+
+/// The blocks that a chain must be able to have pending, or it falls behind with nothing amiss.
+fn least_blocks(params: &Params, interval_ms: u32) -> u64 {
+    u64::from(calm_pending_ms(params).div_ceil(interval_ms.max(1))).min(WINDOW)
+}
+
 /// The most that a chain may have pending however large its part is: two spans of work, or the
 /// blocks that it makes in two spans. That keeps its rate, and spares validators that have too few workers.
 fn useful_blocks(params: &Params, limits: Limits, interval_ms: u32) -> u64 {
     let spans_ms = 2 * u64::from(params.approval_span_ms);
     let at_its_rate = spans_ms / u64::from(interval_ms.max(1));
+    let at_its_rate = at_its_rate.max(least_blocks(params, interval_ms));
     at_its_rate.max(spans_ms / worst_cost_ms(limits)).clamp(2, WINDOW)
 }
 
@@ -53,7 +66,7 @@ fn useful_blocks(params: &Params, limits: Limits, interval_ms: u32) -> u64 {
 pub fn make_room(params: &mut Params, chains: &[Registration], favoured: impl Fn(usize) -> bool) {
     for (index, Registration { rules, interval_ms, .. }) in chains.iter().enumerate() {
         let useful = useful_blocks(params, rules.limits, *interval_ms);
-        let blocks = if favoured(index) { useful } else { 1 };
+        let blocks = if favoured(index) { useful } else { least_blocks(params, *interval_ms) };
         let needed = checkers_for(chains.len(), rules.limits, blocks);
         params.least_checkers = params.least_checkers.max(needed);
     }
@@ -100,19 +113,27 @@ impl State {
         Ok(())
     }
 
-    /// Whether every chain still has room for a block, once this one exists and has these limits.
-    /// A chain whose limits were cut keeps its old rules for a while, so those count too.
+    /// Whether every chain still has the room that its rate needs, once this one exists and has this
+    /// allowance from block `from` on. Old rules stay in force for a while, so those count too.
     pub(crate) fn vet_capacity(
         &self,
         params: &Params,
         name: &ChainName,
-        new: Limits,
+        new: &Allowance,
+        from: u64,
     ) -> Result<(), Rejection> {
         let others = || self.chains().filter(|chain| chain.name != *name);
-        let all = others().flat_map(|chain| [chain.limits, chain.costliest(u64::MAX)]).chain([new]);
+        let theirs = others().flat_map(|chain| {
+            [chain.limits, chain.costliest(u64::MAX)].map(|limits| (limits, chain.interval_ms))
+        });
+        // A new interval holds at once, also for the blocks before `from`.
+        let own = self.chain(name).filter(|chain| from > chain.included.number + 1);
+        let own = own.map(|chain| chain.costliest(from - 1)).into_iter().chain([new.limits]);
         let chains = others().count() + 1;
-        let needed = all.map(|limits| checkers_for(chains, limits, 1)).max().unwrap_or_default();
-        Rejection::at_most(CHECKERS, needed, params.least_checkers)
+        let needed = theirs.chain(own.map(|limits| (limits, new.interval_ms))).map(
+            |(limits, interval_ms)| checkers_for(chains, limits, least_blocks(params, interval_ms)),
+        );
+        Rejection::at_most(CHECKERS, needed.max().unwrap_or_default(), params.least_checkers)
     }
 }
 

@@ -49,7 +49,7 @@ mod state;
 pub mod testing;
 
 pub use allowance::MAX_BURST;
-pub use capacity::{checkers_for, make_room, worst_cost_ms};
+pub use capacity::{calm_pending_ms, checkers_for, make_room, worst_cost_ms};
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};

@@ -147,8 +147,9 @@ impl State {
         allowance: &Allowance,
         from_number: Option<u64>,
     ) -> Result<(), Rejection> {
-        chain.vet_start(chain.limits_from(from_number))?;
-        self.vet_allowance(params, &chain.name, allowance)
+        let from = chain.limits_from(from_number);
+        chain.vet_start(from)?;
+        self.vet_allowance(params, &chain.name, allowance, from)
     }
 
     pub(super) fn vet_registration(
@@ -164,7 +165,7 @@ impl State {
         vet_producers(&new.producers)?;
         vet_module_size(validator_set.params(), bytes)?;
         Rejection::at_most("the chain's module quota", bytes, new.module_quota)?;
-        self.vet_allowance(validator_set.params(), &new.name, &new.allowance())
+        self.vet_allowance(validator_set.params(), &new.name, &new.allowance(), 1)
     }
 }
 

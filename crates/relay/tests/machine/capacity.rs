@@ -178,7 +178,6 @@ fn the_default_genesis_admits_sixty_chains_with_the_default_limits() {
 
 /// A block is pending for two relay blocks at least, so this chain needs room for two.
 #[test]
-#[should_panic(expected = "it has room for 1")] // Open bug 89.
 fn a_rate_is_granted_only_with_the_room_that_it_needs() {
     let mut net = stating(Params::default().least_checkers, 36);
     let interval_ms = net.validator_set.params().block_time_ms;
@@ -188,4 +187,25 @@ fn a_rate_is_granted_only_with_the_room_that_it_needs() {
         let blocks = fill(&mut net).len();
         assert!(blocks >= 2, "it has room for {blocks}");
     }
+}
+
+/// Its blocks are pending for up to 3.3 s, and each counts as 6.53 s of the 80 s that there are.
+#[test]
+fn a_chain_keeps_the_room_for_its_rate_whatever_is_granted_later() {
+    let mut net = stating(8, 2);
+    assert_beyond_the_checkers(&net, allow(&net, |it| it.interval_ms = 659, None));
+    net.step(&[allow(&net, |it| it.interval_ms = 660, None)]);
+    assert_beyond_the_checkers(&net, register(&net, 2, 1));
+    assert_beyond_the_checkers(&net, allow(&net, |it| it.limits.fuel = 1_100_000_000, None));
+    assert_eq!(fill(&mut net).len(), 5);
+}
+
+#[test]
+fn a_shorter_interval_must_fit_the_rules_that_are_still_in_force() {
+    let mut net = stating(3, 2);
+    let faster = |it: &mut Allowance| (it.limits.fuel, it.interval_ms) = (1000, 100);
+    assert_beyond_the_checkers(&net, allow(&net, faster, None));
+    assert!(crate::blocks_may_lift(&net, &allow(&net, faster, Some(1000))));
+    net.step(&[allow(&net, faster, Some(1))]);
+    assert_eq!(fill(&mut net).len(), 16);
 }

@@ -3,7 +3,7 @@
 
 use super::*;
 use lattice_protocol::WINDOW;
-use lattice_relay::checkers_for;
+use lattice_relay::{calm_pending_ms, checkers_for};
 use lattice_sim::Setup;
 use std::cell::Cell;
 
@@ -61,8 +61,10 @@ fn longest_life_at(checkers: u32, limits: Limits, blow: Blow) -> u64 {
     let mut life_ms = 0;
     simulate(&setup, async |world| {
         world.run_heights(3).await;
+        // The shortest that is granted to a chain with room for one block.
+        let interval_ms = calm_pending_ms(world.validator_set().params());
         for chain in 0..slow {
-            allow(world, chain, limits).await;
+            allow_every(world, chain, limits, interval_ms).await;
         }
         let tips = Vec::from_iter(world.producers.iter().map(|it| Cell::new(it.tip())));
         let attack = |world: &World, tick: u64| {
