@@ -12,6 +12,14 @@ use std::collections::BTreeSet;
 /// is run three times in a row: twice by its accuser, and then in its dispute.
 const MAX_FUEL: u64 = 2_000_000_000;
 
+/// What the stated load needs: sixty chains of 6 s with the default limits, and three blocks of each
+/// pending, as they are while a third lie.
+const DEFAULT_CHECKERS: u32 = 157;
+
+/// The `least_checkers` of a genesis that has no such field. Its hash leaves that number out. Every
+/// draw follows from that hash, so test networks whose seeds were chosen with it still state it.
+pub const UNSTATED_CHECKERS: u32 = 48;
+
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
     #[error(transparent)]
@@ -93,18 +101,18 @@ pub struct Params {
     pub idle_blocks: u32,
     /// The workers for checks that every validator has at least. The relay chain includes no more
     /// work than so many can end in time, and the registrar's allowances must fit them.
-    #[serde(default = "usual_checkers")]
-    #[borsh(serialize_with = "unless_usual")]
+    #[serde(default = "unstated_checkers")]
+    #[borsh(serialize_with = "unless_unstated")]
     pub least_checkers: u32,
 }
 
-fn usual_checkers() -> u32 {
-    48
+fn unstated_checkers() -> u32 {
+    UNSTATED_CHECKERS
 }
 
 /// A genesis from before that setting keeps its hash.
-fn unless_usual(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
-    if *checkers == usual_checkers() { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
+fn unless_unstated(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
+    if *checkers == UNSTATED_CHECKERS { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
 }
 
 impl Params {
@@ -132,7 +140,7 @@ impl Params {
             total_module_bytes: 64 << 20,
             approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
             idle_blocks: 256,
-            least_checkers: usual_checkers(),
+            least_checkers: DEFAULT_CHECKERS,
         }
     }
 

@@ -46,7 +46,7 @@ pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
 pub use finalization::Finalization;
 pub use founding::{Founded, deal};
-pub use genesis::{Genesis, GenesisError, Member, Params};
+pub use genesis::{Genesis, GenesisError, Member, Params, UNSTATED_CHECKERS};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
 pub use partials::{Partials, Sifted};

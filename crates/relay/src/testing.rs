@@ -5,7 +5,7 @@ use lattice_protocol::{
     Approvals, AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares,
     BlockId, Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header,
     KeySigned, Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate,
-    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, ValidatorIndex, ValidatorKeys,
+    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, UNSTATED_CHECKERS, ValidatorIndex, ValidatorKeys,
     ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
@@ -43,10 +43,10 @@ impl Net {
         net
     }
 
-    /// The genesis states enough checkers for each chain to fill its window.
+    /// The genesis states enough checkers for each chain to fill its window, whatever `params` say.
     pub fn at_genesis(validators: ValidatorIndex, chains: usize, params: Params) -> Self {
         let needed = crate::checkers_for(chains, rules(0).limits, WINDOW);
-        let least_checkers = params.least_checkers.max(needed);
+        let least_checkers = needed.max(UNSTATED_CHECKERS);
         Self::founded(validators, chains, Params { least_checkers, ..params }, rules(0))
     }
 

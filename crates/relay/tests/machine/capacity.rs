@@ -125,7 +125,7 @@ fn a_registration_that_another_chains_final_blocks_make_room_for_is_not_rejected
 fn no_genesis_allows_a_block_that_could_not_be_run_three_times_in_a_minute() {
     let mut params = Params { least_checkers: 1000, ..Params::default() };
     params.caps.fuel = u64::MAX;
-    let mut net = Net::at_genesis(4, 1, params);
+    let mut net = Net::founded(4, 1, params, rules(0));
     for fuel in [2_000_000_001, 3_000_000_000, 20_000_000_000] {
         for update in [allow(&net, |it| it.limits.fuel = fuel, None), register(&net, 1, fuel)] {
             let why = rejection(&net, update).to_string();
@@ -154,7 +154,6 @@ fn sixty_chains_need_the_checkers_that_the_guide_gives() {
 /// Test networks state as many checkers as their chains need, so no other test asks this of the default.
 /// Each chain needs room for three blocks to keep its rate while a third lie.
 #[test]
-#[should_panic(expected = "the default genesis leaves room for 1")] // Open bug 41.
 fn the_default_genesis_admits_the_briefs_sixty_chains_at_their_rate() {
     let rules = Rules { limits: Limits { fuel: 400_000_000, ..Limits::default() }, ..rules(0) };
     let mut net = Net::founded(10, 60, Params::default(), rules);
@@ -164,7 +163,6 @@ fn the_default_genesis_admits_the_briefs_sixty_chains_at_their_rate() {
 }
 
 #[test]
-#[should_panic(expected = "number of checkers")] // Open bug 41.
 fn the_default_genesis_admits_sixty_chains_with_the_default_limits() {
     let mut net = stating(Params::default().least_checkers, 1);
     for index in 1..60 {
@@ -208,4 +206,20 @@ fn a_shorter_interval_must_fit_the_rules_that_are_still_in_force() {
     assert!(crate::blocks_may_lift(&net, &allow(&net, faster, Some(1000))));
     net.step(&[allow(&net, faster, Some(1))]);
     assert_eq!(fill(&mut net).len(), 16);
+}
+
+/// The default states what the load needs by the same rule as any other genesis, and no more.
+#[test]
+fn the_default_genesis_states_just_what_sixty_chains_need_while_a_third_lie() {
+    let stated = Params::default().least_checkers;
+    assert_eq!(stated, checkers_for(60, Limits::default(), 3));
+    assert_eq!(fill(&mut stating(stated, 60)).len(), 3);
+}
+
+#[test]
+fn a_full_network_grants_no_rate_that_needs_a_second_block() {
+    let net = stating(48, 36);
+    assert_beyond_the_checkers(&net, allow(&net, |it| it.interval_ms = 100, None));
+    assert_beyond_the_checkers(&net, allow(&net, |it| it.interval_ms = 3299, None));
+    net.try_step(&[allow(&net, |it| it.interval_ms = 3300, None)]).unwrap();
 }

@@ -51,10 +51,11 @@ fn accuse_all(world: &World, liars: ValidatorIndex, chains: usize) {
     }
 }
 
-/// As many chains as the genesis takes, of which all but the quick ones have these limits.
-fn longest_life_at(checkers: u32, limits: Limits, blow: Blow) -> u64 {
+/// As many chains as the genesis takes with room for so many `blocks` each. All but the quick ones
+/// have these limits.
+fn longest_life_at(checkers: u32, limits: Limits, blocks: u64, blow: Blow) -> u64 {
     let mut setup = stating(checkers, with_liars(10, &[BackInvalid, NoShow]));
-    let fits = |chains: &usize| checkers_for(*chains, limits, 1) <= checkers;
+    let fits = |chains: &usize| checkers_for(*chains, limits, blocks) <= checkers;
     let chains = (1..).take_while(fits).last().unwrap();
     let slow = chains - QUICK_CHAINS.min(chains / 2);
     add_hostile_chains(&mut setup, chains, load(200, 2000, 0.0));
@@ -94,7 +95,7 @@ fn longest_life_at(checkers: u32, limits: Limits, blow: Blow) -> u64 {
 
 fn assert_all_end_in_time(checkers: u32, limits: Limits) {
     for blow in [Blow::FalseDisputes, Blow::InvalidBlocks] {
-        assert_promised(longest_life_at(checkers, limits, blow));
+        assert_promised(longest_life_at(checkers, limits, 1, blow));
     }
 }
 
@@ -120,7 +121,16 @@ fn eight_checkers_end_all_that_they_admit_at_the_cap_on_memory() {
     assert_all_end_in_time(8, caps());
 }
 
-/// The default genesis states 48 checkers, and the reference hardware has three.
+#[test]
+#[ignore = "takes minutes"]
+fn the_default_genesis_ends_sixty_hostile_chains_blocks_on_the_checkers_that_it_states() {
+    let checkers = Params::default().least_checkers;
+    for blow in [Blow::FalseDisputes, Blow::InvalidBlocks] {
+        assert_promised(longest_life_at(checkers, Limits::default(), 3, blow));
+    }
+}
+
+/// The default genesis states 157 checkers, and the reference hardware has three.
 #[test]
 #[should_panic(expected = "it took")] // Open bug 41.
 fn all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware() {
