@@ -38,6 +38,8 @@ pub enum GenesisError {
     Beacon,
     #[error("the parameter {0} is out of range")]
     Param(&'static str),
+    #[error("with this registrar's key another genesis could have the same hash; make a new key")]
+    Registrar,
 }
 
 /// One validator.
@@ -110,7 +112,7 @@ fn unstated_checkers() -> u32 {
     UNSTATED_CHECKERS
 }
 
-/// A genesis from before that setting keeps its hash.
+/// A genesis from before that setting keeps its hash. See [`Params::check_beside`].
 fn unless_unstated(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
     if *checkers == UNSTATED_CHECKERS { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
 }
@@ -142,6 +144,20 @@ impl Params {
             idle_blocks: 256,
             least_checkers: DEFAULT_CHECKERS,
         }
+    }
+
+    /// Whether these settings may found a network with this registrar.
+    ///
+    /// A genesis and a plan are hashed with the settings, the registrar and the number of validators
+    /// in a row. Without `least_checkers`, that number is where the key would otherwise end. So a key
+    /// that ends like such a number would let the same bytes be read both ways. One in four million does.
+    pub fn check_beside(&self, registrar: &PublicKey) -> Result<(), GenesisError> {
+        let [.., a, b, c, d] = registrar.0;
+        let ends_like_a_count = u32::from_le_bytes([a, b, c, d]) as usize <= MAX_VALIDATORS;
+        if self.least_checkers != UNSTATED_CHECKERS && ends_like_a_count {
+            return Err(GenesisError::Registrar);
+        }
+        self.check()
     }
 
     /// Whether every setting is in its range.
@@ -211,7 +227,7 @@ impl Genesis {
         let unsound = |m: &Member| !seen.insert(m.voting) || m.identity.parsed().is_none();
         match self.validators.iter().position(unsound) {
             Some(index) => Err(GenesisError::Key(index)),
-            None => self.params.check(),
+            None => self.params.check_beside(&self.registrar),
         }
     }
 
