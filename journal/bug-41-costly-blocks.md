@@ -1,6 +1,6 @@
 # Bug 41: nothing bounded the cost of the blocks that are included
 
-**Fixed in part.** The bound holds on validators that have the workers that their genesis states. The default genesis states more than most machines have.
+**Fixed in part.** The bound holds on validators that have the workers that their genesis states. The default genesis now admits the sixty chains, by stating what they need. That is more than most machines have.
 
 ## How it showed
 
@@ -64,13 +64,13 @@ The second and third rows play the cap, which is now a tenth of what it was. `no
 
 ## Cost
 
-- The genesis has a new field. At its default it is left out of the hash, so older files stay valid unless their chains are beyond the new limits.
+- The genesis has a new field. At 48 it is left out of the hash, so older files stay valid unless their chains are beyond the new limits.
 - A block may use a tenth of the fuel that it could: about 0.6 s of ordinary rules. The Ethereum experiment's block of 500 transfers needs 3 × 10⁹, and must be split.
   The cap also shortens a drill's dearest blocks, and the drill then ends with `NOT PLAYED`. That strikes `flapping` (400 ms) from 124,000 rounds a millisecond, and `churn-hour` (300 ms) from 166,000.
   Our machines gave 135,000 to 188,000, so **`flapping` cannot be played on them as it is written.** Blocks of up to 124 ms fit on any machine, and no other scenario or test asks for over 100.
 - A chain of 6 s with the default fuel may have three blocks pending, where it had up to 16. It falls behind while blocks take over 18 s.
-- The default genesis admits 36 chains with the default limits. The brief's sixty chains of 100 ms need 36 workers for one block each, and 71 for three.
-  The simulator, drills and devnets state as many as their chains need, which is more than they have. So two tests in `relay/capacity` ask the default genesis for the sixty chains, and are expected to fail.
+- The brief's sixty chains of 100 ms need 36 workers for one block each, and 71 for three.
+  The simulator, drills and devnets state as many as their chains need, which is more than they have.
 - The strategy `unmeasured-chain` has a new genesis, and so new draws. It gave 24 to 39.4 s over four seeds, where 19 to 32 s were recorded, and its limit is 40 s. We did not find out whether that is the draws or the bound.
 - Checks may reserve 264 MiB more for each worker but the first.
 
@@ -84,15 +84,27 @@ Some worlds of the simulator got a new hash all the same, and so new leaders and
 - `no-hints.toml` held a block for over 100 s in two of twelve runs, one of them with blocks so cheap that the new bound allows the whole window. In the one that we traced, the relay chain finalized nothing from 26 s on, while views were skipped. The cause is not known. That was before the fix of bug 69, which may be the same.
   After that fix, on 00d856f, we played seeds 1 to 12, each of which has another genesis hash. All passed, and their longest waits were 15.8 to 25.6 s. Twelve runs would miss a failure of one in six about once in nine times.
 
+## The default genesis
+
+It stated 48 checkers. That admitted 36 chains with the default limits, and gave sixty chains of 100 ms one pending block each, where they need three.
+It now states 157, which is what the unchanged rule asks for sixty chains with the default limits and three blocks each. The two tests `the_default_genesis_admits_…` in `relay/capacity` failed before, and pass unchanged.
+SIXTY
+
+We did not count a worker as good for more than 10 s, which would have fitted the sixty chains into 48. The attacks that we wrote would still have ended in time, but the bound would no longer follow from the scheduler's shares.
+
+**The cost.** The default is further from a small machine than before, and lets in more hostile work. On three workers the test below took 86 s, and now takes THREE.
+That delays the hostile chains' own blocks and disputes. We took it as the lesser harm, since the old default refused the stated load on any hardware.
+A new default genesis has a new hash. Files that state 48 or nothing keep theirs, and the simulator, the drills and the tests of the relay chain and of consensus still begin from 48, so they play what they played.
+
 ## What is left
 
-**Validators with fewer workers than the genesis states have no such bound,** and only warn. The default is 48 because the outside check registers 21 chains with the default fuel in a default genesis, and needs two blocks of each under way.
+**Validators with fewer workers than the genesis states have no such bound,** and only warn.
 `all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware` plays 36 hostile chains on three workers, and is expected to fail.
 
 No rule can give three workers both the brief's load and this bound. Sixty blocks with the fuel for 100 ms (4 × 10⁸) can take 2.6 s each. If all are disputed, half of the honest validators must run each one, which is 26 s of
 three workers. The load needs three blocks of each chain under way while a third lie, and that is 78 s. The gap is that the slowest fuel takes twenty times as long as ordinary fuel.
 Closer prices would narrow it. Letting late checks go before backing and quick chains would need about a third as many workers. Neither was tried.
 
-The bound can also hold a fast chain below its rate: [bug 89](bug-89-rate-without-room.md).
+The bound also held a fast chain below its rate, which was [bug 89](bug-89-rate-without-room.md).
 
 **Who found it.** The review of commit 5a09828.
