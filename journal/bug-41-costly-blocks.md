@@ -92,7 +92,7 @@ SIXTY
 
 We did not count a worker as good for more than 10 s, which would have fitted the sixty chains into 48. The attacks that we wrote would still have ended in time, but the bound would no longer follow from the scheduler's shares.
 
-**The cost.** The default is further from a small machine than before, and lets in more hostile work. On three workers the test below took 86 s, and now takes THREE.
+**The cost.** The default is further from a small machine than before, and lets in more hostile work. On three workers the test below took 86 s, and now takes 98 s. Its attack is short, and a longer one would do worse.
 That delays the hostile chains' own blocks and disputes. We took it as the lesser harm, since the old default refused the stated load on any hardware.
 A new default genesis has a new hash. Files that state 48 or nothing keep theirs, and the simulator, the drills and the tests of the relay chain and of consensus still begin from 48, so they play what they played.
 

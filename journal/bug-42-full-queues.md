@@ -1,6 +1,6 @@
 # Bug 42: full queues shut out a chain whose blocks cost more
 
-**Fixed in part.**
+**Fixed.**
 
 ## How it showed
 
@@ -22,10 +22,25 @@ Time is forgiven at half an equal share, or as fast as the busiest chains are se
 
 `full_queues_leave_a_costly_chain_a_whole_equal_share` gives the chain nine tenths of an equal share, and all ten become final. While the workers are full, accounts are forgiven as fast as the busiest chains are served.
 
-## What is left
+## Unequal windows
 
-Under overload the relay chain's windows still serve a few chains unequally: with eight, one may get half the mean. That is admission's doing and not the backers', and was not touched.
-`under_overload_few_chains_are_served_about_equally` shows it, and is expected to fail.
+Under overload the relay chain's windows also served a few chains unequally: of eight, the best got four times as many blocks as the worst. Each approval multiplied a window by span ÷ time.
+That factor is the same for all who share a queue, so windows kept the proportions that they had. Now the rule takes the root of the old window, and all tend to (span ÷ time)².
+
+`under_overload_few_chains_are_served_about_equally` in `relay/admission` failed before, and passes unchanged. A new test asks the same of 4 to 12 chains.
+
+We compared rules in a small model of that test's queue, with 2 to 16 chains and six speeds of the checkers:
+
+| rule | cases of 60 in which the best got over 1.5 times the worst | highest ratio |
+|---|---|---|
+| window × span ÷ time | 39 | 6 |
+| 0.5 × window × span ÷ time, plus 1.5, rounded down | 3, with waits of up to two spans | 1.72 |
+| √window × span ÷ time | 1 | 1.57 |
+
+Rounding away from the old window stayed unequal. Rounding towards the other chains' mean made waits longer, and would let hostile chains shrink an honest one's window.
+
+A window of one block behaves as before. Larger ones are smaller than they were once blocks take over a quarter of a span: four blocks at half a span, where it was up to 16.
+That holds back a fast chain only at backers that are overloaded.
 
 ## Cost
 

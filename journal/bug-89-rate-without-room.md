@@ -12,7 +12,7 @@ So a short interval is refused in a full network, and so is a later registration
 **The tests.** In `relay/capacity`, `a_rate_is_granted_only_with_the_room_that_it_needs` failed before, and passes unchanged. Three more hold the exact limit, the later registration and the old rules.
 
 One test was changed. `sim/costly_neighbours/costliest` gave its slow chains an interval of 200 ms with room for one block, which is now refused. They get the shortest that is granted, 4.5 s.
-Their blocks take over 5 s each, one at a time, so the rate does not hold them back. COSTLIEST
+Their blocks take over 5 s each, one at a time, so the rate does not hold them back. At most three blocks in a hundred fewer are included, and the longest waits moved by 0.3 s at most.
 
 **The cost.** Parts are equal, so one fast chain with much fuel limits the number of all chains. The default genesis admits 14 beside a chain of 200 ms with the default fuel, and 48 beside one of 1 s. Less fuel lifts that.
 A genesis whose own chains lack this room no longer starts.
