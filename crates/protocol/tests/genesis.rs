@@ -30,10 +30,11 @@ fn read(least_checkers: u32, sample: &Genesis, mut bytes: &[u8]) -> Genesis {
 /// The same bytes, read as five validators and no chain, and four bytes later as four and one chain.
 /// The first has its beacon's key where the second has the end of its chain.
 fn twins(sample: &Genesis, members: &[u8], beacon: BlsKey) -> [Genesis; 2] {
-    let mut chain = Registration::new("a".parse().unwrap(), sample.registrar, Rules {
-        module: vec![0; 159].into(),
-        limits: Limits::default(),
-    });
+    let mut chain = Registration::new(
+        "a".parse().unwrap(),
+        sample.registrar,
+        Rules { module: vec![0; 159].into(), limits: Limits::default() },
+    );
     chain.producers.clear();
     let mut bytes = [&[7; 32][..], &5u32.to_le_bytes(), members, &beacon.0].concat();
     bytes.extend(encode(&vec![chain]));

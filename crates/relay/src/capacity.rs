@@ -10,7 +10,9 @@
 
 use crate::{Chain, Rejection, State};
 use lattice_executor::RUN_OVERHEAD_BYTES;
-use lattice_protocol::{Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW};
+use lattice_protocol::{
+    Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW,
+};
 
 /// The work that may be pending for each worker. It is a sixth of the promised minute, since a check
 /// is sure only of its share's third of the workers, and a slow one of half of that.

@@ -5,8 +5,9 @@ use lattice_protocol::{
     Approvals, AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares,
     BlockId, Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header,
     KeySigned, Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate,
-    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, UNSTATED_CHECKERS, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as, merkle::Tree,
+    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, UNSTATED_CHECKERS,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as,
+    merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
