@@ -85,7 +85,16 @@ impl State {
         validator_set: &ValidatorSet,
         signed: &SignedChainUpdate,
     ) -> bool {
-        if self.vet_chain_update(validator_set, signed).is_ok() {
+        // New limits must also fit the modules that they reach, which depend on the final tip.
+        let sets_limits = matches!(
+            signed.body,
+            ChainUpdate::SetAllowance { .. } | ChainUpdate::LowerAllowance { .. }
+        ) && signed.check(validator_set).is_ok();
+        let fits = |state: &State| {
+            state.vet_chain_update(validator_set, signed).is_ok()
+                && (!sets_limits || state.admitted(&signed.body).is_ok())
+        };
+        if fits(self) {
             return false;
         }
         // Another chain only ever makes room by moving on, so its last rules are the best case.
@@ -95,7 +104,6 @@ impl State {
                 later.edit_chain(&other.name).skip_to(from);
             }
         }
-        let fits = |state: &State| state.vet_chain_update(validator_set, signed).is_ok();
         let Some(chain) = self.chain(name) else { return fits(&later) };
         let own = match signed.body {
             ChainUpdate::Upgrade { from_number, .. }

@@ -177,6 +177,27 @@ fn a_quota_that_another_chains_final_blocks_make_room_for_is_not_rejected_for_go
     assert!(was_foreseen);
 }
 
+/// New limits begin just beyond the window, and so move with the final tip.
+#[test]
+fn a_limit_that_only_a_later_module_fits_is_not_rejected_for_good() {
+    let mut net = Net::new(4, 1);
+    net.step(&net.commitments_due());
+    // The toy's section of memories, with one page and with two.
+    let mut large = toy::module(1);
+    let at = large.windows(5).position(|bytes| bytes == [5, 3, 1, 0, 1]).unwrap();
+    large[at + 4] = 2;
+    net.step(&[upgrade(&net, 0, Rules { module: large.into(), ..rules(0) }, 1)]);
+    net.step(&[upgrade(&net, 0, rules(2), WINDOW + 2)]);
+    let [lower, too_low] = [1 << 16, 1].map(|to| allow(&net, 0, |a| a.limits.memory_bytes = to));
+    refused(&net, lower.clone(), "initial memory");
+    assert!(!crate::blocks_may_lift(&net, &too_low));
+    let was_foreseen = crate::blocks_may_lift(&net, &lower);
+    let serial = net.include(&chain(0));
+    net.approve(serial);
+    net.step(&[lower]);
+    assert!(was_foreseen);
+}
+
 #[test]
 fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
     let (mut net, bytes) = (Net::new(4, 2), MAX_MODULE_BYTES as usize);
