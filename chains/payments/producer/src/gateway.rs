@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
 use serde::Deserialize;
 
-use crate::{Error, Store};
+use crate::{Error, Ledger, Store};
 
 const TRIES: u32 = 30;
 const LONGEST_PAUSE_S: u64 = 10;
@@ -28,6 +28,17 @@ pub struct Tip {
     pub id: String,
     /// The head that it leaves.
     pub head: String,
+}
+
+/// What the chain has come to, compared with a store.
+pub struct News {
+    /// The newest final block.
+    pub tip: Tip,
+    /// The state after it.
+    pub ledger: Ledger,
+    /// The state after a block that the store has written down, if that is among the new final
+    /// ones. Whoever made it has not been told.
+    pub own: Option<Ledger>,
 }
 
 /// How far a block has come.
@@ -54,13 +65,13 @@ impl Gateway {
         Self { http: Client::new(), url, chain: chain.into(), token }
     }
 
-    /// Moves the store's ledger over the final blocks that it lacks, and returns the last of them.
+    /// Follows the final blocks that the store's ledger lacks. [`Store::advance`] saves the result.
     /// The store has those that it made itself, and the network has the last day's. So a producer
     /// may be stopped at any moment, and for any time.
     ///
     /// # Errors
     /// If the gateway or the disk fails, or the ledger is not this chain's.
-    pub async fn catch_up(&self, store: &mut Store) -> Result<Tip, Error> {
+    pub async fn news(&self, store: &Store) -> Result<News, Error> {
         #[derive(Deserialize)]
         struct Chain {
             r#final: Tip,
@@ -82,11 +93,11 @@ impl Gateway {
             missing.push(bundle);
             id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
         };
+        let own = (ledger != *store.ledger()).then(|| ledger.clone());
         for bundle in missing.iter().rev() {
             ledger = ledger.after(bundle)?;
         }
-        store.advance(ledger)?;
-        Ok(tip)
+        Ok(News { tip, ledger, own })
     }
 
     /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and

@@ -12,7 +12,7 @@ mod ledger;
 mod store;
 pub mod wallet;
 
-pub use gateway::{Gateway, Status, Tip};
+pub use gateway::{Gateway, News, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
 pub use store::Store;

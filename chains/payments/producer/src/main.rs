@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use clap::{Args, Parser, Subcommand};
 use hex::FromHex;
 use lattice_payments::rules::{Address, Transfer};
-use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, Store, wallet};
+use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, News, Store, wallet};
 use serde_json::json;
 
 /// The payments chain's wallet and producer. An ACCOUNT is an address, or the file of its key.
@@ -131,12 +131,31 @@ async fn run(path: &Path, command: Command) -> Result<Report> {
             };
             produce(path, destination, again).await
         }
-        Command::Sync(connection) => {
-            let mut store = Store::open(path)?;
-            connection.open()?.catch_up(&mut store).await?;
-            Ok(value("head", store.ledger().head()))
-        }
+        Command::Sync(connection) => sync(path, connection).await,
     }
+}
+
+/// The balance alone cannot show that a transfer has failed, so those in doubt are named.
+async fn sync(path: &Path, connection: Connection) -> Result<Report> {
+    let mut store = Store::open(path)?;
+    let News { ledger, own, .. } = connection.open()?.news(&store).await?;
+    if let Some(own) = own {
+        eprintln!("{} is final", last_transfer(&own));
+    }
+    store.advance(ledger)?;
+    let mut undecided = store.possible_ledgers()?;
+    undecided.retain(|ledger| ledger != store.ledger());
+    for ledger in &undecided {
+        eprintln!("{} may still become final, if it was handed in", last_transfer(ledger));
+    }
+    let head = hex::encode(store.ledger().head());
+    Ok((head.clone(), json!({ "head": head, "undecided": undecided.len() })))
+}
+
+fn last_transfer(ledger: &Ledger) -> String {
+    ledger.last_transfer().map_or("an earlier block".into(), |Transfer { amount, to, .. }| {
+        format!("the earlier transfer of {amount} to {}", hex::encode(to))
+    })
 }
 
 async fn produce(
@@ -156,7 +175,13 @@ async fn produce(
         return Ok((text, json!({ "file": file, "parent_head": parent_head })));
     }
     let gateway = destination.connection.open()?;
-    let parent = gateway.catch_up(&mut store).await?;
+    let News { tip: parent, ledger, own } = gateway.news(&store).await?;
+    // This command may be its repeat. The ledger stays, so that no further repeat gets past either.
+    if let Some(own) = own {
+        let earlier = last_transfer(&own);
+        bail!("{earlier} is final, so nothing was paid now; run `sync` before the next transfer");
+    }
+    store.advance(ledger)?;
     let (next, bundle) = make_block(&store)?;
     // A double spend leads to no ledger. It is handed in all the same, to be refused.
     let next = next.unwrap_or_else(|| store.ledger().clone());

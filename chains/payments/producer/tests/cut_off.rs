@@ -38,32 +38,87 @@ fn forgetful_gateway(mut head: String) -> (String, mpsc::Receiver<(String, TcpSt
     (url, posts)
 }
 
+/// A folder in which Alice has 100, and a gateway for it.
+struct Team {
+    folder: tempfile::TempDir,
+    url: String,
+    posts: mpsc::Receiver<(String, TcpStream)>,
+}
+
+const PAY: &str = "transfer --from alice.key --to bob.key --amount 30";
+
+impl Team {
+    fn new() -> Self {
+        let (folder, posts) = (tempfile::tempdir().unwrap(), mpsc::channel().1);
+        let team = Self { folder, url: String::new(), posts };
+        team.run("keygen alice.key");
+        team.run("keygen bob.key");
+        let (url, posts) = forgetful_gateway(team.run("init --fund alice.key=100").0);
+        Self { url, posts, ..team }
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice-payments"));
+        command.args(line.split(' ')).current_dir(&self.folder).env("NO_PROXY", "127.0.0.1");
+        command.env("PAYMENTS_GATEWAY", &self.url);
+        command
+    }
+
+    /// Its standard output and its standard error.
+    fn run(&self, line: &str) -> (String, String) {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+        (text(output.stdout), text(output.stderr))
+    }
+
+    /// Kills a transfer once it has posted, and gives its head. `None` if it fails before that.
+    fn cut_off(&self) -> Option<String> {
+        let mut producer = self.command(PAY).spawn().unwrap();
+        loop {
+            if let Ok((head, _open)) = self.posts.recv_timeout(Duration::from_millis(50)) {
+                producer.kill().unwrap();
+                producer.wait().unwrap();
+                return Some(head);
+            }
+            if let Some(status) = producer.try_wait().unwrap() {
+                assert!(!status.success());
+                return None;
+            }
+        }
+    }
+}
+
 #[test]
 fn a_producer_that_is_killed_while_it_waits_finds_the_head_a_day_later() {
-    let folder = tempfile::tempdir().unwrap();
-    let command = |line: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice-payments"));
-        command.args(line.split(' ')).current_dir(&folder).env("NO_PROXY", "127.0.0.1");
-        command
-    };
-    let run = |line: &str| {
-        let output = command(line).output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap().trim().to_owned()
-    };
-    run("keygen alice.key");
-    run("keygen bob.key");
-    let (url, posts) = forgetful_gateway(run("init --fund alice.key=100"));
-    let pay = format!("transfer --from alice.key --to bob.key --amount 30 --gateway {url}");
-    let heads = [(); 2].map(|()| {
-        let mut producer = command(&pay).spawn().unwrap();
-        let post = posts.recv_timeout(Duration::from_secs(60));
-        producer.kill().unwrap();
-        producer.wait().unwrap();
-        post.expect("it hands a block in").0
-    });
-    assert_eq!(run(&format!("sync --gateway {url}")), heads[1]);
-    assert_eq!(run("balance bob.key"), "60");
+    let team = Team::new();
+    for balance in ["30", "60"] {
+        let head = team.cut_off().expect("it hands a block in");
+        assert_eq!(team.run("sync").0, head);
+        assert_eq!(team.run("balance bob.key").0, balance);
+    }
+}
+
+#[test]
+fn a_transfer_that_became_final_unseen_is_not_paid_again() {
+    let team = Team::new();
+    team.cut_off().expect("it hands a block in");
+    assert_eq!(team.run("balance bob.key").0, "0");
+    for _ in 0..2 {
+        assert_eq!(team.cut_off(), None, "it paid twice");
+    }
+    assert!(team.run("sync").1.contains("30 to"));
+    assert_eq!(team.run("balance bob.key").0, "30");
+}
+
+#[test]
+fn sync_names_a_transfer_that_may_still_become_final() {
+    let team = Team::new();
+    assert_eq!(team.run("sync").1, "");
+    team.run(&format!("{PAY} --out block"));
+    let (json, said) = team.run("sync --json");
+    assert!(said.contains("30 to") && said.contains("may still become final"), "{said}");
+    assert!(json.contains(r#""undecided":1"#), "{json}");
 }
 
 /// Each round stands for one command. It learns that the last block is final, and hands in another.
