@@ -1,7 +1,7 @@
 //! Taking a bundle: choosing its parent, signing it, and writing it down before the answer.
 
 use super::{
-    Gateway,
+    DiskError, Gateway,
     ledger::{QUEUE, disk_fails, terms_are_old},
 };
 use bytes::Bytes;
@@ -90,7 +90,15 @@ impl Gateway {
         let written = draft.clone();
         self.on_disk(move |disk| disk.accept(&written)).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
-            disk_fails()
+            match error {
+                // A 503 would promise that it is not taken.
+                DiskError::NotUndone(_) => Code::Internal.because(format!(
+                    "the disk failed, and block {} may be taken or not: post it again with parent={}",
+                    draft.id(),
+                    draft.header.body.parent
+                )),
+                _ => disk_fails(),
+            }
         })?;
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");

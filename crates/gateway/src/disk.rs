@@ -34,6 +34,8 @@ pub enum DiskError {
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
     Damaged(PathBuf),
+    #[error("{0}, and the next start may find the block all the same")]
+    NotUndone(Box<DiskError>),
 }
 
 fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
@@ -100,9 +102,12 @@ impl Disk {
         sync(&self.root.join("dead"))?;
         let path = self.path("queue", header);
         let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
-        write(&path, &bytes).inspect_err(|_| {
+        write(&path, &bytes).map_err(|error| {
             *self.unwanted.lock() = Some(path);
-            let _ = self.remove_unwanted();
+            match self.remove_unwanted() {
+                Ok(()) => error,
+                Err(_) => DiskError::NotUndone(Box::new(error)),
+            }
         })
     }
 

@@ -29,3 +29,23 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
     set_fault(&dead, None);
     assert_eq!(gateway.patiently(&query, "another").await.0, 200);
 }
+
+/// The block's file has its name when the folder's sync fails, and so does the sync of its removal.
+#[tokio::test]
+async fn a_block_that_a_restart_may_find_is_not_called_untaken() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let queue = gateway.data.path().join("queue");
+    until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+    follow(&queue);
+    set_fault(&queue, Some(Fault::Full));
+    let (status, body) = until(async || {
+        Some(gateway.post(&query, "one").await)
+            .filter(|(_, body)| body["detail"].to_string().contains("disk"))
+    })
+    .await;
+    assert_eq!(status, 500, "{body}");
+    assert_eq!(gateway.post(&query, "another").await.0, 503, "nothing of this one was written");
+    set_fault(&queue, None);
+    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
+}
