@@ -12,3 +12,5 @@ so the tip is at least any that was given before. Writing tips down would not ha
 **The test.** `the_final_tip_after_a_start_is_not_that_of_validators_who_lag` in `gateway/tests/gateway/answers.rs`, with stand-ins. `sim/tests/denials.rs` has the validator's side.
 
 **The cost.** That first read is slower by a round trip among validators, and is 503 while no quorum answers.
+
+**Since then** every read of a chain asks in that way, and the memory of tips is gone ([bug 94](bug-94-new-tips-old-rules.md)).

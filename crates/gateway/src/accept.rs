@@ -17,7 +17,7 @@ use std::{
 };
 use tokio::time::timeout;
 
-/// How long a post waits for a doubt about its parent to be settled.
+/// How long a post waits for a doubt about its parent, or its refusal, to be settled.
 const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
@@ -68,8 +68,16 @@ impl Gateway {
         if let Some(draft) = self.repeated(&terms, parent, &post).await {
             return self.enqueue(draft).await;
         }
-        self.has_room(&terms, is_fresh, parent, &post)?;
-        let draft = self.draft(&terms, parent, post).await?;
+        let draft = async {
+            self.has_room(&terms, is_fresh, parent, &post)?;
+            self.draft(&terms, parent, post).await
+        };
+        let draft = match draft.await {
+            Err(refusal) if !refusal.code.is_passing() => {
+                return Err(self.confirmed(refusal, &terms).await);
+            }
+            draft => draft?,
+        };
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
@@ -83,6 +91,19 @@ impl Gateway {
             return Err(Code::Unavailable.because("the chain's tip has just moved"));
         }
         self.enqueue(draft).await
+    }
+
+    /// `refusal`, if the terms that it rests on are the newest. A look may have asked only liars,
+    /// and validators that are behind.
+    async fn confirmed(&self, refusal: Problem, terms: &ChainInfo) -> Problem {
+        match timeout(DOUBT_TIME, self.client.current().certain_chain(&self.chain)).await {
+            Ok(Ok(now)) if now.chain_updates() == terms.chain_updates() => refusal,
+            Ok(Ok(now)) => {
+                self.change(|ledger| ledger.adopt(now));
+                Code::Unavailable.because("the chain's terms have just changed")
+            }
+            _ => terms_are_old(),
+        }
     }
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.

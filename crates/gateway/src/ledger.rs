@@ -7,7 +7,7 @@ use lattice_http::{
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 use tokio::task::AbortHandle;
@@ -59,10 +59,6 @@ pub(super) struct Ledger {
     pub held: Vec<SignedHeader>,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
-    /// The newest verified final block of each chain that was asked about. They never go back.
-    tips: BTreeMap<ChainName, Tip>,
-    /// The chains whose tips this run has given.
-    pub shown: BTreeSet<ChainName>,
     finalized: Option<Tip>,
     /// The chain as `faulty + 1` validators last gave it, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
@@ -85,8 +81,6 @@ impl Ledger {
             held: Vec::new(),
             dead: found.dead.into(),
             proofs: VecDeque::new(),
-            tips: BTreeMap::new(),
-            shown: BTreeSet::new(),
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             looked_at: None,
@@ -238,7 +232,11 @@ impl Ledger {
         moved || !known(info.finalized) || info.chain_updates() != terms.chain_updates()
     }
 
+    /// Takes `terms`, unless it has a later version of them.
     pub fn adopt(&mut self, terms: ChainInfo) {
+        if self.terms.as_ref().is_ok_and(|known| known.chain_updates() > terms.chain_updates()) {
+            return;
+        }
         self.raise(terms.finalized);
         self.terms = Ok(terms);
     }
@@ -248,30 +246,11 @@ impl Ledger {
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 
-    /// `info`, whose final tip is verified, moved up to the newest that was ever seen.
-    pub fn freshest(&mut self, own: &ChainName, mut info: ChainInfo) -> ChainInfo {
-        let seen =
-            [self.tips.get(&info.name).copied(), self.finalized.filter(|_| info.name == *own)];
-        let newest = seen.into_iter().flatten().max_by_key(|tip| tip.number);
-        info.finalized =
-            newest.filter(|t| t.number > info.finalized.number).unwrap_or(info.finalized);
-        if info.included.number <= info.finalized.number {
-            info.included = info.finalized;
-        }
-        self.tips.insert(info.name.clone(), info.finalized);
-        self.shown.insert(info.name.clone());
-        info
-    }
-
     /// Takes note of a verified proof.
     pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
         let header = &proof.header;
-        if proof.ruling.kind == RulingKind::Final {
-            let tip = self.tips.entry(header.chain.clone()).or_insert(header.tip());
-            *tip = std::cmp::max_by_key(*tip, header.tip(), |tip| tip.number);
-            if header.chain == *own {
-                self.raise(header.tip());
-            }
+        if proof.ruling.kind == RulingKind::Final && header.chain == *own {
+            self.raise(header.tip());
         }
         if self.proof(proof.ruling.block).is_none() {
             self.proofs.push_back(proof.clone());

@@ -1,11 +1,15 @@
 //! Proofs, and the evidence that there is none yet.
 //!
 //! A few validators can say "not final" of any block, and the ledger may be old. So the gateway
-//! says it only of a number above the final tip that a third and one give just then.
+//! says it only of a number above the final tip that a third and one give just then, each having
+//! consulted a quorum. A stream of events only asks again, and spares them that.
 
 use super::Gateway;
-use lattice_http::{Code, Problem, server::Reads, wire::BlockStatus};
+use lattice_client::Client;
+use lattice_http::{Code, Problem, wire::BlockStatus};
 use lattice_protocol::{ChainName, Proof};
+use std::time::Duration;
+use tokio::time::timeout;
 
 impl Gateway {
     pub(super) fn noted(&self, proof: Proof) -> Proof {
@@ -29,8 +33,31 @@ impl Gateway {
         })
     }
 
-    pub(super) async fn final_proof(
+    /// `asker` reads the tip on which a "not final" rests.
+    pub(super) async fn wait_for_proof(
         &self,
+        asker: &Client,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        if *name == self.chain {
+            self.until(wait, |ledger| ledger.final_number() >= number).await;
+        } else if !wait.is_zero() {
+            match self.final_proof(&self.client, name, number).await {
+                Err(problem) if problem.code == Code::NotFinal => {}
+                answer => return answer,
+            }
+            if let Ok(proof) = timeout(wait, self.client.wait_final_block(name, number)).await {
+                return Ok(self.noted(proof));
+            }
+        }
+        self.final_proof(asker, name, number).await
+    }
+
+    async fn final_proof(
+        &self,
+        asker: &Client,
         name: &ChainName,
         number: u64,
     ) -> Result<Proof, Problem> {
@@ -38,7 +65,7 @@ impl Gateway {
             Err(problem) if problem.code == Code::NotFinal => {}
             answer => return answer,
         }
-        if Reads::chain(self, name).await?.finalized.number < number {
+        if asker.certain_chain(name).await?.finalized.number < number {
             return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
         }
         self.due_proof(name, number).await
@@ -46,7 +73,7 @@ impl Gateway {
 
     /// The answer for a block whose proof was not found by its id.
     pub(super) async fn proof_by_number(&self, block: BlockStatus) -> Result<Proof, Problem> {
-        let why = match self.final_proof(&block.chain, block.number).await {
+        let why = match self.final_proof(&self.client.current(), &block.chain, block.number).await {
             Ok(proof) if proof.ruling.block == block.id => return Ok(proof),
             Ok(proof) => format!("the final block with its number is {}", proof.ruling.block),
             Err(problem) if problem.code == Code::NotFinal => {

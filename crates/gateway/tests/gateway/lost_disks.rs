@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-fn draft(validators: &Validators, parent: Tip, bytes: usize) -> Draft {
+pub fn draft(validators: &Validators, parent: Tip, bytes: usize) -> Draft {
     let (key, bundle) = (SigningKey::new(&PRODUCER), bytes::Bytes::from(vec![0; bytes]));
     let head = Runner::default().run(&rules(0), parent.head, bundle.clone()).unwrap().head;
     Draft::new(&validators.set, &key, chain(0), parent, rules(0).hash(), head, bundle)
@@ -33,7 +33,7 @@ async fn wiped(
     validators.gateway().await
 }
 
-fn holding(
+pub fn holding(
     drafts: Vec<Draft>,
     first_holder: u16,
     failure: Option<Code>,

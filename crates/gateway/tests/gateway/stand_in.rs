@@ -112,9 +112,12 @@ impl Validators {
     }
 
     pub async fn forced_gateway(&self, force_block: Option<u64>) -> Gateway {
+        self.gateway_on(tempfile::tempdir().unwrap(), force_block).await
+    }
+
+    pub async fn gateway_on(&self, data: tempfile::TempDir, force_block: Option<u64>) -> Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let data = tempfile::tempdir().unwrap();
         let config = lattice_gateway::Config {
             validator_set: self.set.clone(),
             chain: chain(0),

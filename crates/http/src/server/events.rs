@@ -81,7 +81,7 @@ pub(super) async fn chain_events(
 async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {
     let mut answered = Instant::now();
     while answered.elapsed() < GIVE_UP_AFTER {
-        match site.reads.final_block(name, number, POLL).await {
+        match site.reads.poll_final_block(name, number, POLL).await {
             Ok(proof) => return Some(BlockStatus::ruled(&proof)),
             Err(problem) if problem.code == Code::NotFinal => answered = Instant::now(),
             Err(problem) if problem.code == Code::Expired => break,

@@ -48,6 +48,15 @@ pub trait Reads: Send + Sync + 'static {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Problem>;
+    /// The same, for a caller that takes [`Code::NotFinal`] only for "ask again".
+    async fn poll_final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        self.final_block(name, number, wait).await
+    }
     /// For a server that answers from a copy of the state: waits until that has all that is final
     /// now. False if there is no such copy, so that reading again would bring nothing newer.
     async fn refresh(&self) -> Result<bool, Problem> {

@@ -1,0 +1,70 @@
+//! A third and one give an old state, unless they are asked to consult a quorum first. That takes
+//! liars and one honest validator that was just cut off.
+
+use crate::stand_in::{Gateway, Validators, no, until};
+use lattice_client::{
+    Code,
+    wire::{ChainInfo, RulesInfo},
+};
+use lattice_protocol::{BlockId, Digest, Head, Tip};
+use serde_json::Value;
+
+const FIRST: Tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+
+async fn read(gateway: &Gateway, path: &str) -> Value {
+    let path = format!("/v1/chains/chain-0{path}");
+    until(async || Some(gateway.get(&path).await).filter(|answer| answer.0 != 503)).await.1
+}
+
+fn change_unseen(validators: &Validators, change: impl FnOnce(&mut ChainInfo)) {
+    let old = validators.chain.lock().clone();
+    *validators.stale.lock() = Some(old);
+    change(&mut validators.chain.lock());
+}
+
+#[tokio::test]
+async fn new_tips_are_not_given_with_the_rules_of_old_ones() {
+    let validators = Validators::start(4).await;
+    let old = validators.chain.lock().clone();
+    let next = RulesInfo { from_number: 2, hash: Digest([2; 32]), limits: old.limits };
+    let new = ChainInfo {
+        finalized: FIRST,
+        included: FIRST,
+        rules: next.hash,
+        schedule: vec![next],
+        ..old.clone()
+    };
+    *validators.chain.lock() = new.clone();
+    let gateway = validators.gateway().await;
+    let new = serde_json::to_value(new).unwrap();
+    assert_eq!(read(&gateway, "").await, new);
+    let schedule = vec![RulesInfo { from_number: 1, hash: old.rules, ..next }, next];
+    *validators.stale.lock() = Some(ChainInfo { schedule, ..old });
+    assert_eq!(read(&gateway, "").await, new);
+}
+
+#[tokio::test]
+async fn an_old_tip_is_not_repeated_and_denies_no_final_block() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    assert_eq!(read(&gateway, "/final/1").await["code"], "not-final");
+    validators.script(|_, path| no(Code::NotFinal).filter(|_| matches!(path, [_, _, "final", _])));
+    change_unseen(&validators, |chain| (chain.finalized, chain.included) = (FIRST, FIRST));
+    for query in ["", "?wait_ms=1"] {
+        let (status, body) = gateway.get(&format!("/v1/chains/chain-0/final/1{query}")).await;
+        assert_eq!(status, 503, "{body}");
+    }
+    assert_eq!(read(&gateway, "").await["final"]["number"], 1);
+    assert_eq!(read(&gateway, "/rules?number=1").await["code"], "stale");
+}
+
+#[tokio::test]
+async fn old_terms_refuse_no_post() {
+    let validators = Validators::start(4).await;
+    validators.chain.lock().suspended = true;
+    let gateway = validators.gateway().await;
+    assert_eq!(gateway.patiently("", "one").await.0, 403);
+    change_unseen(&validators, |chain| (chain.suspended, chain.registrar_sequence) = (false, 1));
+    let (status, body) = gateway.patiently("", "one").await;
+    assert_eq!(status, 200, "{body}");
+}
