@@ -2,7 +2,7 @@
 
 use super::{
     DiskError, Gateway,
-    ledger::{QUEUE, disk_fails, terms_are_old},
+    ledger::{QUEUE, disk_fails, lacks, terms_are_old},
 };
 use bytes::Bytes;
 use lattice_client::{Draft, RunError, blocking, describes};
@@ -82,15 +82,20 @@ impl Gateway {
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
+        self.has_place(&draft, parent)?;
+        self.enqueue(draft).await
+    }
+
+    fn has_place(&self, draft: &Draft, parent: Tip) -> Result<(), Problem> {
+        let ledger = self.ledger.borrow();
         // Looks take no lock, so one may have found a child of the parent meanwhile.
-        let is_newest = {
-            let ledger = self.ledger.borrow();
-            ledger.terms.as_ref().is_ok_and(|terms| ledger.newest(terms) == Some(parent))
-        };
-        if !is_newest {
+        if !ledger.terms.as_ref().is_ok_and(|terms| ledger.newest(terms) == Some(parent)) {
             return Err(Code::Unavailable.because("the chain's tip has just moved"));
         }
-        self.enqueue(draft).await
+        // Of several lost blocks in a row, only the last one's id is known.
+        let is_other =
+            |missing: &Tip| missing.number == parent.number + 1 && missing.id != draft.id();
+        ledger.missing().filter(is_other).map_or(Ok(()), |missing| Err(lacks(missing)))
     }
 
     /// `refusal`, if the terms that it rests on are the newest. A look may have asked only liars,
@@ -135,12 +140,16 @@ impl Gateway {
 
     /// Only its header is taken from the network, and an end that is proven.
     async fn parent(&self, terms: &ChainInfo, named: Option<BlockId>) -> Result<Tip, Problem> {
-        let (newest, finalized, known) = {
+        let (newest, finalized, missing, known) = {
             let ledger = self.ledger.borrow();
-            (ledger.newest(terms), ledger.final_tip(terms), named.and_then(|id| ledger.status(id)))
+            let known = named.and_then(|id| ledger.status(id));
+            (ledger.newest(terms), ledger.final_tip(terms), ledger.missing(), known)
         };
-        let Some(id) = named else { return newest.ok_or_else(doubt) };
-        if let Some(tip) = newest.into_iter().chain([finalized]).find(|tip| tip.id == id) {
+        let Some(id) = named else {
+            return missing.map_or(newest.ok_or_else(doubt), |missing| Err(lacks(missing)));
+        };
+        let mut tips = [newest, Some(finalized), missing].into_iter().flatten();
+        if let Some(tip) = tips.find(|tip| tip.id == id) {
             return Ok(tip);
         }
         if id == BlockId::ZERO {
@@ -239,10 +248,9 @@ impl Gateway {
         match ledger.status(id).map(|status| status.stage) {
             _ if ledger.newest(terms) == Some(parent) => Ok(()),
             Some(Stage::Dropped) => Err(Code::Dropped.because("the parent is dropped")),
-            _ => {
-                Err(Code::Unavailable
-                    .because(format!("block {id} is not seen on the relay chain yet")))
-            }
+            _ => Err(ledger.missing().map(lacks).unwrap_or_else(|| {
+                Code::Unavailable.because(format!("block {id} is not seen on the relay chain yet"))
+            })),
         }
     }
 
@@ -261,7 +269,7 @@ impl Gateway {
         let waiting = {
             let ledger = self.ledger.borrow();
             ledger
-                .readiness()
+                .may_sign()
                 .and_then(|_| is_fresh.then(|| ledger.alive.len()).ok_or_else(terms_are_old))
         };
         let (waiting, producer) = (waiting.map_err(turn_away)?, self.key.public());

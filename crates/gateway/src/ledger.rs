@@ -36,6 +36,14 @@ pub(super) fn waits_for(what: &str, number: u64) -> Problem {
     ))
 }
 
+/// Why no block is taken above a parent that this disk has lost, and the ways out.
+pub(super) fn lacks(Tip { number, id, .. }: Tip) -> Problem {
+    Code::NotSynced.because(format!(
+        "the gateway's queue lacks block {number}, which is {id}; post each lost block again, and \
+         name its parent, or delete the queue's later files and restart"
+    ))
+}
+
 pub(super) struct Alive {
     pub header: Header,
     pub id: BlockId,
@@ -135,9 +143,15 @@ impl Ledger {
         self.finalized.map_or(0, |tip| tip.number)
     }
 
-    /// Why no block can be taken now, if none can.
-    pub fn readiness(&self) -> Result<&ChainInfo, Problem> {
-        let terms = self.terms.as_ref().map_err(Clone::clone)?;
+    /// Why no new block can be taken now, if none can.
+    pub fn readiness(&self) -> Result<(), Problem> {
+        self.may_sign()?;
+        self.missing().map_or(Ok(()), |missing| Err(lacks(missing)))
+    }
+
+    /// The same, for a block that may be one that is [missing](Self::missing).
+    pub fn may_sign(&self) -> Result<(), Problem> {
+        self.terms.as_ref().map_err(Clone::clone)?;
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
@@ -154,7 +168,7 @@ impl Ledger {
         if self.has_lapsed() {
             return Err(terms_are_old());
         }
-        Ok(terms)
+        Ok(())
     }
 
     pub fn note_look(&mut self, began: Instant) {
@@ -188,14 +202,33 @@ impl Ledger {
         if foreign { included } else { finalized }
     }
 
-    /// The default parent. `None` while blocks alive here are at odds with the relay chain: their
-    /// deliveries will settle that.
+    /// The last block before any gap, and the only one that may get a child. `None` while blocks
+    /// alive here are at odds with the relay chain: their deliveries will settle that.
     pub fn newest(&self, terms: &ChainInfo) -> Option<Tip> {
-        let base = self.foundation(terms);
-        let rival = self.alive.get(&base.number).is_some_and(|block| block.id != base.id);
-        let astray = self.alive.get(&(base.number + 1)).is_some_and(|b| !b.header.extends(&base));
-        let last = self.alive.values().next_back().map(|block| block.header.tip());
-        (!rival && !astray).then(|| last.filter(|last| last.number > base.number).unwrap_or(base))
+        let mut tip = self.foundation(terms);
+        if self.alive.get(&tip.number).is_some_and(|block| block.id != tip.id) {
+            return None;
+        }
+        // The ancestors of an included block are on the relay chain, and are not needed here.
+        let included = self.alive(terms.included.id).map_or(0, |block| block.header.number);
+        for (&number, block) in self.alive.range(tip.number + 1..) {
+            if number == tip.number + 1 && !block.header.extends(&tip) {
+                return None;
+            }
+            if number > included.max(tip.number + 1) {
+                break;
+            }
+            tip = block.header.tip();
+        }
+        Some(tip)
+    }
+
+    /// The parent of the first block that is alive above a gap. Nothing above it can end until
+    /// somebody brings it.
+    pub fn missing(&self) -> Option<Tip> {
+        let newest = self.newest(self.terms.as_ref().ok()?)?;
+        let (_, Alive { header, .. }) = self.alive.range(newest.number + 1..).next()?;
+        Some(Tip { number: header.number - 1, id: header.parent, head: header.parent_head })
     }
 
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's

@@ -1,0 +1,98 @@
+//! A gateway that has lost some files of its queue, and has later ones.
+
+use crate::{
+    lost_disks::{draft, holding},
+    stand_in::{Gateway, Validators, ZEROS, until},
+};
+use lattice_protocol::Header;
+use serde_json::Value;
+use std::fs;
+
+const BUNDLES: [&str; 3] = ["\0\0\0\0\0\0\0\0", "two", "three"];
+
+/// Has a gateway take three blocks. Gives their statuses, and a copy of its disk without some.
+async fn losing(validators: &Validators, numbers: &[u64]) -> (Vec<Value>, tempfile::TempDir) {
+    let (gateway, mut blocks) = (validators.gateway().await, Vec::new());
+    let first = async || Some(gateway.post_as_is("", BUNDLES[0]).await).filter(|it| it.0 != 503);
+    blocks.push(until(first).await.1);
+    for bundle in &BUNDLES[1..] {
+        blocks.push(gateway.patiently("", bundle).await.1);
+    }
+    let copy = tempfile::tempdir().unwrap();
+    fs::create_dir(copy.path().join("queue")).unwrap();
+    for (number, block) in (1..).zip(&blocks).filter(|(number, _)| !numbers.contains(number)) {
+        let name = format!("queue/{number:020}-{}", id(block));
+        fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+    }
+    (blocks, copy)
+}
+
+fn id(block: &Value) -> &str {
+    block["id"].as_str().unwrap()
+}
+
+/// Returns once the post is turned away for the lack of `block`.
+async fn waits_for(gateway: &Gateway, query: &str, block: &Value) {
+    until(async || {
+        let (status, body) = gateway.post(query, "new").await;
+        assert_eq!(status, 503, "{body}");
+        body["detail"].as_str()?.contains(id(block)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_block_is_taken_above_a_gap_and_posting_the_lost_ones_again_closes_it() {
+    for lost in [&[1][..], &[2], &[1, 2]] {
+        let validators = Validators::start(4).await;
+        let (blocks, disk) = losing(&validators, lost).await;
+        let gateway = validators.gateway_on(disk, None).await;
+        let missing = &blocks[lost[lost.len() - 1] as usize - 1];
+        waits_for(&gateway, "", missing).await;
+        waits_for(&gateway, &format!("parent={}", id(&blocks[2])), missing).await;
+        assert_eq!(gateway.get("/readyz").await.0, 503);
+        for &number in lost {
+            let (block, bundle) = (&blocks[number as usize - 1], BUNDLES[number as usize - 1]);
+            let parent = format!("parent={}", block["parent"].as_str().unwrap());
+            if block == missing {
+                waits_for(&gateway, &parent, missing).await;
+            }
+            let query = format!("{parent}&head={}", block["head"].as_str().unwrap());
+            let again = async || Some(gateway.post_as_is(&query, bundle).await);
+            let (_, body) = until(async || again().await.filter(|it| it.0 != 503)).await;
+            assert_eq!(body["id"], block["id"], "{body}");
+        }
+        assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_of_the_child_of_a_lost_block_is_known() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[1]).await;
+    let gateway = validators.gateway_on(disk, None).await;
+    let (_, body) = gateway.patiently(&format!("parent={}", id(&blocks[0])), BUNDLES[1]).await;
+    assert_eq!(body["id"], blocks[1]["id"], "{body}");
+}
+
+#[tokio::test]
+async fn a_lost_block_that_was_saved_is_rebuilt() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[1]).await;
+    let origin = validators.chain.lock().included;
+    validators.script(holding(vec![draft(&validators, origin, 8)], 0, None));
+    let gateway = validators.gateway_on(disk, None).await;
+    assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
+    let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
+    assert_eq!(status, 409, "{body}");
+}
+
+#[tokio::test]
+async fn a_lost_block_whose_child_is_included_is_no_gap() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[1]).await;
+    let second: Header = serde_json::from_value(blocks[1]["header"].clone()).unwrap();
+    validators.chain.lock().included = second.tip();
+    let gateway = validators.gateway_on(disk, None).await;
+    assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
+}
