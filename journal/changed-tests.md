@@ -236,3 +236,4 @@ These changed with the last fix of [bug 66](bug-66-votes-outlive-their-disk.md).
 | `a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk` | Its first half required a restart to be done while all of a block's holders were silent, which is bug 67. | `a_sample_of_inventories_is_enough_neither_after_a_restart_nor_after_a_lost_disk` requires it not to be done then, and to be done within the same 60 s once they answer. The second half is as it was. |
 | four tests of a start in `validator/src/recovery/repair/tests/proof.rs` | The harness plays a validator whose start is proven. | They clear that flag first. |
 | tests that build or match a `Lookup` | It has one more field. | Those that build one send a client's. |
+| `the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one` | A validator that starts a moment after the others now counts missing chunks until its proof is done, and the doctor rightly warns of that. | It waits for the count to be 0 before it asks the doctor. |

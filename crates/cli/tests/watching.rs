@@ -45,6 +45,10 @@ fn the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one() {
         report
     };
     let mut running = network.start_all();
+    // One that starts after the others have begun must first show that it lacks nothing.
+    eventually("it is whole", || {
+        network.status(0).filter(|s| s["validator"]["chunks_missing"] == 0)
+    });
     let report = doctor(&[]);
     for check in ["keys", "clock", "duties"] {
         assert_eq!(finding(&report, check).0, "ok", "{report:#}");
@@ -65,4 +69,16 @@ fn the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one() {
     let report = doctor(&["--rules-ms", "11000"]);
     assert!(finding(&report, "votes").1.contains("no validator answers"));
     assert_eq!((finding(&report, "cpu").0, &report["passed"]), ("fail", &false.into()));
+}
+
+#[test]
+fn the_doctor_does_not_take_another_validator_on_its_port_for_its_own() {
+    let mut network = Network::found();
+    let _running: Vec<_> = (1..4).map(|n| network.start(n)).collect();
+    network.wait_until_synced(1);
+    network.configs[0].api = network.configs[1].api;
+    let output = network.command("doctor", 0).arg("--json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let (grade, found) = finding(&report, "votes");
+    assert!(grade == "fail" && found.contains("answers at"), "{report:#}");
 }

@@ -74,28 +74,41 @@ impl Chain {
         asked.unwrap_or(self.last_saved() + 1)
     }
 
-    /// The upgrades that put the rules of all blocks from `from` on under new limits. A limit that
-    /// the owner has kept below the allowance is not raised.
-    pub(crate) fn limited(&self, new: Limits, from: u64) -> Vec<(u64, Arc<crate::Registered>)> {
-        fn follow<T: Ord>(now: T, allowed: T, new: T) -> T {
-            if now == allowed { new } else { now.min(new) }
+    /// The upgrades that put the rules of all blocks from the `asked` one on under new limits. A limit
+    /// that the owner has kept below the allowance is not raised. An order that names no block does not
+    /// bring forward an earlier cut of a limit that it leaves as it is.
+    pub(crate) fn limited(
+        &self,
+        new: Limits,
+        asked: Option<u64>,
+    ) -> Vec<(u64, Arc<crate::Registered>)> {
+        fn follow<T: Ord>(now: T, allowed: T, new: T, asked: Option<u64>) -> T {
+            if now == allowed {
+                new
+            } else if new == allowed && asked.is_none() {
+                now
+            } else {
+                now.min(new)
+            }
         }
+        let from = self.limits_from(asked);
         let later = self.schedule().filter(|(start, _)| *start > from);
         let affected = [(from, self.rules_at(from))].into_iter().chain(later);
         let changed = affected.filter_map(|(start, kept)| {
             let (now, old) = (kept.rules.limits, self.limits);
             let limits = Limits {
-                fuel: follow(now.fuel, old.fuel, new.fuel),
-                memory_bytes: follow(now.memory_bytes, old.memory_bytes, new.memory_bytes),
-                bundle_bytes: follow(now.bundle_bytes, old.bundle_bytes, new.bundle_bytes),
+                fuel: follow(now.fuel, old.fuel, new.fuel, asked),
+                memory_bytes: follow(now.memory_bytes, old.memory_bytes, new.memory_bytes, asked),
+                bundle_bytes: follow(now.bundle_bytes, old.bundle_bytes, new.bundle_bytes, asked),
             };
             (limits != now).then(|| (start, Arc::new(kept.with_limits(limits))))
         });
         changed.collect()
     }
 
-    pub(crate) fn allow(&mut self, new: Allowance, from: u64) {
-        for (start, rules) in self.limited(new.limits, from) {
+    /// `asked` is the first block under the new limits, if the order names one.
+    pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>) {
+        for (start, rules) in self.limited(new.limits, asked) {
             self.upgrades.retain(|(other, _)| *other != start);
             self.upgrades.push((start, rules));
         }

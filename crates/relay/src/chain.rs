@@ -137,6 +137,13 @@ impl Chain {
         self.full_ms = self.full_ms.max(time_ms).saturating_add(self.token_ms());
     }
 
+    /// The bucket's debt is a time. After a change of the rate or the burst it could be more than the
+    /// new bucket holds, and the chain would stand still until the rest was paid.
+    pub(crate) fn cap_debt(&mut self, time_ms: u64) {
+        let depth_ms = u64::from(self.burst) * self.token_ms();
+        self.full_ms = self.full_ms.min(time_ms.saturating_add(depth_ms));
+    }
+
     fn token_ms(&self) -> u64 {
         self.interval_ms.div_ceil(REFILL_SPEED).into()
     }

@@ -9,7 +9,7 @@ use crate::{
 };
 use hashbrown::HashTable;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     hash::{BuildHasher, RandomState},
     sync::Arc,
 };
@@ -101,6 +101,10 @@ impl Index {
 
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn segment_numbers(&self) -> BTreeSet<u32> {
+        self.segments.iter().map(|segment| segment.number).collect()
     }
 
     pub fn oldest_segment(&self) -> Option<u32> {

@@ -7,7 +7,8 @@
 //! A running store reads by its index, but an opening must find its way from header to header. So one
 //! bad header can cost the rest of a segment, long after its own record was restored. Each segment is
 //! therefore also *examined*: read as an opening would read it. What that does not reach is copied
-//! forward while it can still be read. This is done once in each pass, and whenever a read fails.
+//! forward while it can still be read. This is done once in each pass, whenever a read fails, and
+//! as soon as the file is seen to be gone.
 
 use crate::{
     Cursor, Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, store::Shared,

@@ -43,7 +43,7 @@ pub struct Shared {
 
 impl Shared {
     /// Has the segment examined, once the writer's task next wakes.
-    fn suspect(&self, segment: u32) {
+    pub fn suspect(&self, segment: u32) {
         let mut index = self.index.lock();
         let suspicion = index.suspects.entry(segment).or_insert(Suspicion::Due);
         if *suspicion == Suspicion::UnderWay {

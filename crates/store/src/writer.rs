@@ -13,9 +13,12 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
+use futures::future::{Either, select};
 use std::{
     collections::BTreeSet,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -26,6 +29,8 @@ const BATCH_BYTES: u64 = 4 << 20;
 const SEGMENT_RECORDS: usize = 1 << 15;
 /// Leaves room for one more batch below 2³².
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+/// How often the folder is listed, to see whether a segment has been removed.
+const WATCH_PAUSE: Duration = Duration::from_secs(2);
 
 pub type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -197,7 +202,8 @@ pub struct Writer<E: Storage> {
 impl<E: Storage + Clock> Writer<E> {
     /// Serves requests until every handle on the segment store is gone.
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
-        let mut batch = Batch::default();
+        let (mut batch, mut removed) = (Batch::default(), BTreeSet::new());
+        let mut watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
         loop {
             let request = match requests.try_recv() {
                 Ok(request) => request,
@@ -208,8 +214,15 @@ impl<E: Storage + Clock> Writer<E> {
                 Err(_) => {
                     _ = self.attempt(async |writer| writer.settle().await).await;
                     _ = self.attempt(async |writer| writer.open.mark(false).await).await;
-                    let Some(request) = requests.recv().await else { return };
-                    request
+                    match select(pin!(requests.recv()), &mut watch).await {
+                        Either::Left((Some(request), _)) => request,
+                        Either::Left((None, _)) => return,
+                        Either::Right(_) => {
+                            self.suspect_removed_segments(&mut removed).await;
+                            watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
+                            continue;
+                        }
+                    }
                 }
             };
             self.shared.metrics.queued.set(requests.len() as i64);

@@ -194,3 +194,24 @@ fn a_bad_header_that_was_made_good_does_not_leave_its_segment_to_the_index_file(
         expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 0..360).await;
     });
 }
+
+/// Nothing is pruned, and no read fails.
+#[test]
+fn files_that_are_removed_under_an_open_store_cost_nothing_after_a_few_seconds() {
+    for segment_bytes in SEGMENT_BYTES {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, segment_bytes).await.unwrap();
+            store.mark_whole(true).await.unwrap();
+            for round in 0..3 {
+                fill(&store, 8 * round..8 * round + 7).await;
+                disk.remove("test", None).await.unwrap();
+                fill(&store, 8 * round + 7..8 * round + 8).await;
+                context.sleep(Duration::from_secs(3)).await;
+                assert!(store.is_whole());
+            }
+            disk.crash();
+            expect_all(&open(&context, &disk, segment_bytes).await.unwrap(), 0..24).await;
+        });
+    }
+}

@@ -30,11 +30,19 @@ impl Bucket {
     }
 }
 
+/// A chain's bucket as of its last charge.
+#[derive(Clone, Copy)]
+struct Charged {
+    bucket: Bucket,
+    at: u64,
+    burst_ms: u64,
+}
+
 /// One bucket of blocks for each registered chain. It is twice as generous as the relay chain's, so
 /// that it never stops a chain that the relay chain would accept.
 #[derive(Default)]
 pub struct ChainBuckets {
-    buckets: BTreeMap<ChainName, Bucket>,
+    buckets: BTreeMap<ChainName, Charged>,
     spare_bursts: u64,
     is_for_repair: bool,
 }
@@ -56,23 +64,34 @@ impl ChainBuckets {
     pub fn wait(&self, now: u64, chain: &Chain, producer: &PublicKey) -> u64 {
         // A producer caught with an invalid block leaves half of the bucket to the others.
         let bursts = self.spare_bursts + if chain.is_suspect(producer) { 1 } else { 2 };
-        let (price, burst) = self.terms(chain);
-        let burst = price * (burst + 2) * bursts;
-        self.buckets.get(&chain.name).map_or(0, |bucket| bucket.wait(now, price, burst))
+        let (price, burst_ms) = self.terms(chain);
+        self.bucket(chain).wait(now, price, burst_ms * bursts)
     }
 
     pub fn charge(&mut self, now: u64, chain: &Chain) {
-        let (price, _) = self.terms(chain);
-        self.buckets.entry(chain.name.clone()).or_default().charge(now, price);
+        let ((price, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));
+        bucket.charge(now, price);
+        self.buckets.insert(chain.name.clone(), Charged { bucket, at: now, burst_ms });
     }
 
-    /// The price of a block, and the chain's burst.
+    /// A debt from terms with a deeper bucket is cut to what empties a backer's under the present ones.
+    /// Otherwise a higher rate would stop the chain until the old debt was paid.
+    fn bucket(&self, chain: &Chain) -> Bucket {
+        let Some(last) = self.buckets.get(&chain.name) else { return Bucket::default() };
+        let (_, burst_ms) = self.terms(chain);
+        let is_shallower = burst_ms < last.burst_ms && !self.is_for_repair;
+        let most = if is_shallower { last.at + 2 * burst_ms } else { u64::MAX };
+        Bucket { full_at: last.bucket.full_at.min(most) }
+    }
+
+    /// The price of a block, and that of a little more than the chain's burst.
     fn terms(&self, chain: &Chain) -> (u64, u64) {
         let (interval_ms, burst) = match self.is_for_repair {
             true => (chain.shortest_interval_ms, chain.largest_burst),
             false => (chain.interval_ms, chain.burst),
         };
-        (u64::from(interval_ms).div_ceil(2), burst.into())
+        let price = u64::from(interval_ms).div_ceil(2);
+        (price, price * (u64::from(burst) + 2))
     }
 }
 
@@ -106,6 +125,24 @@ mod tests {
             taken
         });
         assert!(caught > 0 && caught == other, "{caught} {other}");
+    }
+
+    #[test]
+    fn a_higher_rate_leaves_no_debt_from_the_lower_one() {
+        use lattice_relay::testing::{Net, chain};
+        let net = Net::new(4, 1);
+        let (mut chain, key) = (net.state.chain(&chain(0)).unwrap().clone(), net.producer.public());
+        for mut buckets in [super::ChainBuckets::default(), super::ChainBuckets::for_holders()] {
+            chain.interval_ms = 20_000;
+            while buckets.wait(0, &chain, &key) == 0 {
+                buckets.charge(0, &chain);
+            }
+            chain.interval_ms = 200;
+            for now in (100..1000).step_by(100) {
+                assert_eq!(buckets.wait(now, &chain, &key), 0);
+                buckets.charge(now, &chain);
+            }
+        }
     }
 
     #[test]

@@ -65,6 +65,15 @@ pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
     net.refuses(&high, "block 2 keeps a lower limit");
     net.prints(&cut);
     net.prints(&high);
+
+    // Without `--from` they start at block 17, unless an earlier order starts later.
+    net.prints(&limits(&["--bundle-bytes=6000", "--from=1000"]));
+    net.refuses(&limits(&["--bundle-bytes=7000"]), "block 17 keeps a lower limit");
+    net.prints(&high);
+    net.prints(&limits(&["--bundle-bytes=4000", "--from=1000"]));
+    net.refuses(&limits(&["--bundle-bytes=4000"]), "block 17 keep a higher limit");
+    net.prints(&limits(&["--bundle-bytes=4000", "--from=1"]));
+    net.prints(&high);
 }
 
 /// A backer's refusal or silence proves nothing about the block.

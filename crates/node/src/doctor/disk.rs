@@ -3,6 +3,7 @@
 use super::{Finding, Grade, median, millis};
 use lattice_http::wire::ChainInfo;
 use lattice_protocol::ValidatorSet;
+use lattice_validator::Space;
 use std::{
     fs,
     io::{self, Write},
@@ -16,7 +17,6 @@ const MEASURED_FOR: Duration = Duration::from_secs(3);
 const RECORD_BYTES: usize = 32 << 10;
 /// Syncs that a relay block waits for, one after another.
 const SYNCS_PER_BLOCK: f64 = 4.0;
-const LEAST_FREE_BYTES: u64 = 1 << 30;
 
 /// The data directory, or where it will be.
 fn place(data: &Path) -> &Path {
@@ -64,8 +64,8 @@ fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
 /// `chains` is what the validator says is registered. Without it, the genesis's are counted.
 pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<ChainInfo>>) -> Finding {
     let advice = "add room; a validator whose disk is nearly full refuses new chunks";
-    let free = match crate::data::space(place(data)) {
-        Ok(space) => space.free_bytes,
+    let space = match crate::data::space(place(data)) {
+        Ok(space) => space,
         Err(error) => return Finding::new("space", Grade::Warn, error.to_string(), advice),
     };
     let founding = validator_set.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));
@@ -82,17 +82,18 @@ pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<Chain
     let (most, used) = (kept.fold(0.0, |sum, bytes| sum + bytes), size_of_tree(data) as f64);
     let found = format!(
         "{:.1} GB are free and {:.1} GB in use; {} chains at their limits would need {:.1} GB",
-        free as f64 / 1e9,
+        space.free_bytes as f64 / 1e9,
         used / 1e9,
         loads.len(),
         most / 1e9
     );
-    Finding::new(
-        "space",
-        Grade::of(free as f64 + used < most, free < LEAST_FREE_BYTES),
-        found,
-        advice,
-    )
+    Finding::new("space", grade(space, most - used), found, advice)
+}
+
+/// The validator leaves a reserve free, and refuses chunks rather than touch it.
+fn grade(space: Space, still_needed: f64) -> Grade {
+    let room = space.free_bytes as f64 - space.reserve_bytes() as f64;
+    Grade::of(room < still_needed, room < 0.0)
 }
 
 fn size_of_tree(folder: &Path) -> u64 {
@@ -102,4 +103,13 @@ fn size_of_tree(folder: &Path) -> u64 {
         Some(if metadata.is_dir() { size_of_tree(&entry.path()) } else { metadata.len() })
     };
     entries.filter_map(size).sum()
+}
+
+#[cfg(test)]
+#[test]
+fn a_disk_that_refuses_chunks_fails_and_the_reserve_is_no_room() {
+    let with = |gib: f64| Space { free_bytes: (gib * 2f64.powi(30)) as u64, total_bytes: 1 << 40 };
+    assert_eq!(grade(with(1.3), 0.0), Grade::Fail);
+    assert_eq!(grade(with(3.0), 2e9), Grade::Warn);
+    assert_eq!(grade(with(5.0), 2e9), Grade::Ok);
 }

@@ -61,9 +61,11 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let http = Http(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?);
     let own = own_url(config.api);
     let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains"));
-    let mut findings = vec![keys(config)];
+    let identity = Identity::load(config);
+    let me = identity.as_ref().ok().map(|identity| identity.me);
+    let mut findings = vec![keys(identity)];
     findings.extend(runtime.block_on(peers::examine(config, &validator_set, &http)));
-    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &http)));
     findings.extend(tcp::examine());
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
@@ -73,8 +75,8 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     Ok(findings)
 }
 
-fn keys(config: &Config) -> Finding {
-    let (grade, found) = match Identity::load(config) {
+fn keys(identity: anyhow::Result<Identity>) -> Finding {
+    let (grade, found) = match identity {
         Ok(Identity { me, validator_set, .. }) => {
             (Grade::Ok, format!("validator {me} of genesis {}", validator_set.hash()))
         }

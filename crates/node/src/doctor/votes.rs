@@ -2,7 +2,7 @@
 
 use super::{Finding, Grade, Http, Metrics};
 use lattice_http::wire::{NodeStatus, ValidatorStatus};
-use lattice_protocol::ValidatorSet;
+use lattice_protocol::{ValidatorIndex, ValidatorSet};
 use std::time::Duration;
 
 const WATCHED_FOR: Duration = Duration::from_secs(2);
@@ -34,7 +34,13 @@ pub const SYMPTOMS: [(&str, &str, &str); 5] = [
     ("lattice_chunks_shelf_damaged_total", "chunks failed their checksums", "check the disk"),
 ];
 
-pub async fn examine(url: &str, validator_set: &ValidatorSet, http: &Http) -> Vec<Finding> {
+/// `me` is unknown if the keys are locked.
+pub async fn examine(
+    url: &str,
+    validator_set: &ValidatorSet,
+    me: Option<ValidatorIndex>,
+    http: &Http,
+) -> Vec<Finding> {
     let metrics = async || {
         Some(Metrics::parse(&String::from_utf8_lossy(&http.bytes(url, "/metrics").await?)))
     };
@@ -48,6 +54,10 @@ pub async fn examine(url: &str, validator_set: &ValidatorSet, http: &Http) -> Ve
         let found = format!("it misses all of them: no validator answers at {url}");
         return vec![Finding::new("votes", Grade::Fail, found, "start it, or read its log")];
     };
+    if status.genesis == Some(validator_set.hash()) && me.is_some_and(|me| me != own.index) {
+        let found = format!("it misses all of them: validator {} answers at {url}", own.index);
+        return vec![Finding::new("votes", Grade::Fail, found, "give each its own `api` port")];
+    }
     let mut findings = vec![voting(validator_set, &status, &own)];
     for (name, meaning, advice) in SYMPTOMS {
         let (total, earlier) = (after.get(name).unwrap_or(0.0), before.get(name).unwrap_or(0.0));

@@ -84,7 +84,7 @@ impl State {
                 | ChainUpdate::LowerAllowance { allowance, from_number, .. },
                 Some(chain),
             ) => {
-                let upgrades = chain.limited(allowance.limits, chain.limits_from(*from_number));
+                let upgrades = chain.limited(allowance.limits, *from_number);
                 upgrades.into_iter().map(|(_, rules)| rules).collect()
             }
             _ => Vec::new(),
@@ -186,8 +186,9 @@ impl State {
             }
             &ChainUpdate::SetAllowance { allowance, from_number, .. }
             | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
-                let chain = self.edit_chain(&name);
-                chain.allow(allowance, chain.limits_from(from_number));
+                let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
+                chain.allow(allowance, from_number);
+                chain.cap_debt(time_ms);
                 Event::AllowanceChanged { chain: name }
             }
             &ChainUpdate::SetSuspended { suspended, .. } => {

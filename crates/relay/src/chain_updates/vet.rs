@@ -68,7 +68,7 @@ impl State {
                 let chain = chain()?;
                 chain.vet_lowering(allowance)?;
                 // New limits are new rules, so they take a place among the waiting upgrades.
-                if !chain.limited(allowance.limits, chain.limits_from(*from_number)).is_empty() {
+                if !chain.limited(allowance.limits, *from_number).is_empty() {
                     vet_upgrade_count(chain.upgrades.len())?;
                 }
                 self.vet_new_allowance(params, chain, allowance, *from_number)

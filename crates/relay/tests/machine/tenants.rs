@@ -308,3 +308,26 @@ fn a_producer_that_takes_every_token_can_be_replaced() {
     let chain_update = ChainUpdate::SetProducers { chain: chain(0), sequence: 0, producers };
     net.step(&[entry(net.candidate(block)), net.chain_update(&net.producer, chain_update)]);
 }
+
+#[test]
+fn a_higher_rate_or_a_smaller_burst_does_not_stop_a_chain_that_has_used_its_burst() {
+    let changes: [fn(&mut Allowance); 2] = [|a| a.interval_ms = 6000, |a| a.burst = 1];
+    for change in changes {
+        let mut net = Net::new(4, 1);
+        net.step(&[allow(&net, 0, |a| (a.interval_ms, a.burst) = (600_000, 3))]);
+        (0..3).for_each(|_| _ = net.include(&chain(0)));
+        net.step(&[allow(&net, 0, change)]);
+        let wait_ms = of(&net, 0).next_token_ms().saturating_sub(net.state.time_ms());
+        assert!(wait_ms <= u64::from(of(&net, 0).interval_ms) / 2, "it waits for {wait_ms} ms");
+    }
+}
+
+#[test]
+fn an_order_about_the_burst_does_not_bring_a_later_cut_forward() {
+    let mut net = Net::new(4, 1);
+    let bytes = |net: &Net, number| of(net, 0).rules_at(number).rules.limits.bundle_bytes;
+    let before = bytes(&net, 999);
+    net.step(&[lower(&net, 1000, |a| a.limits.bundle_bytes = 1000)]);
+    net.step(&[allow(&net, 0, |a| a.burst = 32)]);
+    assert_eq!([bytes(&net, 999), bytes(&net, 1000)], [before, 1000]);
+}

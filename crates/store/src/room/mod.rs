@@ -37,7 +37,8 @@ pub struct Space {
 }
 
 impl Space {
-    fn reserve_bytes(self) -> u64 {
+    /// With less free, new chunks are refused.
+    pub fn reserve_bytes(self) -> u64 {
         (self.total_bytes / 4).clamp(4 * STEP_BYTES, MOST_RESERVE_BYTES)
     }
 }

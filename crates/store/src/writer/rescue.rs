@@ -9,12 +9,23 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Clock, Error as DiskError, Storage};
+use std::collections::BTreeSet;
 
 /// After this many failed reads in a row the disk may be out for a moment only. The rest are not
 /// given up, but left for the next pruning.
 const MOST_UNREADABLE: usize = 16;
 
 impl<E: Storage + Clock> Writer<E> {
+    /// An open file can be read, written and synced after it has been removed, so no request would
+    /// ever fail, and the next opening would find nothing. `known` are those noticed before.
+    pub(super) async fn suspect_removed_segments(&self, known: &mut BTreeSet<u32>) {
+        let Ok(listed) = self.files.list().await else { return };
+        let mut removed = self.shared.index.lock().segment_numbers();
+        removed.retain(|&number| listed.binary_search(&File::Segment(number)).is_err());
+        removed.difference(known).for_each(|&number| self.shared.suspect(number));
+        *known = removed;
+    }
+
     /// What an opening would be given of a segment, unless it has been retired.
     pub(super) async fn probe(&self, number: u32) -> Result<Option<SegmentFiles>, DiskError> {
         let Some((source, len)) = self.shared.index.lock().source_of(number) else {

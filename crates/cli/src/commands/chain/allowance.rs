@@ -3,7 +3,7 @@
 use super::{LimitArgs, carry::carry_out, show};
 use crate::{network::Network, secrets};
 use anyhow::ensure;
-use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey};
+use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey, WINDOW};
 use std::path::PathBuf;
 
 /// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
@@ -56,19 +56,27 @@ impl SetLimits {
                 }
             };
             let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
-            if let Some(first) = from_number {
-                // The relay chain raises only a limit that was at the old allowance.
-                let starts = chain.schedule.iter().map(|rules| rules.from_number);
-                for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
-                    let limits = chain.rules_at(number).limits;
-                    ensure!(
-                        self.limits.or(limits) == limits,
-                        "the allowance is in force, but block {number} keeps a lower limit. Its \
-                         owner may have chosen that, and then nothing need be done. Or it is left \
-                         from an earlier allowance. To lift it, the registrar sets the allowance \
-                         to that limit and raises it again, both with --from {number}"
-                    );
-                }
+            let first = from_number.unwrap_or(chain.finalized.number + WINDOW + 1);
+            // The relay chain raises only a limit that was at the old allowance. It also leaves alone
+            // a waiting cut to the same limit, unless the order names a block.
+            let starts = chain.schedule.iter().map(|rules| rules.from_number);
+            for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
+                let limits = chain.rules_at(number).limits;
+                let asked = self.limits.or(limits);
+                ensure!(
+                    limits.fuel <= asked.fuel
+                        && limits.memory_bytes <= asked.memory_bytes
+                        && limits.bundle_bytes <= asked.bundle_bytes,
+                    "the allowance is in force, but an earlier order lets block {number} keep a \
+                     higher limit. To cut it there too, repeat this with --from {number}"
+                );
+                ensure!(
+                    asked == limits,
+                    "the allowance is in force, but block {number} keeps a lower limit. Its \
+                     owner may have chosen that, and then nothing need be done. Or it is left \
+                     from an earlier allowance. To lift it, the registrar sets the allowance \
+                     to that limit and raises it again, both with --from {number}"
+                );
             }
             show(&chain, output)
         })

@@ -1,0 +1,17 @@
+# Bug 110: A running validator went on saving into files that had been removed
+
+**Fixed.**
+
+**How it showed.** A tester of the operator's tools found it, on four real processes. The files in `chunks/` were deleted under three running validators in turn. Each went on saying `chunks_missing` 0, also after every bundle
+had been read. After a restart all 14 final blocks were lost, four of which had been saved after the last deletion.
+
+**The cause.** The store keeps every segment open, and an open file can be read, written and synced after it has been removed. Only the scrub looked for the name, once in twelve hours.
+
+**The fix.** Every store lists its folder every two seconds. A segment that is gone becomes suspect, so the store is not whole, and its records are copied from the open file to a new one. Nothing is lost unless the
+validator stops within those seconds, and then its next start finds the loss.
+
+**The test.** `files_that_are_removed_under_an_open_store_cost_nothing_after_a_few_seconds` in `store/tests/rescue.rs` fails without the fix.
+
+**What it cost.** One listing of a folder every two seconds for each store. After such a deletion the removed files keep their room until they are pruned, beside the copies.
+
+**What was not taken.** Listing the folder before every confirmation. A deletion just after it would do the same harm, so it would only add to the time of each sync.
