@@ -88,7 +88,8 @@ Some worlds of the simulator got a new hash all the same, and so new leaders and
 
 It stated 48 checkers. That admitted 36 chains with the default limits, and gave sixty chains of 100 ms one pending block each, where they need three.
 It now states 157, which is what the unchanged rule asks for sixty chains with the default limits and three blocks each. The two tests `the_default_genesis_admits_…` in `relay/capacity` failed before, and pass unchanged.
-`the_default_genesis_ends_sixty_hostile_chains_blocks_on_the_checkers_that_it_states` plays them all as hostile on 157 workers. It is long, runs only with `--ignored`, and has not been played to its end.
+`the_default_genesis_ends_sixty_hostile_chains_blocks_on_the_checkers_that_it_states` plays them all as hostile on 157 workers. No block was pending for over 17 s, with false disputes or with invalid blocks. It is long, and runs only with `--ignored`.
+On four real processes, the default genesis registered sixty chains with the default limits.
 
 We did not count a worker as good for more than 10 s, which would have fitted the sixty chains into 48. The attacks that we wrote would still have ended in time, but the bound would no longer follow from the scheduler's shares.
 

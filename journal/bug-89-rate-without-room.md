@@ -11,6 +11,8 @@ So a short interval is refused in a full network, and so is a later registration
 
 **The tests.** In `relay/capacity`, `a_rate_is_granted_only_with_the_room_that_it_needs` failed before, and passes unchanged. Three more hold the exact limit, the later registration and the old rules.
 
+In the tester's case, with the new default of 157 checkers, the 34th idle chain is refused. Beside the 33 that fit, the chain of 1 s kept its rate for 150 s, and its longest wait was 2.2 s.
+
 One test was changed. `sim/costly_neighbours/costliest` gave its slow chains an interval of 200 ms with room for one block, which is now refused. They get the shortest that is granted, 4.5 s.
 Their blocks take over 5 s each, one at a time, so the rate does not hold them back. At most three blocks in a hundred fewer are included, and the longest waits moved by 0.3 s at most.
 
