@@ -25,6 +25,10 @@ from judge_limits import limit_figures
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
+    # These choose another form than the full one, so they are off. `--short` saves four minutes and plays less: use it in CI.
+    # `--wide` reaches the draws and admission (journal/outside-second-round.md), and `--answers` servers that know little
+    # (journal/outside-third-round.md). They take about three and four minutes: use them, or `--all`, before a release.
+    # What more they find was not measured.
     parser.add_argument("--short", action="store_true", help="a minute, in place of five")
     parser.add_argument("--wide", action="store_true", help="40 validators, narrow admission and a hostile owner")
     parser.add_argument("--answers", action="store_true", help="rival blocks, lost disks, and many questions")

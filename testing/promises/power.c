@@ -27,6 +27,9 @@ static struct file *find(int fd, struct stat *s) {
     char link[32], path[4096] = {0};
     const char *data = getenv("DATA");
     sprintf(link, "/proc/self/fd/%d", fd);
+    /* SYNCS_LIE makes no sync count, which shows that the act `blackouts` can fail. It is off because
+     * the act then must fail. Turn it on after changing this file or that act. There is no gain to
+     * measure, and no journal entry covers it: see RESULTS.md. */
     if (getenv("SYNCS_LIE") || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, data, strlen(data)) || fstat(fd, s)) return 0;
     pthread_mutex_lock(&table);
     size_t at = s->st_ino % FILES;

@@ -37,6 +37,8 @@ enum Command {
     Rules {
         file: PathBuf,
         /// The second version, which caps a transfer at 1,000
+        // It is off because a chain starts with the first. Turn it on to try an upgrade of the rules,
+        // as the tutorial does. There is no gain to measure, and no journal entry covers it.
         #[arg(long)]
         v2: bool,
     },

@@ -29,6 +29,11 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Sign the block with this number, if it is the next, although another may be saved in its place
+    // It ends a wait for silent validators, which no timer ends. It is off because the new block may
+    // be the sibling of a saved one, and only one of them can be final. Turn it on for one start,
+    // when the gateway's 503 asks for it and you can neither bring those validators back nor post
+    // the block again. The time that it saves was not measured. See
+    // `journal/bug-13-gateway-lost-disk.md`.
     #[arg(long, value_name = "NUMBER")]
     force_block: Option<u64>,
 }

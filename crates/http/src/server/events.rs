@@ -33,6 +33,9 @@ pub(super) struct Options {
     /// stream starts with the newest final block.
     after: Option<u64>,
     /// Also send the other stages, in events without ids. Those are not replayed.
+    // It shows a block's progress before it is final. It is off because those events can be missed,
+    // while the plain stream has every final block once. Turn it on for a display, and not to decide
+    // anything. Nothing was measured, and no journal entry covers it.
     stages: Option<bool>,
 }
 

@@ -190,6 +190,10 @@ impl Wait {
 #[into_params(parameter_in = Query)]
 pub(super) struct Hint {
     /// The caller takes `not-final` only for "ask again", so a validator need not consult a quorum.
+    // It saves a tick of 100 ms and a round trip for each "no", and up to 2.4 s more among 600. That
+    // last figure is computed, and was not measured. It is off because a validator that was just cut
+    // off then says `not-final` of a final block. Turn it on in a poll that only asks again, as the
+    // library does. See `journal/bug-62-stale-no.md`.
     #[serde(default)]
     hint: bool,
 }
@@ -198,6 +202,11 @@ pub(super) struct Hint {
 #[into_params(parameter_in = Query)]
 struct Current {
     /// A validator consults a quorum first, so that its answer misses nothing that was final.
+    // Without it, tips and terms can be 12 s old. It is off because every gateway reads its chain
+    // twice a second: among 600 that would be 300,000 messages a second, and up to 2.4 s for each
+    // read. Those costs are computed, and were not measured. Turn it on for a single read that must
+    // not go back, as a gateway does after a start. See `journal/bug-62-stale-no.md` and
+    // `journal/bug-74-gateway-tip-after-restart.md`.
     #[serde(default)]
     current: bool,
 }

@@ -8,6 +8,9 @@ use borsh::BorshSerialize;
 use lattice_protocol::{Digest, encode};
 use std::{collections::BTreeSet, env, fs, path::Path};
 
+// It writes the files in place of comparing them. It is off because no change of a format could then
+// fail a test. Turn it on once, after a change that is meant, as `docs/formats.md` says. There is no
+// gain to measure, and no journal entry covers it.
 const REWRITE: &str = "LATTICE_REWRITE_GOLDEN";
 /// Longer values are pinned by their length and hash.
 const LONGEST_BYTES: usize = 1024;

@@ -30,6 +30,8 @@ type Table = BTreeMap<String, BTreeMap<String, f64>>;
 #[derive(Parser)]
 struct Args {
     /// Record the new figures instead of failing, together with the reason why they changed.
+    // It is off because the gate then fails on nothing. Turn it on after a change whose cost is meant.
+    // There is no gain to measure. See `journal/gate.md`.
     #[arg(long, value_name = "WHY", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     record: Option<String>,
     /// How many runs to play at once [default: one for each core, and at most 4].
