@@ -87,7 +87,7 @@ fn a_third_that_also_holds_the_network_finalizes_no_invalid_block() {
 }
 
 #[test]
-#[ignore = "takes minutes; experiments/announced-checkers runs it"]
+#[ignore = "long"]
 fn nor_does_it_among_120_validators() {
     silence_the_honest(120, 120_000);
 }

@@ -259,3 +259,37 @@ fn the_proof_of_a_tip_is_not_pruned_unnoticed() {
     coverage.note_pruning(15);
     assert!(coverage.is_over(&series, 3));
 }
+
+/// "Expired" by number rests on this. The blocks end at uneven times, some of them together.
+#[cfg(test)]
+#[test]
+fn pruning_shows_which_final_blocks_are_old_and_never_calls_a_young_one_so() {
+    use lattice_relay::testing::{Net, chain};
+    let (mut net, series) = (Net::new(4, 1), Series::Final(chain(0)));
+    let mut deadlines_ms = vec![20_000];
+    for pause_ms in [0, 3000, 9000, 0, 25_000, 4000, 11_000, 11_000, 11_000, 50_000] {
+        deadlines_ms.push(deadlines_ms[deadlines_ms.len() - 1] + pause_ms);
+    }
+    for _ in &deadlines_ms {
+        net.idle(60_000);
+        let serial = net.include(&chain(0));
+        net.approve(serial);
+    }
+    let numbered = || (1..).zip(deadlines_ms.iter().copied());
+    for step_ms in [500, 30_000] {
+        let index = numbered().map(|(number, ms)| (key(&series.query(number)), ms));
+        let index = Arc::new(Mutex::new(BTreeMap::from_iter(index)));
+        let ages = Ages::new(net.validator_set.params(), 0, Default::default(), || 0);
+        let coverage = Coverage::new(index.clone(), ages);
+        coverage.follow(Arc::new(net.state.clone()));
+        numbered().for_each(|(number, _)| coverage.note_here(&series, number));
+        for now_ms in (0..=150_000).step_by(step_ms) {
+            coverage.note_pruning(now_ms);
+            index.lock().retain(|_, deadline_ms| *deadline_ms >= now_ms);
+            for (number, deadline_ms) in numbered() {
+                let is_over = coverage.is_over(&series, number);
+                assert_eq!(is_over, deadline_ms < now_ms, "block {number} at {now_ms} ms");
+            }
+        }
+    }
+}
