@@ -28,7 +28,7 @@ Both are in `engine/bridge.rs`.
 
 - `replayed_notarizations_cost_no_check_and_no_restart_of_the_engine`, in simulated time. Without the fix
   it counts 202 pairings.
-- `cargo test -p lattice-consensus --test old_certificates -- --ignored` is the first case, on real threads.
+- `.ci/run old_certificates` is the first case, on real threads.
   With `PATIENCE_MS=400` the stall is now 8.5 s, the returning validator's catching up included.
 
 `forget_old_views` now returns the oldest view kept and not a count, so its unit test asserts that view and the number kept.

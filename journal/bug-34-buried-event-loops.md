@@ -25,7 +25,7 @@ hostile leader gave it, and may later be the one who has the real block.
 ## Tests
 
 - `a_liar_has_one_rebuild_under_way_and_puts_off_nobody_elses`. Without the fix it counts 101 jobs, and not 2.
-- `cargo test -p lattice-consensus --test false_pieces -- --ignored --test-threads 1` is the first case, on real threads.
+- `.ci/run false_pieces` is the first case, on real threads.
   It now makes 81 blocks in 150 s instead of 22, with no gap over 6.7 s. The flood was 265,000 pieces a second in this run, and 420,000 in the first.
 
 ## Cost
@@ -41,7 +41,7 @@ Backings are now kept unverified, in room of their sender's own (`backing/backin
 A certificate is taken only from a member, and a false one costs its sender a second of its budget. A backing from a validator that has only just joined the group counts up to a tick later.
 
 `a_flood_of_backings_and_false_certificates_costs_few_signature_checks` counts the verifications. `the_backings_that_a_third_may_send_in_a_second_take_less_than_a_second`
-is the first case. It reads the clock, so it runs only with `--ignored`.
+is the first case. It [counts work](changed-tests.md#reproducers-that-ci-did-not-run), and runs with the other tests.
 
 ## The second reading of the importer's part
 

@@ -29,4 +29,9 @@ All fourteen seeds and the assertion stay. Four more were added, in each of whic
   and it took the branch in which the child is orphaned less surely.
 - **The seeds** are as many, and judged alike. But running one commit again no longer tries new ones.
 
+## A later search
+
+On 125200a, 29 test programs that use real time were each run 8 to 79 times, on cores with about ten times too much to do. Only `a_healthy_network` failed, always on the bundle "Loop" as above.
+Reading found three small races, none of which was seen to strike. `free_port` of `cli/clients` reserved nothing, and now holds the port's UDP twin. [The other two](changed-tests.md#reproducers-that-ci-did-not-run) were in `old_certificates` and in a test of uploads.
+
 **Who found it.** The review of commit 5a09828.

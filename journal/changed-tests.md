@@ -237,3 +237,30 @@ These changed with the last fix of [bug 66](bug-66-votes-outlive-their-disk.md).
 | four tests of a start in `validator/src/recovery/repair/tests/proof.rs` | The harness plays a validator whose start is proven. | They clear that flag first. |
 | tests that build or match a `Lookup` | It has one more field. | Those that build one send a client's. |
 | `the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one` | A validator that starts a moment after the others now counts missing chunks until its proof is done, and the doctor rightly warns of that. | It waits for the count to be 0 before it asks the doctor. |
+
+### Five changes that had no second reader
+
+A reader who wrote none of them compared 5a09828 with 125200a.
+
+| the change | is the new one as strict? | what was done |
+|---|---|---|
+| **`the_state_shows_which_final_blocks_are_old…`** went with the numbers that it tested (04f8027). | **No.** The archive now says which numbers have expired. Its tests tried single moments, where the old one swept time over blocks that ended unevenly. | `pruning_shows_which_final_blocks_are_old…` in `validator/src/archive/coverage.rs` sweeps the same pauses, and allows no lag. It fails if a proof counts as over a second early. |
+| **`client/deliveries/warmth`:** its backers certify the block that was handed in, and not another (9d0c9ab). | Yes. The client now checks the certificate, and no assertion or wait changed. | Nothing. |
+| **`cli/validator`:** the test of a panic shares a helper with two new ones (5231dd2). | Yes. It demands the same exit code, and a validator that returns still fails it. | Nothing. |
+| **`cli/clients/liars`** reads with `certain_chain` (9d0c9ab), and expects `UnknownSigner` (7094bc5). | Yes. The other way to read is gone, and the liar must still have been asked. The ending is demanded exactly, with the same word. | Nothing. |
+| **`outside/history.py`** passes options to `verify` (f1d863c). | Yes. Results are remembered by their options too. Only evidence gets `--offences`, and proofs and forgeries go as before. | Nothing. |
+
+### Reproducers that CI did not run
+
+Five reproducers of bugs 28 and 34 were ignored because they read the wall clock. On crowded cores both tests of `false_pieces` did fail, with 42 and 46 s of the 30 allowed.
+CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged. The only ignored test that it leaves out is `cost_at_600_validators`, a measurement.
+**Nobody else has checked these changes yet.**
+
+| the change | is the new one as strict? | without the fix |
+|---|---|---|
+| **`false_pieces` and `old_certificates`** measure on a clock that counts one thread's work, and never outruns the wall clock (`consensus/tests/common`). Limits, seeds and floods are the same. | On a server's free core it is the wall clock. On a slow or busy machine it allows more, so CI runs them when little else does. | Three relay blocks took 145 s, against 19 s with it. The replays stopped finality for all 120 s, against under 1 s. Those runs had about a sixth of a core for each thread, and a tick of 5 ms, which is now 4. |
+| **`old_certificates`** holds its ports. It had let one go for ten minutes. | Yes. Calls to the absent validator are still refused. | |
+| **`the_backings_that_a_third_may_send…`** counts its thread's CPU time, and its second is 10,000 checks of a signature. Each backing is now a new forgery. | Stricter: that is 0.35 s on a server. And the old form missed a check of every signature, since good ones are remembered. | With such a check they take ten times the limit, and without it a seventieth. |
+| **`many_chains_that_begin_their_uploads_anew…`** runs on a paused clock. | Yes. It has the same six fair times, and a slow machine can no longer let the uploads grow old. | Not tried. |
+
+The engine's own time-outs still follow the wall clock, so enough starvation could yet fail `false_pieces`.

@@ -205,7 +205,7 @@ struct Current {
     // Without it, tips and terms can be 12 s old. It is off because every gateway reads its chain
     // twice a second: among 600 that would be 300,000 messages a second, and up to 2.4 s for each
     // read. Those costs are computed, and were not measured. Turn it on for a single read that must
-    // not go back, as a gateway does after a start. See `journal/bug-62-stale-no.md` and
+    // not be old, as a gateway does for its answers. See `journal/bug-62-stale-no.md` and
     // `journal/bug-74-gateway-tip-after-restart.md`.
     #[serde(default)]
     current: bool,
