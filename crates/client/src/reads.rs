@@ -43,12 +43,26 @@ impl Client {
         .await
     }
 
-    /// A saved block's bundle, verified against its id.
-    pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
+    /// A block's header, and the validator that gave it.
+    async fn header(&self, id: BlockId) -> Result<(ValidatorIndex, Header), Error> {
         let ask = |at| async move {
             Ok((at, self.claimed_status(at, id, None).await.map_err(without_not_final)?.header))
         };
-        let (awake, header) = self.first(ask).await?;
+        // Validators that cannot rule out a forgotten ruling give no status, but the bundle is owed.
+        let ask_a_holder = |at| async move {
+            let header = self.get::<Header>(at, &format!("/v1/blocks/{id}/header")).await.ok();
+            let absent = || Code::Unavailable.because("it lacks the block's header").into();
+            header.filter(|header| header.id() == id).map(|it| (at, it)).ok_or_else(absent)
+        };
+        match self.first(ask).await {
+            Err(error) if !error.is_lasting() => self.first(ask_a_holder).await.or(Err(error)),
+            found => found,
+        }
+    }
+
+    /// A saved block's bundle, verified against its id.
+    pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
+        let (awake, header) = self.header(id).await?;
         // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
         let mut order = self.some(self.0.config.most_asked);
         order.retain(|&other| other != awake);

@@ -7,7 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip,
+    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -121,6 +121,11 @@ impl Chain {
         former.drain(..former.len().saturating_sub(FORMER_PRODUCERS_KEPT));
         self.producers = producers.to_vec();
         self.suspects.retain(|suspect| producers.contains(suspect));
+    }
+
+    /// It remembers only blocks whose number is not final.
+    pub fn has_found_invalid(&self, header: &Header) -> bool {
+        self.invalid.contains(&(header.number, header.id()))
     }
 
     /// Whether this producer was caught with an invalid block.

@@ -70,10 +70,6 @@ impl ChunkIndex {
         self.contains(&header.id()) || self.headers.has_child_of(header)
     }
 
-    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
-        self.index.kept_until(block.0)
-    }
-
     pub fn count(&self) -> usize {
         self.index.count()
     }

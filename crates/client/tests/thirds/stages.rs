@@ -120,3 +120,18 @@ async fn a_status_that_is_longer_than_any_true_one_is_not_kept() {
     let stage = client.block(header.id()).await.map(|status| status.stage);
     assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::UnknownBlock)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_is_fetched_although_nobody_gives_its_blocks_stage() {
+    let (draft, other) = (draft(), NETWORK.draft(NETWORK.info.included, 9));
+    let (id, bundle) = (draft.header.body.id(), draft.bundle.clone());
+    let holding = |draft: Draft| {
+        move |_, path: &[&str]| match path.last() {
+            Some(&"header") => Json(&draft.header.body).into_response(),
+            Some(&"bundle") => draft.bundle.clone().into_response(),
+            _ => Code::Unavailable.because("it may have had a ruling").into_response(),
+        }
+    };
+    let client = among_liars(holding(other), holding(draft));
+    assert_eq!(client.bundle(id).await, Ok(bundle));
+}

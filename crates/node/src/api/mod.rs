@@ -53,6 +53,7 @@ struct Api {
         hand_in::order,
         records::chains,
         records::held,
+        records::block_header,
         records::validators,
         records::disputes,
         records::offences,
@@ -86,6 +87,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/candidates", post(hand_in::candidate))
         .route("/v1/orders", post(hand_in::order))
         .route("/v1/chains", get(records::chains))
+        .route("/v1/blocks/{id}/header", get(records::block_header))
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))

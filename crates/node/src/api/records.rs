@@ -13,7 +13,7 @@ use lattice_http::{
     server::{Binary, Path, Query, Reads, event_stream, send},
     wire::{ChainInfo, RelayEntry, ValidatorInfo},
 };
-use lattice_protocol::{BlockId, ChainName, Proof, ValidatorIndex, Verdict, encode};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorIndex, Verdict, encode};
 use lattice_relay::{Dispute, Offence};
 use serde::{Deserialize, Serialize};
 use std::{pin::pin, sync::Arc};
@@ -59,6 +59,17 @@ pub async fn held(
     let held = api.validator.held(&name, after.unwrap_or(0)).await;
     let not_whole = |_| Code::Unavailable.because("this validator's disk is not whole yet");
     large(&api, json(&held.map_err(not_whole)?))
+}
+
+/// A block's header from this validator's own disk. It says nothing of how far the block has come.
+#[utoipa::path(get, path = "/v1/blocks/{id}/header", params(("id" = BlockId, Path)),
+    responses((status = 200, description = "The id is its hash", body = Object)))]
+pub async fn block_header(
+    State(api): State<Arc<Api>>,
+    Path(id): Path<BlockId>,
+) -> Result<Json<Header>, Problem> {
+    let absent = || Code::Unavailable.because("its header is not on this validator's disk");
+    api.validator.header(id).await.map(Json).ok_or_else(absent)
 }
 
 /// Every validator, as this one sees it.

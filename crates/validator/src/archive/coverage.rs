@@ -5,17 +5,15 @@
 
 use super::{evidence, key};
 use crate::{
-    ages::Ages,
-    index::{ChunkIndex, Index},
+    index::Index,
     wire::{Query, Series},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, Proof, Serial};
+use lattice_protocol::{Proof, Serial};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
     ops::RangeInclusive,
     sync::Arc,
 };
@@ -35,26 +33,6 @@ pub struct Marks {
     first_deadline_ms: Option<u64>,
     /// Whether any proof is known to have had its life.
     has_forgotten: bool,
-    stale_until: StaleUntil,
-}
-
-/// A chunk whose deadline is no later was here when a ruling on a dropped block was skipped for
-/// good. It comes last in the marks and takes no bytes until then, so older marks stay legible.
-#[derive(Clone, Copy, Default)]
-struct StaleUntil(Option<u64>);
-
-impl BorshSerialize for StaleUntil {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0.map_or(Ok(()), |ms| ms.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for StaleUntil {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        reader.read_to_end(&mut rest)?;
-        Ok(Self((!rest.is_empty()).then(|| u64::try_from_slice(&rest)).transpose()?))
-    }
 }
 
 /// What it proves that an id is not in the archive.
@@ -79,13 +57,12 @@ struct Inner {
 #[derive(Clone)]
 pub struct Coverage {
     index: Arc<dyn Index>,
-    ages: Ages,
     inner: Arc<Mutex<Inner>>,
 }
 
 impl Coverage {
-    pub fn new(index: Arc<dyn Index>, ages: Ages) -> Self {
-        Self { index, ages, inner: Arc::default() }
+    pub fn new(index: Arc<dyn Index>) -> Self {
+        Self { index, inner: Arc::default() }
     }
 
     fn deadline_ms(&self, series: &Series, number: u64) -> Option<u64> {
@@ -117,13 +94,6 @@ impl Coverage {
         let through = marks.spans.get(&Series::Dropped).map_or(0, |span| span.through);
         let tip = state.as_ref().map_or(0, |state| state.dropped());
         tip == 0 || through >= tip && !is_damaged
-    }
-
-    /// Whether the chunk of `block` may have outlasted a ruling that never reached this disk, as
-    /// after days switched off. It is then no sign that the block has had no ruling.
-    pub fn is_stale(&self, chunks: &ChunkIndex, block: &BlockId) -> bool {
-        let StaleUntil(until_ms) = self.inner.lock().marks.stale_until;
-        until_ms.is_some_and(|until_ms| chunks.kept_until(block).is_none_or(|ms| ms <= until_ms))
     }
 
     /// The serials of the blocks whose disputes have disabled somebody.
@@ -160,6 +130,11 @@ impl Coverage {
         self.inner.lock().marks.spans.get(series).is_some_and(|span| number <= span.over)
     }
 
+    /// How many of the rulings on invalid and orphaned blocks have had their life.
+    pub fn drops_over(&self) -> u64 {
+        self.inner.lock().marks.spans.get(&Series::Dropped).map_or(0, |span| span.over)
+    }
+
     /// Whether `proof` has had its life. A new disk can tell in no other way.
     pub fn has_outlived(&self, proof: &Proof) -> bool {
         Series::place_of(proof).is_some_and(|(series, number)| self.is_over(&series, number))
@@ -191,9 +166,6 @@ impl Coverage {
         marks.has_forgotten = true;
         let span = marks.spans.entry(series.clone()).or_default();
         *is_unsaved |= span.over < number;
-        if *series == Series::Dropped && span.through < number {
-            marks.stale_until = StaleUntil(Some(self.ages.life_until_ms()));
-        }
         *span = Span { over: span.over.max(number), through: span.through.max(number) };
     }
 
@@ -213,9 +185,11 @@ impl Coverage {
             let is_due =
                 |number: &_| self.deadline_ms(&series, *number).is_some_and(|ms| ms < now_ms);
             // The steps below may pass it by, and no later proof would make up for that.
-            let tip = state.as_ref().map(|state| series.tip(state));
-            if let Some(tip) = tip.filter(is_due) {
-                self.note_over(&series, tip);
+            // No drop may go unnoticed even for a while, and those are few.
+            let tip = state.as_ref().map_or(0, |state| series.tip(state));
+            let first = if series == Series::Dropped { over + 1 } else { tip };
+            if let Some(last) = (first..=tip).rev().find(is_due) {
+                self.note_over(&series, last);
                 continue;
             }
             // Steps of every size, so that proofs which are lost everywhere hold nothing up.
@@ -252,8 +226,7 @@ fn the_proof_of_a_tip_is_not_pruned_unnoticed() {
     let series = Series::Final(chain(0));
     let deadlines = [(1, 20), (2, 20), (3, 10)];
     let index = deadlines.map(|(number, ms)| (key(&series.query(number)), ms));
-    let ages = Ages::new(net.validator_set.params(), 0, Default::default(), || 0);
-    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))), ages);
+    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))));
     coverage.follow(Arc::new(net.state.clone()));
     (1..=3).for_each(|number| coverage.note_here(&series, number));
     coverage.note_pruning(15);
@@ -279,8 +252,7 @@ fn pruning_shows_which_final_blocks_are_old_and_never_calls_a_young_one_so() {
     for step_ms in [500, 30_000] {
         let index = numbered().map(|(number, ms)| (key(&series.query(number)), ms));
         let index = Arc::new(Mutex::new(BTreeMap::from_iter(index)));
-        let ages = Ages::new(net.validator_set.params(), 0, Default::default(), || 0);
-        let coverage = Coverage::new(index.clone(), ages);
+        let coverage = Coverage::new(index.clone());
         coverage.follow(Arc::new(net.state.clone()));
         numbered().for_each(|(number, _)| coverage.note_here(&series, number));
         for now_ms in (0..=150_000).step_by(step_ms) {
@@ -292,4 +264,24 @@ fn pruning_shows_which_final_blocks_are_old_and_never_calls_a_young_one_so() {
             }
         }
     }
+}
+
+/// Its block's header would be called "received" until a later ruling was pruned too.
+#[cfg(test)]
+#[test]
+fn no_ruling_on_a_dropped_block_is_pruned_unnoticed() {
+    use lattice_protocol::Verdict::Invalid;
+    use lattice_relay::testing::{Net, chain};
+    let mut net = Net::new(12, 1);
+    let [first, ..] = [0; 4].map(|_| (net.idle(60_000), net.include(&chain(0))).1);
+    let voters = net.everyone().filter(|one| !net.block(first).backers.contains(one));
+    net.step(&Vec::from_iter(voters.map(|voter| net.votes(voter, &[(first, Invalid)]))));
+    assert_eq!(net.state.dropped(), 4);
+    let deadlines = [(1, 20), (2, 20), (3, 10), (4, 20)];
+    let index = deadlines.map(|(number, ms)| (key(&Query::Dropped(number)), ms));
+    let coverage = Coverage::new(Arc::new(Mutex::new(BTreeMap::from(index))));
+    coverage.follow(Arc::new(net.state.clone()));
+    (1..=4).for_each(|number| coverage.note_here(&Series::Dropped, number));
+    coverage.note_pruning(15);
+    assert_eq!(coverage.drops_over(), 3);
 }

@@ -230,7 +230,6 @@ fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received()
 }
 
 #[test]
-#[should_panic(expected = "it is called received")] // Open bug 53.
 fn a_liars_header_does_not_revive_an_invalid_block_whose_ruling_is_over() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     let mut stage = Err(Missing::Unavailable);
