@@ -11,6 +11,8 @@ use utoipa::ToSchema;
 
 /// The request header of a hand-in that holds the signed block header, as hex of its borsh form.
 pub const SIGNED_HEADER: &str = "lattice-header";
+/// The header of a validator's every answer that holds the hash of its genesis, as hex.
+pub const GENESIS_HEADER: &str = "lattice-genesis";
 
 /// The most backers that one hand-in may name.
 pub const MAX_TEAM: usize = 10;

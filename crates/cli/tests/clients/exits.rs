@@ -1,6 +1,9 @@
 //! A command's exit code says no more than is true.
 
-use crate::devnet::{Devnet, text, until};
+use crate::{
+    devnet::{Devnet, free_port, text, until},
+    web,
+};
 use lattice_executor::toy;
 use std::{fs::File, thread::sleep, time::Duration};
 
@@ -81,4 +84,27 @@ pub fn backers_cannot_show_that_a_block_is_not_saved(net: &Devnet, chain: &str) 
     let (bundle, head) = (net.file("unsure.bundle", &[0; 8]), "11".repeat(32));
     let submit = ["submit", chain, &bundle, "--key", net.key(chain), "--head", &head];
     net.refuses(&[&submit[..], &["--backers=0,1"]].concat(), "may be saved");
+}
+
+/// A network was founded again at the same addresses, and the client has the old genesis.
+pub fn another_networks_validators_are_not_believed(net: &Devnet, chain: &str) {
+    let own = std::fs::read(text(&net.notice["genesis"])).unwrap();
+    let mut other: serde_json::Value = serde_json::from_slice(&own).unwrap();
+    other["params"]["retention_ms"] =
+        (other["params"]["retention_ms"].as_u64().unwrap() + 1000).into();
+    let other = format!("--genesis={}", net.file("other.json", other.to_string().as_bytes()));
+    for command in [&["status", &other][..], &["chain", "show", chain, &other]] {
+        until("the command names the cause", || {
+            let output = net.command(command).output().unwrap();
+            assert_eq!(output.status.code(), Some(1), "{command:?} believed them");
+            String::from_utf8_lossy(&output.stderr).contains("another genesis").then_some(())
+        });
+    }
+    let port = free_port();
+    let _gateway = net.start_gateway(chain, "foreign-data", port, &[&other]);
+    until("the gateway names the cause", || {
+        let answer = web::attempt(web::http().get(format!("http://127.0.0.1:{port}/readyz")))?;
+        assert_eq!(answer.status, 503);
+        String::from_utf8_lossy(&answer.body).contains("another genesis").then_some(())
+    });
 }

@@ -16,10 +16,16 @@ pub use problems::declined;
 
 use axum::{
     Router,
+    http::HeaderValue,
+    middleware::map_response,
+    response::Response,
     routing::{get, post},
 };
 use futures::{Stream, StreamExt};
-use lattice_http::server::{Limits, Site};
+use lattice_http::{
+    server::{Limits, Site},
+    wire::GENESIS_HEADER,
+};
 use lattice_validator::Handle;
 use std::sync::{Arc, OnceLock, Weak};
 use utoipa::OpenApi;
@@ -99,7 +105,14 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/genesis", get(records::genesis))
         .with_state(api.clone())
         .merge(explorer::router(api.validator.clone()));
-    Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi())
+    // Tips and terms have no proof, so a client could not else tell that they are another network's.
+    let genesis = HeaderValue::try_from(api.validator.validator_set().hash().to_string());
+    let genesis = genesis.expect("hex is a header's value");
+    let stamp = map_response(move |mut response: Response| {
+        response.headers_mut().insert(GENESIS_HEADER, genesis.clone());
+        std::future::ready(response)
+    });
+    Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi()).layer(stamp)
 }
 
 async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
