@@ -3,6 +3,7 @@
 use super::{
     DiskError, Gateway,
     ledger::{QUEUE, disk_fails, lacks, terms_are_old},
+    parents::{doubt, leads_elsewhere},
 };
 use bytes::Bytes;
 use lattice_client::{Draft, RunError, blocking, describes};
@@ -19,7 +20,7 @@ use tokio::time::timeout;
 
 /// How long a post waits for a doubt about its parent, or its refusal, to be settled.
 const DOUBT_TIME: Duration = Duration::from_secs(5);
-/// How long it waits to hear that its chain does not exist.
+/// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Post {
@@ -27,10 +28,6 @@ pub(super) struct Post {
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
     pub arrived: Instant,
-}
-
-fn doubt() -> Problem {
-    Code::Unavailable.because("the log has a rival of a block handed in here")
 }
 
 impl Gateway {
@@ -64,7 +61,13 @@ impl Gateway {
         if let Some(child) = self.child_of(parent).await? {
             return self.again(&terms, child, parent, post).await;
         }
-        self.may_build_on(&terms, parent)?;
+        if let Err(problem) = self.may_build_on(&terms, parent) {
+            let has_lost = timeout(DENIAL_TIME, self.has_lost(parent, &terms));
+            if problem.code.is_passing() && has_lost.await == Ok(true) {
+                return Err(leads_elsewhere());
+            }
+            return Err(problem);
+        }
         if let Some(draft) = self.repeated(&terms, parent, &post).await {
             return self.enqueue(draft).await;
         }
@@ -138,83 +141,6 @@ impl Gateway {
         Ok(status)
     }
 
-    /// Only its header is taken from the network, and an end that is proven.
-    async fn parent(&self, terms: &ChainInfo, named: Option<BlockId>) -> Result<Tip, Problem> {
-        let (newest, finalized, missing, known) = {
-            let ledger = self.ledger.borrow();
-            let known = named.and_then(|id| ledger.status(id));
-            (ledger.newest(terms), ledger.final_tip(terms), ledger.missing(), known)
-        };
-        let Some(id) = named else {
-            return missing.map_or(newest.ok_or_else(doubt), |missing| Err(lacks(missing)));
-        };
-        let mut tips = [newest, Some(finalized), missing].into_iter().flatten();
-        if let Some(tip) = tips.find(|tip| tip.id == id) {
-            return Ok(tip);
-        }
-        if id == BlockId::ZERO {
-            // The chain has begun, so this can only be a repeat, and the head is not needed.
-            return Ok(Tip { number: 0, id, head: Head::ZERO });
-        }
-        let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
-        let status = match known {
-            Some(status) => status,
-            None => match self.client.block(id).await {
-                Ok(status) => status,
-                Err(error) if error.code() == Some(Code::UnknownBlock) => {
-                    // It may be an old final block, unless even the first still has its proof.
-                    if self.ledger.borrow().final_number() > 0 {
-                        self.due_proof(&self.chain, 1).await?;
-                    }
-                    return Err(unknown());
-                }
-                Err(error) => return Err(error.into()),
-            },
-        };
-        match status.stage {
-            _ if status.chain != self.chain => Err(unknown()),
-            dead if dead.is_dead() => {
-                Err(Code::WrongParent.because(format!("the parent is {dead}")))
-            }
-            // The final tip was looked for above.
-            Stage::Expired if status.number >= finalized.number => {
-                Err(Code::WrongParent.because("the parent does not lead to the chain's final tip"))
-            }
-            _ => Ok(status.header.tip()),
-        }
-    }
-
-    /// The block that has taken the number after `parent`, if one has.
-    async fn child_of(&self, parent: Tip) -> Result<Option<BlockStatus>, Problem> {
-        let number = parent.number + 1;
-        let (alive, final_number, included) = {
-            let ledger = self.ledger.borrow();
-            let alive = ledger.alive.get(&number).map(|b| BlockStatus::new(&b.header, b.stage));
-            let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
-            let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
-            (alive, ledger.final_number(), foreign)
-        };
-        // An old disk may have a loser alive at a number that is final.
-        if number <= final_number {
-            return Ok(Some(BlockStatus::ruled(&self.due_proof(&self.chain, number).await?)));
-        }
-        if alive.is_some() {
-            return Ok(alive);
-        }
-        // An earlier run, or another producer, may have blocks on the relay chain that are not
-        // final.
-        let Some(mut tip) = included.filter(|tip| tip.number >= number).map(|tip| tip.id) else {
-            return Ok(None);
-        };
-        loop {
-            let status = self.client.block(tip).await?;
-            if status.number <= number {
-                return Ok(Some(status).filter(|status| !status.stage.is_dead()));
-            }
-            tip = status.parent;
-        }
-    }
-
     /// The same block again is harmless. Another would fork the chain.
     async fn again(
         &self,
@@ -239,19 +165,6 @@ impl Gateway {
         }
         let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
         Err(Code::WrongParent.because(taken))
-    }
-
-    /// Only the newest block is sure to reach the relay chain: it is alive here, or a third and one
-    /// give it as the chain's tip. The child of any other could wait for ever.
-    fn may_build_on(&self, terms: &ChainInfo, parent: Tip) -> Result<(), Problem> {
-        let (ledger, id) = (self.ledger.borrow(), parent.id);
-        match ledger.status(id).map(|status| status.stage) {
-            _ if ledger.newest(terms) == Some(parent) => Ok(()),
-            Some(Stage::Dropped) => Err(Code::Dropped.because("the parent is dropped")),
-            _ => Err(ledger.missing().map(lacks).unwrap_or_else(|| {
-                Code::Unavailable.because(format!("block {id} is not seen on the relay chain yet"))
-            })),
-        }
     }
 
     fn has_room(

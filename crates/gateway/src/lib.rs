@@ -9,6 +9,7 @@ mod carry;
 mod disk;
 mod follow;
 mod ledger;
+mod parents;
 mod proofs;
 mod pulse;
 mod reads;

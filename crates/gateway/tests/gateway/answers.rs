@@ -1,6 +1,9 @@
 //! No answer says more than its evidence.
 
-use crate::stand_in::{Validators, ZEROS, no, until};
+use crate::{
+    lost_disks::{draft, holding},
+    stand_in::{Validators, ZEROS, no, until},
+};
 use axum::{Json, response::IntoResponse};
 use lattice_client::{
     Code,
@@ -187,5 +190,24 @@ async fn the_final_tip_after_a_start_is_not_that_of_validators_who_lag() {
     for _ in 0..2 {
         let (_, chain) = gateway.get("/v1/chains/chain-0").await;
         assert_eq!(chain["final"]["number"], 1, "{chain}");
+    }
+}
+
+/// No ruling ends a block that was never included, so validators go on giving its old stage.
+#[tokio::test]
+async fn a_parent_that_lost_to_a_final_sibling_is_called_wrong() {
+    let validators = Validators::start(4).await;
+    let mut line = vec![draft(&validators, validators.chain.lock().included, 8)];
+    for _ in 0..2 {
+        line.push(draft(&validators, line[line.len() - 1].tip(), 8));
+    }
+    let winner = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+    validators.chain.lock().finalized = winner;
+    validators.chain.lock().included = winner;
+    validators.script(holding(line.clone(), u16::MAX, None));
+    let gateway = validators.gateway().await;
+    for loser in line {
+        let (status, body) = gateway.patiently(&format!("parent={}", loser.id()), "next").await;
+        assert_eq!((status, &body["code"]), (409, &json!("wrong-parent")), "{body}");
     }
 }

@@ -1,0 +1,129 @@
+//! Finding the parent that a post names, and whether it may get another child.
+
+use super::{Gateway, ledger::lacks};
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, ChainInfo, Stage},
+};
+use lattice_protocol::{BlockId, Head, Tip};
+
+pub(super) fn doubt() -> Problem {
+    Code::Unavailable.because("the log has a rival of a block handed in here")
+}
+
+pub(super) fn leads_elsewhere() -> Problem {
+    Code::WrongParent.because("the parent does not lead to the chain's final tip")
+}
+
+impl Gateway {
+    /// Only its header is taken from the network, and an end that is proven.
+    pub(super) async fn parent(
+        &self,
+        terms: &ChainInfo,
+        named: Option<BlockId>,
+    ) -> Result<Tip, Problem> {
+        let (newest, finalized, missing, known) = {
+            let ledger = self.ledger.borrow();
+            let known = named.and_then(|id| ledger.status(id));
+            (ledger.newest(terms), ledger.final_tip(terms), ledger.missing(), known)
+        };
+        let Some(id) = named else {
+            return missing.map_or(newest.ok_or_else(doubt), |missing| Err(lacks(missing)));
+        };
+        let mut tips = [newest, Some(finalized), missing].into_iter().flatten();
+        if let Some(tip) = tips.find(|tip| tip.id == id) {
+            return Ok(tip);
+        }
+        if id == BlockId::ZERO {
+            // The chain has begun, so this can only be a repeat, and the head is not needed.
+            return Ok(Tip { number: 0, id, head: Head::ZERO });
+        }
+        let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
+        let status = match known {
+            Some(status) => status,
+            None => match self.client.block(id).await {
+                Ok(status) => status,
+                Err(error) if error.code() == Some(Code::UnknownBlock) => {
+                    // It may be an old final block, unless even the first still has its proof.
+                    if self.ledger.borrow().final_number() > 0 {
+                        self.due_proof(&self.chain, 1).await?;
+                    }
+                    return Err(unknown());
+                }
+                Err(error) => return Err(error.into()),
+            },
+        };
+        match status.stage {
+            _ if status.chain != self.chain => Err(unknown()),
+            dead if dead.is_dead() => {
+                Err(Code::WrongParent.because(format!("the parent is {dead}")))
+            }
+            // The final tip was looked for above.
+            Stage::Expired if status.number >= finalized.number => Err(leads_elsewhere()),
+            _ => Ok(status.header.tip()),
+        }
+    }
+
+    /// The block that has taken the number after `parent`, if one has.
+    pub(super) async fn child_of(&self, parent: Tip) -> Result<Option<BlockStatus>, Problem> {
+        let number = parent.number + 1;
+        let (alive, final_number, included) = {
+            let ledger = self.ledger.borrow();
+            let alive = ledger.alive.get(&number).map(|b| BlockStatus::new(&b.header, b.stage));
+            let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
+            let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
+            (alive, ledger.final_number(), foreign)
+        };
+        // An old disk may have a loser alive at a number that is final.
+        if number <= final_number {
+            return Ok(Some(BlockStatus::ruled(&self.due_proof(&self.chain, number).await?)));
+        }
+        if alive.is_some() {
+            return Ok(alive);
+        }
+        // An earlier run, or another producer, may have blocks on the relay chain that are not
+        // final.
+        let Some(mut tip) = included.filter(|tip| tip.number >= number).map(|tip| tip.id) else {
+            return Ok(None);
+        };
+        loop {
+            let status = self.client.block(tip).await?;
+            if status.number <= number {
+                return Ok(Some(status).filter(|status| !status.stage.is_dead()));
+            }
+            tip = status.parent;
+        }
+    }
+
+    /// Only the newest block is sure to reach the relay chain: it is alive here, or a third and one
+    /// give it as the chain's tip. The child of any other could wait for ever.
+    pub(super) fn may_build_on(&self, terms: &ChainInfo, parent: Tip) -> Result<(), Problem> {
+        let (ledger, id) = (self.ledger.borrow(), parent.id);
+        match ledger.status(id).map(|status| status.stage) {
+            _ if ledger.newest(terms) == Some(parent) => Ok(()),
+            Some(Stage::Dropped) => Err(Code::Dropped.because("the parent is dropped")),
+            _ => Err(ledger.missing().map(lacks).unwrap_or_else(|| {
+                Code::Unavailable.because(format!("block {id} is not seen on the relay chain yet"))
+            })),
+        }
+    }
+
+    /// Whether `block` or an ancestor is a rival of a final block. No ruling says so of one that was
+    /// never included, but each header is verified by its id.
+    pub(super) async fn has_lost(&self, block: Tip, terms: &ChainInfo) -> bool {
+        let finalized = self.ledger.borrow().final_tip(terms);
+        let (mut number, mut id) = (block.number, block.id);
+        while number > finalized.number {
+            let own = self.ledger.borrow().status(id);
+            id = match own {
+                Some(status) => status.parent,
+                None => match self.client.hasty().block(id).await {
+                    Ok(status) => status.header.parent,
+                    Err(_) => return false,
+                },
+            };
+            number -= 1;
+        }
+        number == finalized.number && id != finalized.id
+    }
+}
