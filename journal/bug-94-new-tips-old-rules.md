@@ -13,3 +13,5 @@ That has all that was final before the request, so a tip still never goes back f
 **The test.** `new_tips_are_not_given_with_the_rules_of_old_ones` in `gateway/tests/gateway/lagging.rs` failed before.
 
 **The cost.** Every read of a chain at a gateway takes a tick of 100 ms and a round trip more, or up to 2.4 s among 600. It is 503 while no quorum answers.
+
+By reading, this also keeps a second gateway from giving the payments producer a tip that is behind its ledger, which it took for another chain's.

@@ -15,3 +15,5 @@ The gateway could instead have dropped the blocks above the gap, and gone on by 
 **The tests.** `gateway/tests/gateway/gaps.rs` loses the first file, a middle one, and two. Three of its tests failed before. The fourth shows that a lost block whose child is included holds nothing up.
 
 **The cost.** The chain stands still until the block is back, as it did before. Now it says so.
+
+A tester also asked about a queued block whose parent was another producer's, and was ruled invalid so long ago that the ruling has expired. Nothing can then prove the child dead, and it looks the same as a gap. The gateway says so in the same way.

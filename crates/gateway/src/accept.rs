@@ -101,13 +101,14 @@ impl Gateway {
         ledger.missing().filter(is_other).map_or(Ok(()), |missing| Err(lacks(missing)))
     }
 
-    /// `refusal`, if the terms that it rests on are the newest. A look may have asked only liars,
-    /// and validators that are behind.
+    /// `refusal`, if the terms that it rests on are the newest. A look may have asked only liars
+    /// and one validator that is behind.
     async fn confirmed(&self, refusal: Problem, terms: &ChainInfo) -> Problem {
+        let began = Instant::now();
         match timeout(DOUBT_TIME, self.client.current().certain_chain(&self.chain)).await {
             Ok(Ok(now)) if now.chain_updates() == terms.chain_updates() => refusal,
             Ok(Ok(now)) => {
-                self.change(|ledger| ledger.adopt(now));
+                self.change(|ledger| ledger.hear(now, began));
                 Code::Unavailable.because("the chain's terms have just changed")
             }
             _ => terms_are_old(),

@@ -73,6 +73,8 @@ pub(super) struct Ledger {
     /// When the newest look began that gave or confirmed `terms`. A pause can fall inside a look, so
     /// its end says nothing.
     looked_at: Option<Instant>,
+    /// The same, among the looks that a third and one have answered.
+    certain_at: Option<Instant>,
     /// After this the network counts as unable to finalize.
     pub moving_until: Option<Instant>,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
@@ -92,6 +94,7 @@ impl Ledger {
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             looked_at: None,
+            certain_at: None,
             moving_until: None,
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
@@ -175,13 +178,26 @@ impl Ledger {
         self.looked_at = self.looked_at.max(Some(began));
     }
 
+    /// Takes the word of a third and one, unless a look that began later has overtaken it. The
+    /// included tip can truly go back, so its number does not show which is newer.
+    pub fn hear(&mut self, info: ChainInfo, began: Instant) {
+        if self.certain_at > Some(began) {
+            return;
+        }
+        if self.is_news(&info) {
+            self.adopt(info);
+        }
+        self.certain_at = Some(began);
+        self.note_look(began);
+    }
+
     pub fn has_lapsed(&self) -> bool {
         self.looked_at.is_none_or(|at| at.elapsed() > READY_LOOK_AGE)
     }
 
     /// Whether the terms may decide a post that arrived then. Its sender may just have changed them.
     pub fn is_fresh_for(&self, arrived: Instant) -> bool {
-        self.looked_at.is_some_and(|at| at >= arrived)
+        self.certain_at.is_some_and(|at| at >= arrived)
     }
 
     pub fn is_moving(&self) -> bool {
@@ -266,7 +282,7 @@ impl Ledger {
     }
 
     /// Takes `terms`, unless it has a later version of them.
-    pub fn adopt(&mut self, terms: ChainInfo) {
+    fn adopt(&mut self, terms: ChainInfo) {
         if self.terms.as_ref().is_ok_and(|known| known.chain_updates() > terms.chain_updates()) {
             return;
         }
@@ -316,15 +332,4 @@ impl Ledger {
 }
 
 #[cfg(test)]
-#[tokio::test]
-async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
-    let net = lattice_relay::testing::Net::new(4, 1);
-    let parent = net.header(&lattice_relay::testing::chain(0), 0);
-    let queue = vec![parent.clone(), net.child(&parent.chain, parent.tip(), 0)];
-    let family: Vec<_> = queue.iter().map(|one| BlockStatus::new(one, Stage::Orphaned)).collect();
-    let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
-    let delivery = tokio::spawn(tokio::time::sleep(std::time::Duration::from_secs(5)));
-    ledger.alive.get_mut(&2).unwrap().task = Some(delivery.abort_handle());
-    ledger.bury(&family);
-    assert!(delivery.await.is_err_and(|error| error.is_cancelled()));
-}
+mod tests;

@@ -169,7 +169,7 @@ async fn post_block(
 impl Gateway {
     /// A chain update or a recovery that the poster has just seen must not be news to the gateway.
     async fn catch_up(&self, arrived: Instant) {
-        let mut look = pin!(self.look().fuse());
+        let mut look = pin!(self.look_for_post().fuse());
         let ready = self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok());
         let _ = timeout(LOOK_TIME, join(&mut look, ready)).await;
         // In an outage the answer is 503 whatever the terms are.

@@ -2,7 +2,7 @@
 //! is how it is just after a pause.
 
 use crate::stand_in::{Gateway, Validators, ZEROS, no, until};
-use axum::{body::Body, response::IntoResponse};
+use axum::{Json, body::Body, response::IntoResponse};
 use lattice_client::{Code, wire::ChainInfo};
 use lattice_protocol::{BlockId, Digest, Head, Tip};
 use lattice_relay::testing::rules;
@@ -97,4 +97,27 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
     let on_origin = format!("parent={ZEROS}");
     let (status, body) = gateway.post_as_is(&on_origin, "\0\0\0\0\0\0\0\0").await;
     assert_eq!(status, 503, "{body}");
+}
+
+/// The other nine have the rival, and are too busy to say so.
+#[tokio::test]
+async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
+    let validators = Validators::start(13).await;
+    let gateway = validators.gateway().await;
+    wait_for_readiness(&gateway, 200).await;
+    let old = validators.chain.lock().clone();
+    validators.script(move |at, path| match path {
+        ["chains", _] if at < 4 => Some(Json(&old).into_response()),
+        ["chains", _] => no(Code::Busy),
+        _ => None,
+    });
+    let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+    {
+        let mut chain = validators.chain.lock();
+        (chain.finalized, chain.included) = (rival, rival);
+    }
+    let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
+    assert_eq!(status, 503, "{body}");
+    validators.script(|_, _| None);
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
 }

@@ -1,0 +1,49 @@
+use super::*;
+
+#[tokio::test]
+async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
+    let net = lattice_relay::testing::Net::new(4, 1);
+    let parent = net.header(&lattice_relay::testing::chain(0), 0);
+    let queue = vec![parent.clone(), net.child(&parent.chain, parent.tip(), 0)];
+    let family: Vec<_> = queue.iter().map(|one| BlockStatus::new(one, Stage::Orphaned)).collect();
+    let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
+    let delivery = tokio::spawn(tokio::time::sleep(std::time::Duration::from_secs(5)));
+    ledger.alive.get_mut(&2).unwrap().task = Some(delivery.abort_handle());
+    ledger.bury(&family);
+    assert!(delivery.await.is_err_and(|error| error.is_cancelled()));
+}
+
+#[test]
+fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
+    let (net, name) = (lattice_relay::testing::Net::new(4, 1), lattice_relay::testing::chain(0));
+    let own = &net.validator_set.genesis().chains[0];
+    let before = ChainInfo {
+        name: name.clone(),
+        finalized: own.origin(),
+        included: own.origin(),
+        backers: Vec::new(),
+        spare_backers: Vec::new(),
+        rules: own.rules.hash(),
+        limits: own.rules.limits,
+        schedule: Vec::new(),
+        owner: own.owner,
+        producers: own.producers.clone(),
+        interval_ms: own.interval_ms,
+        burst: own.burst,
+        sequence: 0,
+        registrar_sequence: 0,
+        allowance: own.allowance(),
+        suspended: false,
+        module_bytes: 0,
+        upload: None,
+    };
+    let after = ChainInfo { included: net.header(&name, 0).tip(), ..before.clone() };
+    let (mut ledger, start) = (Ledger::resume(Found::default()), Instant::now());
+    let mut hear = |info: &ChainInfo, began_s| {
+        ledger.hear(info.clone(), start + Duration::from_secs(began_s));
+        ledger.newest(ledger.terms.as_ref().unwrap())
+    };
+    assert_eq!(hear(&after, 2), Some(after.included));
+    assert_eq!(hear(&before, 1), Some(after.included));
+    assert_eq!(hear(&before, 3), Some(before.included), "an orphaning is followed");
+}
