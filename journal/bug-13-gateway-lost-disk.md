@@ -1,6 +1,6 @@
 # Bug 13: a wiped or rolled-back gateway signed a sibling of its own saved block
 
-**Fixed in part.** What is left takes a change of key as well, and no fix for it is possible.
+**Fixed in part.** What is left takes a change of key as well. No fix lets the gateway go on by itself, and one that waits has not been built.
 
 **How it showed.** By reading, and then in the tests below. A gateway that had reported a block as saved lost its disk before the
 block was included. It started from the included tip, and signed another child of it. Only one of the two can be final.
@@ -71,5 +71,15 @@ but repair may write it first. The reading after a restart goes by the same rule
 
 A list is still bounded. A saved header can be lost if at least two failed siblings of its own number reach a holder before it and two after it, while the list is full of open numbers.
 A gateway signs none after it, so that takes chunks that are delayed or replayed, and more than 64 blocks that are not final. No test shows this.
+
+## The retired key, once more
+
+The proof above shows that the gateway may not *adopt* such a block. It could still *wait* for it, which is right whoever made it. That was worked out on paper, and not built:
+
+- The relay chain keeps a chain's former keys, but `/v1/chains/{name}` does not give them. With them, the gateway could wait only for valid children of its tip that a former key signed.
+- Whoever has the retired key can sign any number of those, and liars can list 64 each. Each must be denied by a third and one before the gateway is ready, so this needs a budget for each lister.
+- A thief can also leave one half spread before the key is retired. Every start would then need `--force-block` until the chain has moved on, and so would an ordinary change of key with a new disk and a block under way.
+
+So retiring a stolen key would no longer free a chain by itself. The other cure is to have the block's id, or the availability vote, name the signer. That changes the protocol, and the rule that one bundle on one parent is one block.
 
 **Who found it.** The review of commit 5a09828.

@@ -10,6 +10,6 @@
 **The fix.** Every answer of a validator names its genesis in a header. The library treats one with another hash as no answer, in the one place that all requests pass. The commands' errors and the gateway's `/readyz` give both hashes.
 Comparing only the hash in `/v1/status` would have left the reads of chains and stages.
 
-**The test.** `another_networks_validators_are_not_believed` in `cli/tests/clients/exits.rs`.
+**The test.** `another_networks_validators_are_not_believed` in `cli/tests/clients/exits.rs` failed before.
 
 **The cost.** 83 bytes in each answer. An answer without the header is believed as before, so a proxy that strips it takes the check away.
