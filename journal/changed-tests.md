@@ -253,7 +253,8 @@ A reader who wrote none of them compared 5a09828 with 125200a.
 ### Reproducers that CI did not run
 
 Five reproducers of bugs 28 and 34 were ignored because they read the wall clock. On crowded cores both tests of `false_pieces` did fail, with 42 and 46 s of the 30 allowed.
-CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged. The only ignored test that it leaves out is `cost_at_600_validators`, a measurement.
+CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged. It leaves out two ignored tests: `cost_at_600_validators`, a measurement, and
+`the_default_genesis_ends_sixty_hostile_chains_blocks…`, whose first half alone takes over five minutes of one core.
 **Nobody else has checked these changes yet.**
 
 | the change | is the new one as strict? | without the fix |
@@ -263,4 +264,5 @@ CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged
 | **`the_backings_that_a_third_may_send…`** counts its thread's CPU time, and its second is 10,000 checks of a signature. Each backing is now a new forgery. | Stricter: that is 0.35 s on a server. And the old form missed a check of every signature, since good ones are remembered. | With such a check they take ten times the limit, and without it a seventieth. |
 | **`many_chains_that_begin_their_uploads_anew…`** runs on a paused clock. | Yes. It has the same six fair times, and a slow machine can no longer let the uploads grow old. | Not tried. |
 
+With free cores, 150 s of that clock were 153 s on the wall, and three relay blocks took at most 17.1 and 13.8 s of the 30 allowed. In six runs on crowded cores they took 16 to 25 s.
 The engine's own time-outs still follow the wall clock, so enough starvation could yet fail `false_pieces`.
