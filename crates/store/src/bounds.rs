@@ -54,6 +54,11 @@ impl BoundsFile {
         Ok(Self { partition, names: names.iter().filter_map(|name| Bounds::parse(name)).collect() })
     }
 
+    /// They are written before any mark in a segment says that a record is synced.
+    pub fn is_missing(&self) -> bool {
+        self.names.is_empty()
+    }
+
     pub fn get(&self) -> Bounds {
         self.names.iter().copied().reduce(Bounds::merge).unwrap_or_default()
     }

@@ -2,12 +2,13 @@
 //!
 //! A *hole* is a stretch of the log that cannot be read. Nobody knows which keys it extended, and
 //! nothing looks missing. So the latest deadline of any extension is kept outside the log, with the
-//! bounds, and every record up to a hole is kept until then.
+//! bounds, and every record up to a hole is kept until then. If the bounds are lost too, only
+//! the store's user can say how late that deadline can have been.
 
 use crate::record::{Header, Kind};
 use bytes::Buf;
 
-/// Every field only rises.
+/// Every number only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extensions {
     /// No confirmed extension gave a later deadline.
@@ -16,6 +17,8 @@ pub struct Extensions {
     pub lost_before: u32,
     /// No extension in those segments gave a later deadline.
     pub lost_until_ms: u64,
+    /// The bounds were lost, so both deadlines may be too early.
+    pub is_forgotten: bool,
 }
 
 impl Extensions {
@@ -32,18 +35,31 @@ impl Extensions {
         }
     }
 
+    /// No forgotten extension gave a later deadline than `ms`.
+    pub fn recall(&mut self, ms: u64) {
+        (self.latest_ms, self.lost_until_ms) = (self.latest_ms.max(ms), self.lost_until_ms.max(ms));
+        self.is_forgotten = false;
+    }
+
     pub fn merge(self, other: Self) -> Self {
         Self {
             latest_ms: self.latest_ms.max(other.latest_ms),
             lost_before: self.lost_before.max(other.lost_before),
             lost_until_ms: self.lost_until_ms.max(other.lost_until_ms),
+            is_forgotten: self.is_forgotten || other.is_forgotten,
         }
     }
 
     pub fn encode(self) -> Vec<u8> {
-        let Self { latest_ms, lost_before, lost_until_ms } = self;
-        [&latest_ms.to_be_bytes()[..], &lost_before.to_be_bytes(), &lost_until_ms.to_be_bytes()]
-            .concat()
+        let Self { latest_ms, lost_before, lost_until_ms, is_forgotten } = self;
+        let flag: &[u8] = if is_forgotten { &[1] } else { &[] };
+        [
+            &latest_ms.to_be_bytes()[..],
+            &lost_before.to_be_bytes(),
+            &lost_until_ms.to_be_bytes(),
+            flag,
+        ]
+        .concat()
     }
 
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
@@ -51,7 +67,8 @@ impl Extensions {
             latest_ms: bytes.try_get_u64().ok()?,
             lost_before: bytes.try_get_u32().ok()?,
             lost_until_ms: bytes.try_get_u64().ok()?,
+            is_forgotten: bytes == [1],
         };
-        bytes.is_empty().then_some(extensions)
+        (bytes.is_empty() || extensions.is_forgotten).then_some(extensions)
     }
 }

@@ -73,6 +73,8 @@ struct Replay {
     /// The newest segment that has one.
     last_hole: Option<u32>,
     doubted: BTreeSet<Key>,
+    /// Some segment says that it has a synced record.
+    has_synced: bool,
 }
 
 impl Replay {
@@ -95,6 +97,7 @@ impl Replay {
             }
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
+        self.has_synced |= contents.synced > FIRST_OFFSET;
         if contents.end < contents.synced {
             self.note_hole(number);
         }
@@ -135,8 +138,14 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         replay.index.add_segment(number, blob);
         replay.apply(number, &contents);
     }
-    let open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
-    let Replay { mut index, holes, last_hole, doubted } = replay;
+    let mut open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
+    if bounds.is_missing() && (replay.has_synced || last > 0) {
+        // Segments may be gone from either end. A gap in the numbers tells later openings so.
+        replay.note_hole(open.number + 1);
+        replay.index.extensions.is_forgotten = true;
+        open = begin_segment(files, open.number + 2, &mut replay).await?;
+    }
+    let Replay { mut index, holes, last_hole, doubted, .. } = replay;
     index.extensions = index.extensions.merge(bounds.get().extensions);
     if let Some(segment) = last_hole {
         index.extensions.note_hole(segment);

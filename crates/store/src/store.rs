@@ -184,6 +184,20 @@ impl SegmentStore {
         }
     }
 
+    /// Says that [`keep_until`](Self::keep_until) has never been given a later deadline than `ms`.
+    /// Call it before pruning: a store that has lost its bounds keeps all that it has until then.
+    pub async fn bound_extensions(&self, ms: u64) -> Result<(), Error> {
+        {
+            let mut index = self.shared.index.lock();
+            if !index.extensions.is_forgotten {
+                return Ok(());
+            }
+            index.extensions.recall(ms);
+            index.make_up_for_lost_extensions();
+        }
+        self.ask(|reply| Request::Settle { reply }).await
+    }
+
     /// Forgets the records whose deadline is before `now_ms`, and returns the bytes freed on disk.
     ///
     /// Space comes back a segment at a time. Until then a restart brings a forgotten record back,

@@ -65,7 +65,7 @@ impl QueuedRecord {
 
 /// The segment that takes new records.
 pub struct OpenSegment<B> {
-    number: u32,
+    pub number: u32,
     blob: Arc<B>,
     len: u32,
     synced: u32,
@@ -352,6 +352,9 @@ impl<E: Storage + Clock> Writer<E> {
     /// Finishes the open segment and starts the next.
     async fn seal(&mut self) -> Result<(), DiskError> {
         self.open.sync().await?;
+        if self.bounds.is_missing() {
+            self.settle().await?;
+        }
         self.open.mark(false).await?;
         let number = self.open.number;
         // A crash may have left one, and it or the segment may have been damaged since.

@@ -322,3 +322,48 @@ fn a_record_that_a_passing_error_dropped_does_not_hide_the_loss_of_a_newer_put()
         assert_eq!(store.kept_until(key(0)), Some(500));
     });
 }
+
+/// Bug 114. With no bounds, a lost first segment looked pruned, and a lost last one never written.
+#[test]
+fn a_segment_that_is_lost_with_the_bounds_counts_at_every_opening() {
+    for lost in [0..1, 0..3, 5..6, 1..6] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let _store = filled(&context, &disk, 1).await;
+            disk.crash();
+            disk.remove("test-bounds", None).await.unwrap();
+            for segment in lost.clone() {
+                disk.remove("test", Some(&[0, 0, 0, segment, 0])).await.unwrap();
+            }
+            for restart in 0..3 {
+                let store = open(&context, &disk, 1).await.unwrap();
+                assert!(store.damage_at_open() > 0, "{lost:?}, restart {restart}");
+                store.put(key(9), value(9, 10), 500).await.unwrap();
+                disk.crash();
+            }
+            open(&context, &disk, 1).await.unwrap().prune(100).await.unwrap();
+            disk.crash();
+            let store = open(&context, &disk, 1).await.unwrap();
+            assert_eq!((store.len(), store.damage_at_open()), (1, 0), "{lost:?}, once pruned");
+        });
+    }
+}
+
+#[test]
+fn an_extension_that_is_lost_with_the_bounds_is_made_up_for_once() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 1).await;
+        store.keep_until(key(1), 500).await.unwrap();
+        disk.crash();
+        disk.remove("test-bounds", None).await.unwrap();
+        disk.remove("test", Some(&[0, 0, 0, 6, 0])).await.unwrap();
+        let _cut_short = open(&context, &disk, 1).await.unwrap();
+        for restart in 0..3 {
+            disk.crash();
+            let store = open(&context, &disk, 1).await.unwrap();
+            store.bound_extensions(600 + restart).await.unwrap();
+            assert_eq!(store.kept_until(key(1)), Some(600), "restart {restart}");
+        }
+    });
+}
