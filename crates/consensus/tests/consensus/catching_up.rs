@@ -237,3 +237,42 @@ fn it_catches_up_although_blocks_become_final_faster_than_a_pull_begins() {
         assert!(net.height(2) >= missed, "it is at {} of {}", net.height(2), net.top());
     });
 }
+
+/// Bug 115. Each snapshot left it far enough behind for another.
+#[test]
+fn it_catches_up_although_a_snapshot_takes_longer_than_256_heights() {
+    let params = Params { leader_timeout_ms: 45_000, ..Params::with_block_time(20) };
+    crate::net::share_signature_work();
+    run_as(params, Policy::default(), 4, 30, async |net| {
+        let pass = async |net: &Net, heights| {
+            let goal = net.top() + heights;
+            while net.top() < goal {
+                net.time_an_entry(0, 200_000).await;
+            }
+        };
+        net.advance(1, 200_000).await;
+        net.crash(2);
+        pass(net, 270).await;
+        let pieces = Arc::new(Mutex::new(Vec::new()));
+        let held = pieces.clone();
+        net.meddle(move |from, _, lane, message| match ConsensusMessage::decode(&message) {
+            Some(ConsensusMessage::Snapshot { .. }) if lane == Lane::Log => {
+                held.lock().push((from, message));
+                None
+            }
+            _ => Some(message),
+        });
+        net.start(2);
+        while net.mode(2) != Mode::Voting {
+            assert!(net.counted("jumps") < 2, "it is at {} of {}", net.height(2), net.top());
+            pass(net, 1).await;
+            let Some((from, piece)) = pieces.lock().pop() else { continue };
+            // The snapshot fills its link, so it misses blocks that it would have kept.
+            net.world().frozen.insert(2);
+            pass(net, 10).await;
+            net.world().frozen.clear();
+            pass(net, 260).await;
+            net.inject(from, 2, Lane::Log, piece);
+        }
+    });
+}
