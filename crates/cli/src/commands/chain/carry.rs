@@ -4,7 +4,7 @@ use crate::output::waiting;
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_client::{Basis, Client, wire::ChainInfo};
 use lattice_protocol::{
-    ChainUpdate, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey, Tip,
+    ChainUpdate, Digest, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey, Tip,
 };
 use std::time::Duration;
 
@@ -131,18 +131,24 @@ fn is_decided(chain_update: &ChainUpdate, chain: &ChainInfo) -> bool {
     chain_update.sequence().is_none_or(|sequence| next > sequence)
 }
 
+/// Whether every block from `first` on has these rules. An upgrade cancels those that start later.
+fn has_only(chain: &ChainInfo, rules: Digest, first: u64) -> bool {
+    let mut later = chain.schedule.iter().filter(|later| later.from_number > first);
+    chain.rules_at(first).hash == rules && later.all(|later| later.hash == rules)
+}
+
 fn is_obeyed(chain_update: &ChainUpdate, chain: &ChainInfo) -> bool {
     match chain_update {
         ChainUpdate::Register(new) => is_registered(new, chain),
         ChainUpdate::SetProducers { producers, .. } => chain.producers == *producers,
         ChainUpdate::Upgrade { rules, from_number, .. } => {
-            chain.rules_at(*from_number).hash == rules.hash()
+            has_only(chain, rules.hash(), *from_number)
         }
         ChainUpdate::Upload { part, .. } => chain
             .upload
             .is_some_and(|upload| upload.module == part.module && upload.received > part.offset),
         ChainUpdate::UpgradeToStored { module, limits, from_number, .. } => {
-            chain.rules_at(*from_number).hash == Rules::hash_of(*module, *limits)
+            has_only(chain, Rules::hash_of(*module, *limits), *from_number)
         }
         ChainUpdate::SetAllowance { allowance, .. }
         | ChainUpdate::LowerAllowance { allowance, .. } => chain.allowance == *allowance,
