@@ -38,6 +38,14 @@ impl Chain {
     pub fn chain_update_credit(&self) -> u64 {
         2 * u64::from(self.module_quota).max(PART_BYTES as u64)
     }
+
+    /// After a cut in its credit, forgives as much as keeps its owner from waiting longer for that.
+    /// The owner is left no more to spend than before, so it gains nothing by cutting.
+    fn forgive_cut(&mut self, old_credit: u64, time_ms: u64) {
+        let credit = self.chain_update_credit();
+        let excess = self.chain_update_debt(time_ms).saturating_sub(credit);
+        self.chain_updates_paid_ms -= excess.min(old_credit.saturating_sub(credit));
+    }
 }
 
 impl State {
@@ -187,8 +195,10 @@ impl State {
             &ChainUpdate::SetAllowance { allowance, from_number, .. }
             | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
                 let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
+                let old_credit = chain.chain_update_credit();
                 chain.allow(allowance, from_number);
                 chain.cap_debt(time_ms);
+                chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }
             }
             &ChainUpdate::SetSuspended { suspended, .. } => {

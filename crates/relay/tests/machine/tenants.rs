@@ -331,3 +331,30 @@ fn an_order_about_the_burst_does_not_bring_a_later_cut_forward() {
     net.step(&[allow(&net, 0, |a| a.burst = 32)]);
     assert_eq!([bytes(&net, 999), bytes(&net, 1000)], [before, 1000]);
 }
+
+/// Bug 117. The credit fell with the quota, and the debt stayed.
+#[test]
+fn cutting_a_quota_neither_blocks_the_owner_nor_lets_it_spend_more() {
+    for by_owner in [false, true] {
+        let mut net = Net::new(4, 1);
+        net.step(&[allow(&net, 0, |a| a.module_quota = 5 << 20)]);
+        let large = upload(&mut net, 0, &padded(1, 2 << 20), 1);
+        net.step(&[large]);
+        let (mut allowance, sequence) = (of(&net, 0).allowance(), of(&net, 0).sequence);
+        allowance.module_quota = 1 << 10;
+        let lower =
+            ChainUpdate::LowerAllowance { chain: chain(0), sequence, allowance, from_number: None };
+        net.step(&[match by_owner {
+            true => net.chain_update(&net.producer, lower),
+            false => allow(&net, 0, |a| *a = allowance),
+        }]);
+        let rotate = |net: &Net| {
+            let (sequence, producers) = (of(net, 0).sequence, vec![net.registrar.public()]);
+            let chain_update = ChainUpdate::SetProducers { chain: chain(0), sequence, producers };
+            net.chain_update(&net.producer, chain_update)
+        };
+        net.step(&[rotate(&net)]);
+        assert_eq!(of(&net, 0).producers, [net.registrar.public()]);
+        assert!(matches!(rejection(&net, rotate(&net)), Rejection::ChainUpdateDebt { .. }));
+    }
+}
