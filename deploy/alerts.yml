@@ -21,7 +21,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }}: It is starting, fenced or behind. Run `lattice doctor`."
+          summary: "{{ $labels.instance }}: It is starting, fenced, behind or without a quorum. Run `lattice doctor`."
 
       - alert: LatticeLogStalled
         expr: lattice_lag_ms > 30000

@@ -148,3 +148,22 @@ fn a_validator_names_no_height_between_its_restart_and_its_next_vote() {
     })
     .unwrap();
 }
+
+/// Bug 118. The dashboard counts the validators that vote by this metric.
+#[test]
+fn the_metric_synced_says_what_readyz_says() {
+    let synced = |world: &World| {
+        let is_one = |line: &&str| line.contains("_synced{") && line.ends_with(" 1");
+        world.metrics().lines().filter(is_one).count()
+    };
+    simulate(&Setup::new(1, 4), async |world| {
+        world.run_heights(3).await;
+        world.expect("all are synced", 5000, |world| synced(world) == 4).await;
+        world.net().cut_off(&[0], false);
+        world.run_for(world.validator_set().params().stall_ms() + 1000).await;
+        assert_eq!((is_current(world), synced(world)), (false, 3));
+        world.net().heal();
+        world.expect("all are synced again", 10_000, |world| synced(world) == 4).await;
+    })
+    .unwrap();
+}
