@@ -266,3 +266,9 @@ CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged
 
 With free cores, 150 s of that clock were 153 s on the wall, and three relay blocks took at most 17.1 and 13.8 s of the 30 allowed. In six runs on crowded cores they took 16 to 25 s.
 The engine's own time-outs still follow the wall clock, so enough starvation could yet fail `false_pieces`.
+
+## Since the fix of thin links
+
+| test | why | now |
+|---|---|---|
+| `chunks_that_come_slowly_shrink_the_window` | It required the window to halve, which was the most that a round could cut. That is now a quarter ([bug 38](bug-38-thin-links.md)). | The same delay must give exactly the rule's value, which is 4/9. |

@@ -1,6 +1,7 @@
 //! Threads for work that would hold up the validator's event loop.
 
 use futures::channel::oneshot;
+use rustix::time::{ClockId, clock_gettime};
 use std::{
     future::poll_fn,
     io,
@@ -8,6 +9,7 @@ use std::{
     pin::pin,
     sync::{Arc, mpsc},
     thread,
+    time::Duration,
 };
 use tokio::runtime::{self, Handle, Runtime};
 
@@ -35,6 +37,11 @@ pub trait Workers: Send + Sync + 'static {
 
     /// How many [`Urgency::Check`] jobs run at once.
     fn checkers(&self) -> usize;
+
+    /// The CPU time that the calling worker has used, unless its jobs never wait for a core.
+    fn cpu_time(&self) -> Option<Duration> {
+        None
+    }
 
     /// Whose threads are to wait for the disk when peers ask for something. See [`read_apart`].
     fn readers(&self) -> Option<&Handle> {
@@ -110,6 +117,10 @@ impl Workers for Threads {
 
     fn checkers(&self) -> usize {
         self.checkers
+    }
+
+    fn cpu_time(&self) -> Option<Duration> {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().ok()
     }
 
     fn readers(&self) -> Option<&Handle> {

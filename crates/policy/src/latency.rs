@@ -34,8 +34,14 @@ impl Latency {
 
     /// How long a request is counted on.
     pub fn timeout_ms(&self, config: &Config) -> u64 {
+        self.longer_timeout_ms(config, 0)
+    }
+
+    /// The same for an answer that takes `extra_ms` longer than those that were added.
+    pub fn longer_timeout_ms(&self, config: &Config, extra_ms: u64) -> u64 {
         let usual_ms = usual(self.delays_ms.iter().copied().collect());
-        let timeout_ms = usual_ms.map_or(config.answer_ms, |ms| ms * config.timeout_factor);
+        let timeout_ms =
+            usual_ms.map_or(config.answer_ms, |ms| (ms + extra_ms) * config.timeout_factor);
         timeout_ms.clamp(config.least_timeout_ms, config.longest_timeout_ms)
     }
 }

@@ -24,7 +24,6 @@ fn keeps_its_limits(mut script: Script, change: impl FnOnce(&mut Script), equip:
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "it misses its limits")] // Open bug 38.
 fn thin_links_keeps_its_limits() {
     let script = Script::parse(include_str!("../../../scenarios/thin-links.toml")).unwrap();
     let slow_start =
@@ -43,4 +42,14 @@ fn accepted_blocks_end_in_time_with_too_little_cpu() {
     const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
     let script = Script::parse(TOO_LITTLE_CPU).unwrap();
     keeps_its_limits(script, |_| {}, |setup| setup.hosts = Some(HOST));
+}
+
+/// The same run, held only to the promised 60 s and to fair service.
+#[test]
+#[ignore = "long"]
+fn accepted_blocks_end_within_a_minute_with_too_little_cpu() {
+    const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
+    let script = Script::parse(TOO_LITTLE_CPU).unwrap();
+    let a_minute = |it: &mut Script| it.scenario.expect.accepted_max_s = Some(60.0);
+    keeps_its_limits(script, a_minute, |setup| setup.hosts = Some(HOST));
 }

@@ -5,7 +5,7 @@ use crate::{
     wire::{HEARTBEAT, MAX_TEAM},
 };
 use lattice_protocol::ValidatorIndex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Activity {
@@ -30,11 +30,21 @@ pub(super) struct Backers {
     all: BTreeMap<ValidatorIndex, Backer>,
     /// How often one has fallen silent.
     silences: usize,
+    /// Those who have said that they were busy.
+    busy: BTreeSet<ValidatorIndex>,
 }
 
 impl Backers {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    pub fn busy_count(&self) -> usize {
+        self.busy.len()
+    }
+
+    pub fn accepted_count(&self) -> usize {
+        self.all.values().filter(|backer| backer.accepted_ms.is_some()).count()
     }
 
     pub fn accepted_ms(&self) -> Option<u64> {
@@ -68,6 +78,7 @@ impl Backers {
         retry_after_ms: Option<u64>,
         now_ms: u64,
     ) {
+        self.busy.extend(retry_after_ms.map(|_| index));
         // One backer's work is lost unless a second joins, so such a block asks more often than others.
         let retry_after_ms = retry_after_ms.map(|ms| self.accepted_ms().map_or(ms, |_| 0));
         let Some(backer) = self.all.get_mut(&index) else { return };

@@ -208,6 +208,25 @@ fn a_child_that_was_overdue_behind_its_parent_brings_others_in_at_once() {
 }
 
 #[test]
+fn a_child_is_not_handed_in_until_two_backers_have_taken_a_parent_that_many_were_too_busy_for() {
+    let mut parent = Play::new();
+    let states = [10, 10, 11, 12, 13, 14, 15, 16].map(|backer| {
+        parent.note(refusal(backer, Code::Busy, 500));
+        parent.machine.state()
+    });
+    assert_eq!(states[6..], [State::HandingIn, State::Waiting], "a few liars put off nothing");
+
+    let mut child = Play::new();
+    child.view.parent = State::Waiting;
+    assert_eq!(child.until(9000), []);
+    assert_eq!(child.machine.state(), State::Waiting, "so that its own child does not follow yet");
+    child.view.parent = State::HandingIn;
+    assert_eq!(child.until(9010), [(9000, vec![10, 11, 12])]);
+    child.until(9020);
+    assert_eq!(child.machine.state(), State::HandingIn);
+}
+
+#[test]
 fn a_saved_block_is_offered_to_others_again_and_again() {
     let mut play = Play::saved();
     assert_eq!(play.until(12_000), []);

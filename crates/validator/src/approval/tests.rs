@@ -352,6 +352,20 @@ fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
 }
 
 #[test]
+fn a_validator_that_catches_up_with_a_late_block_takes_the_network_to_be_overloaded() {
+    let after = [0, 6000].map(|age_ms| {
+        let mut h = Harness::new(31);
+        let serial = h.net.include(&lattice_relay::testing::chain(0));
+        h.net.draw(serial);
+        h.net.idle(age_ms);
+        h.follow();
+        h.ctx.on_synced();
+        (h.ctx.is_overloaded(), h.ctx.window.bytes() == h.ctx.policy.least_window_bytes)
+    });
+    assert_eq!(after, [(false, false), (true, true)]);
+}
+
+#[test]
 fn a_later_teams_collector_serves_while_the_relay_chain_stands_still() {
     let near = [candidates(0), candidates(1)].concat();
     let (mut h, mut collecting) =

@@ -110,6 +110,18 @@ fn a_late_bundle_is_taken_but_only_from_somebody_who_was_asked() {
 }
 
 #[test]
+fn after_a_bundle_has_come_too_late_only_tiny_ones_are_fetched_whole_for_a_while() {
+    let (mut h, mut fetch, block) = start(vec![2, 1]);
+    let are_whole = |h: &Harness| [1000, 50_000].map(|bytes| h.ctx.fetched_whole(bytes));
+    asked_after(&mut h, &mut fetch, 1000);
+    assert_eq!(are_whole(&h), [true, true], "a silent backer sends no needless copy");
+    fetch.on_whole(&mut h.ctx, 1, block.bundle);
+    assert_eq!(are_whole(&h), [true, false]);
+    h.pass(30_000);
+    assert_eq!(are_whole(&h), [true, true]);
+}
+
+#[test]
 fn the_order_of_holders_depends_on_a_secret() {
     let thresholds = Thresholds::new(31);
     let order = |secret| Peers::new(Arc::default(), thresholds, 0, Box::new(|_| true), secret);
@@ -150,7 +162,7 @@ fn chunks_that_come_slowly_shrink_the_window() {
     let (asked, before) = (asked_after(&mut h, &mut fetch, 0), h.ctx.window.bytes());
     h.pass(900);
     answer(&mut h, &mut fetch, &block, &asked);
-    assert_eq!(h.ctx.window.bytes(), before / 2);
+    assert_eq!(h.ctx.window.bytes(), before * 400 / 900, "the target over the delay");
 }
 
 #[test]
