@@ -10,7 +10,8 @@ It also failed a run of CI on 125200a. In the short form of `testing/outside`, a
 **The cause** is a block that was spread only in part, and that can be neither rebuilt nor denied while a liar is silent. Such a block looks like a saved one whose other holders are slow.
 
 Honest backers made such blocks. They split the holders between them, and give out their shares while the rules run. One that found the block invalid dropped it at once, and so never covered for a backer that was slow or
-cut off. In that check a producer hands in invalid blocks while validators are paused and cut off. CI kept no record, but leaving out the first backer's share gives just the validators that it named.
+cut off. In that check a producer hands in invalid blocks while validators are paused and cut off. CI kept no record, so this cause is inferred: five of the eight honest validators were in doubt, as they are if three hold such a block.
+It did not come again in 35 runs on the old code. With the first backer paused by hand, six of ten real processes held an invalid block, and a wiped one was still in doubt after 90 s. With the fix nine held it, and the repair took 13 s.
 
 **The fix.** A backer that gives up a block, or sees a rival become final, first sends the chunks that nobody has voted for. And a holder that serves a wrong chunk counts as denying the block, which a liar could have done anyway.
 

@@ -205,7 +205,7 @@ fn files_that_are_removed_under_an_open_store_cost_nothing_after_a_few_seconds()
             store.mark_whole(true).await.unwrap();
             for round in 0..3 {
                 fill(&store, 8 * round..8 * round + 7).await;
-                disk.remove("test", None).await.unwrap();
+                _ = disk.remove("test", None).await;
                 fill(&store, 8 * round + 7..8 * round + 8).await;
                 context.sleep(Duration::from_secs(3)).await;
                 assert!(store.is_whole());

@@ -40,6 +40,7 @@ impl RelayFollower {
                     // Only an empty, old or damaged disk fences a validator (R12).
                     if mode == Mode::Fenced {
                         self.handle.0.intact.set(false).await?;
+                        self.handle.0.chunks.renew_unfinished().await?;
                     }
                     self.stages.send_modify(|newest| newest.mode = mode);
                     self.handle.0.newest.lock().mode = mode;
@@ -94,7 +95,10 @@ impl RelayFollower {
         for block in &pending {
             shared.chunks.extend(block).await?;
         }
-        shared.chunks.prune(horizon_ms).await?;
+        // Until it has started, it may yet be fenced, and find that it needs them for longer.
+        if shared.newest.lock().mode != Mode::Starting {
+            shared.chunks.prune(horizon_ms).await?;
+        }
         shared.verdicts.prune(&pending, shared.ages.promised_until_ms(), horizon_ms).await?;
         shared.archive.save_milestones().await?;
         shared.archive.prune().await?;
