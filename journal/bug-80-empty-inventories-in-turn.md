@@ -49,3 +49,13 @@ One that was never fenced followed no nonces during its own proof. And damage to
 
 **Tests.** `a_validator_that_starts_on_what_may_be_an_old_disk_is_no_witness` was expected to fail, and now passes. `damage_to_a_disk_that_is_not_whole_sends_another_nonce` and
 `a_start_that_is_not_proven_denies_a_block_to_a_client_but_not_to_a_repair` are new.
+
+## A late "I am whole"
+
+**How it showed.** A tester broke that fix on seven real processes, three times of three, and a saved block was lost. A peer said that it was whole, and then lost its chunks. The answer was 5 s late, and came after
+the nonce of that loss. So the peer's empty list was counted.
+
+**The fix.** The answer names the peer's newest nonce, and counts only if the asker knows of no later one. `a_late_word_that_a_peer_is_whole_does_not_cover_its_next_loss` shows it. It costs eight bytes.
+
+The same tester noticed two small things, which are fixed too. A second loss did not restart the day after which a doubt ends. And a chunk that came just after its block was included counted as missing for 5 s,
+so beside a censoring backer the count could stay above 0 (`a_chunk_that_has_come_no_longer_counts_as_missing`).

@@ -19,7 +19,7 @@ It did not come again in 35 runs on the old code. With the first backer paused b
 
 **What it cost.** Each backer of a refused block may send all of its chunks, and not only its share. A producer could already make it do so, by naming no other backer.
 
-**What is left.** Backers that lie, or that all crash in the middle, still leave a block half spread. `a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending` in `sim/repair` shows it, and is expected to fail.
+**What is left.** Backers that lie, or that all crash or are cut off in the middle, still leave a block half spread. `a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending` in `sim/repair` shows it, and is expected to fail.
 
 No rule of repair can end that doubt. Say that `data_chunks` − 1 validators give their chunks, one is silent, and the rest deny the block. Either the silent one lies and the block was never saved, or it is
 an honest holder behind a slow link, and `faulty` of the deniers signed and lie. The messages are the same, and in the second case "done" lets the operator destroy a saved block.

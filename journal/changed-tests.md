@@ -229,7 +229,7 @@ Another reading, of the changes since the fix of [bug 41](bug-41-costly-blocks.m
 
 ## Since every start counts as a loss
 
-These changed with the last fix of [bug 66](bug-66-votes-outlive-their-disk.md).
+These changed with the last fix of [bug 66](bug-66-votes-outlive-their-disk.md). A second reader found the first three as strict as before.
 
 | test | why | now |
 |---|---|---|

@@ -217,8 +217,9 @@ impl PeerServer {
 
     pub fn on_ask_epoch(ctx: &mut Context, from: ValidatorIndex) {
         if ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now) {
-            let (epoch, is_whole) = (ctx.state.epoch(), Self::may_deny(ctx, true));
-            ctx.send(To::One(from), &Message::Epoch { epoch, is_whole });
+            let epoch = ctx.state.epoch();
+            let whole_after = Self::may_deny(ctx, true).then(|| ctx.state.nonce_number(ctx.me));
+            ctx.send(To::One(from), &Message::Epoch { epoch, whole_after });
         } else {
             ctx.meters.dropped("peer_over_budget");
         }

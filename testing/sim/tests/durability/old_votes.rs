@@ -116,3 +116,16 @@ fn nor_do_those_of_old_disks_that_nobody_notices() {
     })
     .unwrap();
 }
+
+#[test]
+fn the_founding_start_ends_no_epoch_and_a_restart_does() {
+    simulate(&Setup::new(82, 4), async |world| {
+        world.run_heights(5).await;
+        let epoch = |world: &World| world.handle(1).unwrap().state().epoch();
+        world.require(epoch(world) == 0 && is_done(world, 0), "the founders have nothing to prove");
+        world.machine(0).kill();
+        world.machine(0).start();
+        world.expect("a new epoch begins", 20_000, |world| epoch(world) == 1).await;
+    })
+    .unwrap();
+}

@@ -28,7 +28,10 @@ fn hears(h: &mut Harness, repair: &mut Repair, peers: &[u16], epoch: u32, is_who
         for (to, message) in h.sent() {
             for peer in to.into_iter().filter(|peer| peers.contains(peer)) {
                 match message {
-                    Message::AskEpoch => repair.on_epoch(&mut h.ctx, peer, epoch, is_whole),
+                    Message::AskEpoch => {
+                        let whole_after = is_whole.then(|| h.ctx.state.nonce_number(peer));
+                        repair.on_epoch(&mut h.ctx, peer, epoch, whole_after);
+                    }
                     Message::AskInventory { before } => {
                         repair.on_inventory(&mut h.ctx, peer, before, Vec::new(), None);
                     }
@@ -287,4 +290,26 @@ fn a_start_that_is_not_proven_denies_a_block_to_a_client_but_not_to_a_repair() {
         let [Job::ReadRecord { may_deny, .. }] = h.jobs()[..] else { panic!("no read") };
         assert_eq!([denies, may_deny], [!is_for_repair; 2]);
     }
+}
+
+#[test]
+fn a_late_word_that_a_peer_is_whole_does_not_cover_its_next_loss() {
+    let (mut h, mut repair) = after_a_loss(Harness::new(7));
+    assert!(!hears(&mut h, &mut repair, &[1, 2, 3], 0, true));
+    fence(&mut h, 4);
+    repair.on_tick(&mut h.ctx);
+    repair.on_epoch(&mut h.ctx, 4, 0, Some(0));
+    assert!(!hears(&mut h, &mut repair, &[1, 2, 3, 4], 1, false));
+    assert!(hears(&mut h, &mut repair, &[1, 2, 3, 4], 1, true));
+}
+
+#[test]
+fn a_chunk_that_has_come_no_longer_counts_as_missing() {
+    let (mut h, mut repair) = (Harness::new(4), Repair::default());
+    repair.on_synced(&h.ctx);
+    hears(&mut h, &mut repair, &[1, 2, 3], 0, true);
+    repair.expect(&h.ctx, block(1));
+    assert_eq!(repair.progress(&h.ctx).missing, 1);
+    h.hold(block(1));
+    assert_eq!(repair.progress(&h.ctx).missing, 0);
 }
