@@ -12,7 +12,7 @@ from math import comb
 HOSTILE = 1 / 3
 LIMITS_S = (30, 40, 50, 60)
 
-SHORTEST_MS, LONGEST_MS, TOLERATED_TIMEOUTS = 1700, 10_000, 12
+SHORTEST_MS, LONGEST_MS, TOLERATED_TIMEOUTS, TOLERATED_EXCESS = 1700, 10_000, 12, 15
 NULLIFY_MS, HONEST_VIEW_MS = 300, 300
 VIEWS_PER_ENTRY = 2
 
@@ -27,19 +27,20 @@ PROOF_MS = 1000
 DISPUTE_MS = 6000 + CHECK_MS
 
 
-def view(deadline, timeouts, is_hostile):
-    """The deadline and the count after one view, and how long the view took."""
+def view(deadline, timeouts, excess, is_hostile):
+    """The deadline and the counts after one view, and how long the view took."""
     if is_hostile:
         timeouts = min(timeouts, TOLERATED_TIMEOUTS) + 1
-        grows = timeouts > TOLERATED_TIMEOUTS
+        excess = min(excess, TOLERATED_EXCESS) + 1
+        grows = timeouts > TOLERATED_TIMEOUTS or excess > TOLERATED_EXCESS
         after = min(deadline * 3 // 2, LONGEST_MS) if grows else deadline
         took = deadline + NULLIFY_MS
     else:
-        timeouts = max(0, timeouts - 2)
+        timeouts, excess = max(0, timeouts - 2), max(0, excess - 1)
         after = max(SHORTEST_MS, deadline - (deadline - HONEST_VIEW_MS * 3 // 2) // 8)
         took = HONEST_VIEW_MS
     # Rounding up keeps the number of states small, and errs on the slow side.
-    return (-(-after // 100) * 100, timeouts), took
+    return (-(-after // 100) * 100, timeouts, excess), took
 
 
 def leaders():
@@ -47,8 +48,8 @@ def leaders():
 
 
 def steady_state():
-    odds = {(SHORTEST_MS, 0): 1.0}
-    for _ in range(80):
+    odds = {(SHORTEST_MS, 0, 0): 1.0}
+    for _ in range(400):
         after = defaultdict(float)
         for state, chance in odds.items():
             for is_hostile, share in leaders():

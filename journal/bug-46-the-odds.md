@@ -1,6 +1,6 @@
 # Bug 46: the odds of the 60 s are too kind
 
-**Fixed in part.** The ceiling's odds are now true at every size. Liars can still put off the growth of a view's deadline, and a founder can choose the first leaders.
+**Fixed in part.** The ceiling's odds are now true at every size. A third of liars can no longer keep a view's deadline from growing. A founder can still choose the first leaders.
 
 **How it showed.** The review found it. By the exact binomial, the ceiling at 20 s failed a bare quorum once in 10⁵ among 13 validators, where the protocol said once in 10⁹.
 
@@ -11,12 +11,34 @@
 
 **The cost.** In a small network the ceiling of a block that is over 2 s old rises sooner, so a few more validators may be called to check it.
 
-**What is left.** Each has a test that is expected to fail, and no fix was built for either.
+## The deadline
 
-- If honest blocks just miss the deadline, a third of quick liars cancels the count of time-outs: `quick_liars_do_not_put_off_its_growth` in `policy/src/deadline.rs`.
-  Forgiving one time-out for a success, in place of two, would make it grow after about 40 views. But liars who let their own views fail could then lengthen it once in 4,000 tries, and not once in 170,000.
-- Until the first beacon the order of leaders follows from the genesis, so whoever has the last word on that can try many: `a_founder_cannot_choose_the_first_leaders` in `consensus/src/rotation.rs`.
-  The cure is a beacon that the ceremony makes after the genesis is fixed.
+**How it showed.** If honest blocks just missed the deadline and a third of the leaders lied and were quick, it did not grow, and only liars' views succeeded.
+
+**The cause.** A success forgave two time-outs, so one liar cancelled two honest leaders. And once the deadline had grown, three quick views brought it down again, however many honest views had needed it in between.
+
+**The fix,** in `policy/src/deadline.rs`. A second count forgives one time-out for a success, and lengthens the deadline when it passes 15. Against a third of quick liars that takes about 45 views.
+A third count lets each view that had no time to spare hold off one step of the fall, up to eight. In both, every view weighs the same, so the honest majority decides.
+
+**Tests.** `quick_liars_do_not_put_off_its_growth` and `quick_liars_do_not_take_its_growth_back` failed before. `liars_that_succeed_at_the_last_moment_do_not_keep_it_long` guards the other side.
+
+**The cost.** Liars who let their own views fail lengthen the deadline a little more often. By `experiments/wait-bound.py`, a block without a dispute exceeds the 60 s once in 46,000 times, where it was once in 64,000.
+The odds with a dispute are the same. After a slow spell the deadline begins to fall up to eight views later, and liars who succeed at the last moment can halve the speed of its fall. The script does not model those liars.
+
+**What was not kept.** One count that forgives one time-out and passes 12 is simpler, but gives once in 17,000. With 15 it adapts three views later to slow blocks when nobody lies.
+Remembering six tight views still let quick liars fail over a tenth of the honest views on some seeds. With eight it is 2% on a usual seed, where it was 90% before the fix. Ten let slow liars keep the deadline long.
+
+**Its limit.** The 45 views take about a minute, and the honest among them fail. One view looks the same whether a liar withheld its block or an honest block was late, so a count that decides sooner is also fooled more often.
+
+## What is left
+
+Until the first beacon the order of leaders follows from the genesis, so whoever has the last word on that can try many. `a_founder_cannot_choose_the_first_leaders` in `consensus/src/rotation.rs` is expected to fail.
+Each further liar at the head of the order costs about three times as many tries. No fix was built, for these reasons:
+
+- Seeding the order with the beacon's public key, and not the genesis's hash, would pass that test, which varies only the nonce. It would cure little: the founder who deals last sees the others' commitments, and can try many of its own.
+  The same holds for every other part of the genesis that somebody picks, and for an order without a seed, since validators are listed by keys that they pick.
+- So the seed must be a value that nobody can compute until the genesis is fixed, such as the beacon's signature on the genesis's hash. That needs shares of it to be exchanged, in the ceremony or among the running validators, which is a new message.
+  It also changes the leaders of every seeded test, unless the genesis has a setting for it.
 
 A disputed block may still exceed the 60 s once in 240 times, if an attack wastes every allowance. That has not been measured by simulation.
 

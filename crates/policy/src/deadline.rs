@@ -6,8 +6,16 @@
 //! - The view goes on long after the deadline. By then every honest validator has voted to end it,
 //!   so one round of small votes is slow.
 //! - Far more views time out than there are likely to be liars among their leaders.
+//!
+//! A hostile leader can also be quick where no honest one can. So in two of the counts below every
+//! view weighs the same, and the honest majority decides whether the deadline grows or falls.
 
 use crate::Config;
+
+/// The deadline also grows once time-outs outnumber the views that succeed by more than this.
+const TOLERATED_EXCESS: u32 = 15;
+/// The most views with no time to spare that are remembered. Each holds off one step of the fall.
+const TIGHT_VIEWS: u32 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Deadline {
@@ -17,6 +25,10 @@ pub struct Deadline {
     current_ms: u64,
     /// Rises by one with each time-out, and falls by two with each view that succeeds.
     timeouts: u32,
+    /// The same, but it falls by one. A third of quick liars can cancel `timeouts`, and not this.
+    excess: u32,
+    /// Rises by one with each success that had no time to spare, and falls by one with any other.
+    tight_views: u32,
 }
 
 impl Deadline {
@@ -28,6 +40,8 @@ impl Deadline {
             tolerated_timeouts: config.tolerated_timeouts,
             current_ms: shortest_ms,
             timeouts: 0,
+            excess: 0,
+            tight_views: 0,
         }
     }
 
@@ -40,15 +54,25 @@ impl Deadline {
         let before_ms = self.current_ms;
         if lasted_ms >= before_ms {
             self.timeouts = self.timeouts.min(self.tolerated_timeouts).saturating_add(1);
+            self.excess = self.excess.min(TOLERATED_EXCESS) + 1;
+            let too_many =
+                self.timeouts > self.tolerated_timeouts || self.excess > TOLERATED_EXCESS;
             let longer_ms = before_ms * 3 / 2;
-            if lasted_ms > longer_ms || self.timeouts > self.tolerated_timeouts {
+            if lasted_ms > longer_ms || too_many {
                 self.current_ms = longer_ms.min(self.longest_ms);
             }
         } else if is_notarized {
             self.timeouts = self.timeouts.saturating_sub(2);
+            self.excess = self.excess.saturating_sub(1);
             // It falls gradually, and never below what views really take, with half to spare.
             let spare_ms = before_ms.saturating_sub(lasted_ms * 3 / 2);
-            self.current_ms = (before_ms - spare_ms / 8).max(self.shortest_ms);
+            if spare_ms == 0 {
+                self.tight_views = TIGHT_VIEWS.min(self.tight_views + 1);
+            } else if self.tight_views > 0 {
+                self.tight_views -= 1;
+            } else {
+                self.current_ms = (before_ms - spare_ms / 8).max(self.shortest_ms);
+            }
         }
         self.current_ms > before_ms
     }
@@ -94,12 +118,40 @@ mod tests {
 
     /// Honest blocks just miss the deadline, and every third leader lies and is quick.
     #[test]
-    #[should_panic(expected = "no honest view has fitted")] // Open bug 46.
     fn quick_liars_do_not_put_off_its_growth() {
         let mut deadline = deadline();
         let mut fits = |view| play(&mut deadline, if view % 3 == 0 { 100 } else { 1900 }, 100);
         // These views take about a minute.
         assert!((0..48).any(|view| fits(view) && view % 3 != 0), "no honest view has fitted");
+    }
+
+    /// Whether the leader of `view` lies. One in three does, by lot.
+    fn lies(seed: u64, view: u64) -> bool {
+        lattice_protocol::Digest::of("liar", &(seed, view)).number().is_multiple_of(3)
+    }
+
+    #[test]
+    fn quick_liars_do_not_take_its_growth_back() {
+        for seed in 0..20 {
+            let mut deadline = deadline();
+            let needs = (0..3000).map(|view| if lies(seed, view) { 100 } else { 1900 });
+            let failures = needs.filter(|&ms| !play(&mut deadline, ms, 100)).count();
+            assert!(failures < 200, "seed {seed}: {failures} of about 2,000 honest views failed");
+        }
+    }
+
+    #[test]
+    fn liars_that_succeed_at_the_last_moment_do_not_keep_it_long() {
+        for seed in 0..20 {
+            let mut deadline = deadline();
+            (0..1000).for_each(|_| _ = play(&mut deadline, u64::MAX, 100));
+            (0..1000).for_each(|_| _ = play(&mut deadline, 9000, 100));
+            for view in 0..200 {
+                let needed_ms = if lies(seed, view) { deadline.ms() - 1 } else { 200 };
+                play(&mut deadline, needed_ms, 100);
+            }
+            assert_eq!(deadline.ms(), SHORTEST_MS, "seed {seed}");
+        }
     }
 
     #[test]
