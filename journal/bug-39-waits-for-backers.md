@@ -1,6 +1,6 @@
 # Bug 39: a chain's waits for its backers added up
 
-**Fixed in part.** Liars now delay a queue by a few steps, and not each of its blocks, unless even the honest backers need over 4 s for one of them.
+**Fixed in part.** Liars now delay a queue by a few steps, and not each of its blocks, unless even the honest backers need over 4 s for two of them in a row.
 
 **How it showed.** Three liars were the first of a chain's group. They took 16 blocks, sent heartbeats and did nothing. The last block waited 72 s, where one alone took 5.5 s.
 
@@ -12,7 +12,7 @@
 can be quick whenever the honest are asked. Asking the whole group cures it, but makes a thin link worse. So the producer tries it (`client/src/deliver/backlog.rs`).
 
 A queued block's *turn* lasts from its parent's certificate to its own, and each block passes the sum of the turns on to its child. Once that is 12 s, a block that is 16 s old asks all ten at once.
-If such a block then takes over 4 s, more copies do not help, and the rest of that queue goes the usual way. Eight liars now cost 48 to 51 s on five seeds, where they cost 114 s, and five cost 21.5 s.
+If such blocks then take over 4 s, more copies do not help, and the queue goes the usual way (see the third fix). Eight liars now cost 48 to 51 s on five seeds, where they cost 114 s, and five cost 21.5 s.
 Most of the 48 s is the 1.5 s a block after which the honest backers send the chunks that the liars owe.
 
 **Tests.** `sim/tests/idle_backers.rs` has three and eight liars. `client/tests/deliveries/queues.rs` has the real client among idle backers, and among those who are just in time.
@@ -28,8 +28,15 @@ The late scenarios were played in the simulator, without the second fix and with
 | | 2 | 92.0, 83.1 | 39.8, 39.4 | 16 |
 | too little CPU | 5 | 138.0, 138.5 | 118.9, 120.4 | 66 of 600 |
 
-**What is left.** If even the honest backers need over 4 s for one block of a queue, as in an outage, liars can delay the rest of that queue as before. The next queue begins afresh.
-`one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars`, in `client/src/deliver/tests.rs`, shows that and is expected to fail.
+**The third fix.** One slow block, as in an outage, left the rest of its queue to the liars for good. But an outage of any length falls within one turn, and congestion slows every turn. So a queue now
+takes itself for congested only after two slow tries in a row, and tries again once its turns have taken another 48 s. A try in the middle of a turn counts up to 2 s of its head start, so that it seldom passes for quick.
+`one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars`, `outages_cost_a_queue_among_liars_only_their_own_length_wherever_they_fall` and `a_queue_that_took_itself_for_congested_tries_again` failed before.
+It costs a congested queue ten copies of at most one more block at first, and of one block in every 48 s. The table above was not measured again, but `sim/late_scenarios` keeps its limits.
+
+**What is left.** If even the honest backers need over 4 s for two blocks in a row, liars can delay the next ones by 48 s in all.
+`two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars`, in `client/src/deliver/tests.rs`, shows that and is expected to fail.
+Until it asks everybody again, the producer sees the same in that case as in a congested network, as the liars can copy its pace. So a rule that spares a congested queue after some number of slow tries
+leaves a queue to liars after as many slow blocks. A shorter pause only trades one harm for the other.
 
 ## The second reading, before the second fix
 

@@ -4,6 +4,8 @@
 //! every turn take seconds, and a producer cannot tell them from a thin link or a busy network. But
 //! asking the whole group cures only the first, and makes the others worse. So a queue that has lost
 //! much time tries it, and goes on with it only while that saves each block within one step.
+//! One slow try shows little, since an outage of any length falls within one turn. Two in a row make
+//! the queue go the usual way for a while.
 
 use crate::Config;
 
@@ -11,14 +13,24 @@ use crate::Config;
 const STEPS_ALONE: u64 = 4;
 /// Turns may take this many steps in all. A queue that an outage left behind mostly needs less.
 const STEPS_ALLOWED: u64 = 3;
+/// After this many slow tries in a row, a queue takes itself for congested.
+const SLOW_TRIES: u8 = 2;
+/// A congested queue tries again when its turns have taken this many more steps.
+const STEPS_CONGESTED: u64 = 12;
 
 /// What a saved block passes on to a child that has waited for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
-    /// The length of the queue's turns so far.
+    /// The length of the queue's turns so far, or since it last found itself congested.
     spent_ms: u64,
-    /// The whole group was slow too, so more copies do not help this queue.
-    is_congested: bool,
+    /// How often in a row the whole group was slow too.
+    slow_tries: u8,
+}
+
+impl Backlog {
+    fn is_congested(self) -> bool {
+        self.slow_tries >= SLOW_TRIES
+    }
 }
 
 /// One block's turn.
@@ -45,9 +57,10 @@ impl Turn {
     /// When the whole group is to be asked, if that is still to come.
     pub fn ask_all_at(&self, config: &Config) -> Option<u64> {
         let (began_ms, backlog) = self.began?;
-        let left_ms = (STEPS_ALLOWED * config.longest_pause_ms).saturating_sub(backlog.spent_ms);
+        let steps = if backlog.is_congested() { STEPS_CONGESTED } else { STEPS_ALLOWED };
+        let left_ms = (steps * config.longest_pause_ms).saturating_sub(backlog.spent_ms);
         let at_ms = (began_ms + left_ms).max(STEPS_ALONE * config.longest_pause_ms);
-        (self.asked_all_ms.is_none() && !backlog.is_congested).then_some(at_ms)
+        self.asked_all_ms.is_none().then_some(at_ms)
     }
 
     pub fn ask_all(&mut self, now_ms: u64) {
@@ -58,10 +71,14 @@ impl Turn {
     pub fn end(&mut self, config: &Config, now_ms: u64) -> Backlog {
         let Self { began, asked_all_ms, .. } = std::mem::take(self);
         let Some((began_ms, before)) = began else { return Backlog::default() };
-        let was_slow = asked_all_ms.is_some_and(|ms| now_ms > ms + config.longest_pause_ms);
-        Backlog {
-            spent_ms: before.spent_ms + now_ms.saturating_sub(began_ms),
-            is_congested: before.is_congested || was_slow,
-        }
+        let spent_ms = before.spent_ms + now_ms.saturating_sub(began_ms);
+        let Some(asked_ms) = asked_all_ms else { return Backlog { spent_ms, ..before } };
+        // A try in the middle of a turn has a head start. Liars can make that as long as they like,
+        // so only half a step of it counts.
+        let head_start_ms = asked_ms.saturating_sub(began_ms).min(config.longest_pause_ms / 2);
+        let was_slow = now_ms + head_start_ms > asked_ms + config.longest_pause_ms;
+        let slow_tries = if was_slow { before.slow_tries.saturating_add(1) } else { 0 };
+        let after = Backlog { spent_ms, slow_tries };
+        if after.is_congested() { Backlog { spent_ms: 0, ..after } } else { after }
     }
 }

@@ -346,9 +346,8 @@ fn however_long_liars_make_a_turn_they_cost_a_queue_only_four_steps() {
     }
 }
 
-/// Even the honest backers need 5 s for the sixth block, so the queue takes itself for congested.
+/// Even the honest backers need 5 s for the sixth block, which must not pass for congestion.
 #[test]
-#[should_panic(expected = "the waits add up")] // Open bug 39.
 fn one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars() {
     let (_, last_ms) = uneven_queue(|place, sent| match place {
         5 => 5000,
@@ -356,6 +355,41 @@ fn one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars() {
         _ => 500,
     });
     assert!(last_ms <= 16_010 + 16 * 500 + 5000, "the waits add up: {last_ms} ms");
+}
+
+/// When the last block is saved, if the `slow` ones take `slow_ms` whoever is asked.
+fn among_liars(liars_ms: u64, slow: &[usize], slow_ms: u64) -> u64 {
+    let turn_ms = |place, sent| match place {
+        _ if slow.contains(&place) => slow_ms,
+        _ if sent < GROUP.len() => liars_ms,
+        _ => 500,
+    };
+    uneven_queue(turn_ms).1
+}
+
+#[test]
+fn outages_cost_a_queue_among_liars_only_their_own_length_wherever_they_fall() {
+    for (liars_ms, slow_ms) in [(3900, 5000), (3900, 30_000), (7900, 5000), (100_000, 30_000)] {
+        for first in 0..14 {
+            let last_ms = among_liars(liars_ms, &[first, first + 2], slow_ms);
+            let most_ms = 16_010 + 16 * 500 + 2 * slow_ms;
+            assert!(last_ms <= most_ms, "{liars_ms}, {slow_ms}, {first}: {last_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_queue_that_took_itself_for_congested_tries_again() {
+    let last_ms = among_liars(11_900, &[5, 6], 5000);
+    assert!(last_ms <= 16_010 + 16 * 500 + 2 * 5000 + 48_000, "{last_ms}");
+}
+
+/// Until it tries again, the producer sees just what it would see in a congested network.
+#[test]
+#[should_panic(expected = "the waits add up")] // Open bug 39.
+fn two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars() {
+    let last_ms = among_liars(3900, &[5, 6], 5000);
+    assert!(last_ms <= 16_010 + 16 * 500 + 2 * 5000, "the waits add up: {last_ms} ms");
 }
 
 /// The first try begins in the middle of a turn, and so may pass for quick.
