@@ -15,3 +15,12 @@ validator stops within those seconds, and then its next start finds the loss.
 **What it cost.** One listing of a folder every two seconds for each store. After such a deletion the removed files keep their room until they are pruned, beside the copies.
 
 **What was not taken.** Listing the folder before every confirmation. A deletion just after it would do the same harm, so it would only add to the time of each sync.
+
+## Files that are replaced
+
+**How it showed.** A tester broke that fix on four real processes, by replacing each segment with a copy of itself, as `rsync` or the restoring of a backup would. The names were all there. After a restart 51 of 91 final blocks were lost.
+
+**The fix.** The stores see only names, so the process compares inodes every second (`node/src/replaced.rs`). If a segment is another file than it was, the validator stops with a message. Its next start is on an old disk, and repairs it.
+`a_validator_stops_if_a_file_is_replaced_under_it` in `cli/tests/watching.rs` shows it. Removing the new file, so that the store would write it again, was not taken: it is the operator's.
+
+The same tester found that a validator stopped if the file of bounds was removed too, because it failed to remove it itself. That is no longer an error (`removing_the_bounds_as_well_does_not_stop_the_store`).

@@ -13,7 +13,10 @@ The two backups were restored in turn, and each said `chunks_missing` 0. From 86
 
 **What it cost.** Those chunks stay for a day after the fence, which adds to [bug 85](bug-85-kept-too-long.md).
 
-**What is left.** An old disk that no peer notices is not fenced, and keeps the old deadline. That needs a copy from after the validator's last vote that any peer remembers, such as one taken in a stall, and a second saving
+**A chunk that was gone.** A tester broke that fix on real processes. The copies were from after the chunk's first life, and held the note that it must not be restored. So repair gave the block up, and it was lost at once.
+Now a disk that has been fenced or damaged ignores those notes until it is whole, as an empty one has none. `an_old_disk_restores_a_block_that_it_had_let_go_before_it_was_saved_again` fails without that.
+
+**What is left.** An old disk that no peer notices is not fenced, and keeps the old deadline, or the note. That needs a copy from after the validator's last vote that any peer remembers, such as one taken in a stall, and a second saving
 after the copy. `so_does_one_that_nobody_notices` shows it, and is expected to fail.
 
 **What was tried.** The same renewal at every start. It cured this case, and failed five tests, among them `a_validator_that_restarts_in_every_period_still_prunes`: a validator that restarts once a day would never free

@@ -82,3 +82,17 @@ fn the_doctor_does_not_take_another_validator_on_its_port_for_its_own() {
     let (grade, found) = finding(&report, "votes");
     assert!(grade == "fail" && found.contains("answers at"), "{report:#}");
 }
+
+#[test]
+fn a_validator_stops_if_a_file_is_replaced_under_it() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    let (segment, copy) = (network.configs[0].data.join("chunks/0000000000"), network.log(9));
+    let status = eventually("it stops", || {
+        std::fs::copy(&segment, &copy).unwrap();
+        std::fs::rename(&copy, &segment).unwrap();
+        running[0].0.try_wait().unwrap()
+    });
+    let log = std::fs::read_to_string(network.log(0)).unwrap();
+    assert!(status.code() == Some(1) && log.contains("was replaced while it ran"), "{log}");
+}

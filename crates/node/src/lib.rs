@@ -9,6 +9,7 @@ mod identity;
 pub mod keyfile;
 pub mod logs;
 mod process;
+mod replaced;
 mod seams;
 pub mod tape;
 

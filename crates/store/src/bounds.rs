@@ -64,7 +64,11 @@ impl BoundsFile {
     }
 
     /// Returns once the change is durable.
-    pub async fn set<E: Storage>(&mut self, files: &Files<E>, bounds: Bounds) -> Result<(), Error> {
+    pub async fn set<E: Storage + Clock>(
+        &mut self,
+        files: &Files<E>,
+        bounds: Bounds,
+    ) -> Result<(), Error> {
         if self.get() == bounds {
             return Ok(());
         }
@@ -72,8 +76,12 @@ impl BoundsFile {
             files.context.open(&self.partition, &bounds.name()).await?;
         }
         for old in std::mem::replace(&mut self.names, vec![bounds]) {
-            if old != bounds {
-                files.context.remove(&self.partition, Some(&old.name())).await?;
+            // Somebody else may have removed it.
+            if old != bounds
+                && let Err(cause) = files.context.remove(&self.partition, Some(&old.name())).await
+                && files.scan(&self.partition).await?.contains(&old.name())
+            {
+                return Err(cause);
             }
         }
         Ok(())

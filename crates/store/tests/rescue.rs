@@ -215,3 +215,18 @@ fn files_that_are_removed_under_an_open_store_cost_nothing_after_a_few_seconds()
         });
     }
 }
+
+#[test]
+fn removing_the_bounds_as_well_does_not_stop_the_store() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 3 * RECORD_BYTES).await.unwrap();
+        fill(&store, 0..4).await;
+        disk.remove("test", None).await.unwrap();
+        disk.remove("test-bounds", None).await.unwrap();
+        context.sleep(Duration::from_secs(3)).await;
+        fill(&store, 4..8).await;
+        disk.crash();
+        expect_all(&open(&context, &disk, 3 * RECORD_BYTES).await.unwrap(), 0..8).await;
+    });
+}

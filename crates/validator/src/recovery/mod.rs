@@ -151,7 +151,9 @@ impl Recovery {
     fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
         // A new disk takes every ruling for new, and liars may have kept every block since genesis.
         let is_outlived = known.proof.as_ref().is_some_and(|proof| ctx.proofs.has_outlived(proof));
-        if is_outlived || !retention(ctx, &known).is_worth_restoring(&ctx.chunks) {
+        if is_outlived
+            || !retention(ctx, &known).is_worth_restoring(&ctx.chunks, (ctx.is_disk_intact)())
+        {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
         if self.is_hearsay(&block, &known)
