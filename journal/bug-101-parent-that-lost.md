@@ -11,3 +11,6 @@
 **The test.** `a_parent_that_lost_to_a_final_sibling_is_called_wrong` in `gateway/tests/gateway/answers.rs` failed before.
 
 **The cost.** A post on a parent that is not yet included can take up to 2 s longer to get its 503. If the headers cannot be fetched in that time, the answer is still 503.
+
+**It came back.** A tester found on real processes that the last fix of [bug 53](bug-53-skipped-ruling.md) had undone this: validators may now give such a loser no stage, and the gateway took its header from the status.
+It now falls back on `/v1/blocks/{id}/header`. `so_it_is_if_validators_give_only_its_header` shows it.

@@ -11,3 +11,6 @@
 **The tests.** `an_order_about_the_burst_does_not_bring_a_later_cut_forward` in `relay/tests/machine/tenants.rs` fails without the fix. `limits_are_said_to_start_only_where_they_do` in `cli/tests/clients/exits.rs` has the command's cases.
 
 **What it cost.** Bringing a cut forward needs `--from`.
+
+**What it broke.** A tester found on real processes that the check of [bug 89](bug-89-rate-without-room.md) still took every order to cut all later rules. A rate was granted that a later stretch of costly rules had no room for,
+and every other chain's order was then refused. The check now looks at the schedule as it will be (`a_shorter_interval_must_fit_the_later_rules_that_its_order_leaves_alone`).

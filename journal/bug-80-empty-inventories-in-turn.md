@@ -59,3 +59,5 @@ the nonce of that loss. So the peer's empty list was counted.
 
 The same tester noticed two small things, which are fixed too. A second loss did not restart the day after which a doubt ends. And a chunk that came just after its block was included counted as missing for 5 s,
 so beside a censoring backer the count could stay above 0 (`a_chunk_that_has_come_no_longer_counts_as_missing`).
+
+Another tester saw, by reading, that a short page could come after its sender's "I am whole", since the two used different lanes. They now share one. No test shows that race.

@@ -272,3 +272,18 @@ The engine's own time-outs still follow the wall clock, so enough starvation cou
 | test | why | now |
 |---|---|---|
 | `chunks_that_come_slowly_shrink_the_window` | It required the window to halve, which was the most that a round could cut. That is now a quarter ([bug 38](bug-38-thin-links.md)). | The same delay must give exactly the rule's value, which is 4/9. |
+
+## With the fixes of bugs 38 to 120
+
+Somebody who did not write each change has read it.
+
+| test | the change | the second reader's verdict |
+|---|---|---|
+| `a_producer_that_is_killed_while_it_waits_finds_the_head_a_day_later` | It demanded the double payment of bug 98, and now runs `sync` after each kill. | As strict, but for a deadline of 60 s that was lost and is back. |
+| `many_chains_that_begin_their_uploads_anew…` | It runs on a paused clock. | As strict: it fails with its mechanism off. |
+| `the_doctor_tells_a_healthy_validator…` | See above. | The same assertions, after a bounded wait. |
+| `costliest` | Its slow chains have an interval of 4.5 s, since 200 ms is now refused. | As strict: all twelve cases give the same inclusions and disputes. |
+| `no_genesis_allows_a_block…` | It founds its network in another way. | Identical. |
+| `false_pieces`, `old_certificates` | They measure on a clock that counts work, and CI now runs them. | As strict only on a free, fast core. |
+| `the_backings_that_a_third_may_send_in_a_second…` | It counts CPU time and sends new forgeries, and CI now runs it. | Stricter where a signature check takes under 100 µs, and looser on a slower machine. |
+| `chunks_that_come_slowly_shrink_the_window` | It expects 4/9 and not 1/2, since a round may now cut the window to a quarter. | As exact as before. |

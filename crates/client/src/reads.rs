@@ -48,16 +48,25 @@ impl Client {
         let ask = |at| async move {
             Ok((at, self.claimed_status(at, id, None).await.map_err(without_not_final)?.header))
         };
-        // Validators that cannot rule out a forgotten ruling give no status, but the bundle is owed.
-        let ask_a_holder = |at| async move {
+        match self.first(ask).await {
+            Err(error) if !error.is_lasting() => self.ask_a_holder(id).await.or(Err(error)),
+            found => found,
+        }
+    }
+
+    /// The header of a block whose chunks are held, verified against its id. Validators that cannot
+    /// rule out a forgotten ruling give no status, but they do give this.
+    pub async fn held_header(&self, id: BlockId) -> Result<Header, Error> {
+        Ok(self.ask_a_holder(id).await?.1)
+    }
+
+    async fn ask_a_holder(&self, id: BlockId) -> Result<(ValidatorIndex, Header), Error> {
+        let ask = |at| async move {
             let header = self.get::<Header>(at, &format!("/v1/blocks/{id}/header")).await.ok();
             let absent = || Code::Unavailable.because("it lacks the block's header").into();
             header.filter(|header| header.id() == id).map(|it| (at, it)).ok_or_else(absent)
         };
-        match self.first(ask).await {
-            Err(error) if !error.is_lasting() => self.first(ask_a_holder).await.or(Err(error)),
-            found => found,
-        }
+        self.first(ask).await
     }
 
     /// A saved block's bundle, verified against its id.

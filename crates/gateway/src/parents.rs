@@ -50,6 +50,15 @@ impl Gateway {
                     }
                     return Err(unknown());
                 }
+                // Its header may still show that it has lost. Nothing is built on it without a stage.
+                Err(error) if !error.is_lasting() => {
+                    let header = self.client.hasty().held_header(id).await.or(Err(error))?;
+                    return if header.chain == self.chain {
+                        Ok(header.tip())
+                    } else {
+                        Err(unknown())
+                    };
+                }
                 Err(error) => return Err(error.into()),
             },
         };
@@ -119,7 +128,10 @@ impl Gateway {
                 Some(status) => status.parent,
                 None => match self.client.hasty().block(id).await {
                     Ok(status) => status.header.parent,
-                    Err(_) => return false,
+                    Err(_) => match self.client.hasty().held_header(id).await {
+                        Ok(header) => header.parent,
+                        Err(_) => return false,
+                    },
                 },
             };
             number -= 1;

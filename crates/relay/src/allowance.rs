@@ -32,13 +32,13 @@ impl State {
         params: &Params,
         name: &ChainName,
         new: &Allowance,
-        from: u64,
+        asked: Option<u64>,
     ) -> Result<(), Rejection> {
         vet_limits(new.limits, params.caps_in_force(), CAPS)?;
         Rejection::at_least("the least interval", new.interval_ms, 1)?;
         Rejection::at_least("the least burst", new.burst, 1)?;
         Rejection::at_most("the largest burst", new.burst, MAX_BURST)?;
-        self.vet_capacity(params, name, new, from)?;
+        self.vet_capacity(params, name, new, asked)?;
         // A chain whose quota was cut still holds the modules that it had.
         let promised = |chain: &Chain| chain.module_bytes().max(chain.module_quota.into());
         let others: u64 = self.chains().filter(|chain| chain.name != *name).map(promised).sum();

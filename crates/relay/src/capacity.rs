@@ -85,6 +85,19 @@ impl Chain {
         let limits = rules.map(|(_, kept)| kept.rules.limits);
         limits.max_by_key(|limits| worst_cost_ms(*limits)).unwrap_or(self.limits)
     }
+
+    /// The limits that its blocks would have under a new allowance. A new interval holds at once, also
+    /// for the blocks before the `asked` one, and for later ones whose limits the order leaves alone.
+    fn limits_after(&self, new: &Allowance, asked: Option<u64>) -> Vec<Limits> {
+        let (from, changed) = (self.limits_from(asked), self.limited(new.limits, asked));
+        let before = (from > self.included.number + 1).then(|| self.costliest(from - 1));
+        let later = self.schedule().map(|(start, _)| start).filter(|&start| start > from);
+        let limits = |start| {
+            let changed = changed.iter().find(|(other, _)| *other == start);
+            changed.map_or(self.rules_at(start), |(_, rules)| rules).rules.limits
+        };
+        [from].into_iter().chain(later).map(limits).chain(before).collect()
+    }
 }
 
 impl State {
@@ -116,21 +129,20 @@ impl State {
     }
 
     /// Whether every chain still has the room that its rate needs, once this one exists and has this
-    /// allowance from block `from` on. Old rules stay in force for a while, so those count too.
+    /// allowance from the `asked` block on. Old rules stay in force for a while, so those count too.
     pub(crate) fn vet_capacity(
         &self,
         params: &Params,
         name: &ChainName,
         new: &Allowance,
-        from: u64,
+        asked: Option<u64>,
     ) -> Result<(), Rejection> {
         let others = || self.chains().filter(|chain| chain.name != *name);
         let theirs = others().flat_map(|chain| {
             [chain.limits, chain.costliest(u64::MAX)].map(|limits| (limits, chain.interval_ms))
         });
-        // A new interval holds at once, also for the blocks before `from`.
-        let own = self.chain(name).filter(|chain| from > chain.included.number + 1);
-        let own = own.map(|chain| chain.costliest(from - 1)).into_iter().chain([new.limits]);
+        let own = self.chain(name).into_iter().flat_map(|chain| chain.limits_after(new, asked));
+        let own = own.chain([new.limits]);
         let chains = others().count() + 1;
         let needed = theirs.chain(own.map(|limits| (limits, new.interval_ms))).map(
             |(limits, interval_ms)| checkers_for(chains, limits, least_blocks(params, interval_ms)),

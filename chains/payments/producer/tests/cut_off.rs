@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lattice_files::testing::{Fault, cut_power, follow, set_fault};
 use lattice_payments::{Ledger, Store, wallet};
@@ -75,7 +75,9 @@ impl Team {
     /// Kills a transfer once it has posted, and gives its head. `None` if it fails before that.
     fn cut_off(&self) -> Option<String> {
         let mut producer = self.command(PAY).spawn().unwrap();
+        let began = Instant::now();
         loop {
+            assert!(began.elapsed() < Duration::from_secs(60), "it neither posts nor ends");
             if let Ok((head, _open)) = self.posts.recv_timeout(Duration::from_millis(50)) {
                 producer.kill().unwrap();
                 producer.wait().unwrap();

@@ -196,6 +196,16 @@ async fn the_final_tip_after_a_start_is_not_that_of_validators_who_lag() {
 /// No ruling ends a block that was never included, so validators go on giving its old stage.
 #[tokio::test]
 async fn a_parent_that_lost_to_a_final_sibling_is_called_wrong() {
+    calls_losers_wrong(true).await;
+}
+
+/// They give none once they cannot rule out that it had a ruling which has expired.
+#[tokio::test]
+async fn so_it_is_if_validators_give_only_its_header() {
+    calls_losers_wrong(false).await;
+}
+
+async fn calls_losers_wrong(have_stages: bool) {
     let validators = Validators::start(4).await;
     let mut line = vec![draft(&validators, validators.chain.lock().included, 8)];
     for _ in 0..2 {
@@ -206,6 +216,16 @@ async fn a_parent_that_lost_to_a_final_sibling_is_called_wrong() {
     validators.chain.lock().included = winner;
     validators.script(holding(line.clone(), u16::MAX, None));
     let gateway = validators.gateway().await;
+    if !have_stages {
+        let headers = line.clone();
+        validators.script(move |_, path| {
+            let header = headers.iter().find(|it| path.contains(&it.id().to_string().as_str()))?;
+            Some(match path.last() {
+                Some(&"header") => Json(&header.header.body).into_response(),
+                _ => no(Code::Unavailable)?,
+            })
+        });
+    }
     for loser in line {
         let (status, body) = gateway.patiently(&format!("parent={}", loser.id()), "next").await;
         assert_eq!((status, &body["code"]), (409, &json!("wrong-parent")), "{body}");

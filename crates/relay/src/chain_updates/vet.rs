@@ -155,9 +155,8 @@ impl State {
         allowance: &Allowance,
         from_number: Option<u64>,
     ) -> Result<(), Rejection> {
-        let from = chain.limits_from(from_number);
-        chain.vet_start(from)?;
-        self.vet_allowance(params, &chain.name, allowance, from)
+        chain.vet_start(chain.limits_from(from_number))?;
+        self.vet_allowance(params, &chain.name, allowance, from_number)
     }
 
     pub(super) fn vet_registration(
@@ -173,7 +172,7 @@ impl State {
         vet_producers(&new.producers)?;
         vet_module_size(validator_set.params(), bytes)?;
         Rejection::at_most("the chain's module quota", bytes, new.module_quota)?;
-        self.vet_allowance(validator_set.params(), &new.name, &new.allowance(), 1)
+        self.vet_allowance(validator_set.params(), &new.name, &new.allowance(), None)
     }
 }
 

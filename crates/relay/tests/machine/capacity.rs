@@ -223,3 +223,14 @@ fn a_full_network_grants_no_rate_that_needs_a_second_block() {
     assert_beyond_the_checkers(&net, allow(&net, |it| it.interval_ms = 3299, None));
     net.try_step(&[allow(&net, |it| it.interval_ms = 3300, None)]).unwrap();
 }
+
+#[test]
+fn a_shorter_interval_must_fit_the_later_rules_that_its_order_leaves_alone() {
+    let mut net = stating(3, 2);
+    let fuel = net.state.chain(&chain(0)).unwrap().limits.fuel;
+    for (fuel, from) in [(1000, 1), (fuel, 20), (1000, 100_000)] {
+        net.step(&[allow(&net, |it| it.limits.fuel = fuel, Some(from))]);
+    }
+    assert_beyond_the_checkers(&net, allow(&net, |it| it.interval_ms = 100, None));
+    net.step(&[allow(&net, |it| it.interval_ms = 100, Some(1))]);
+}
