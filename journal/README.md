@@ -130,8 +130,20 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
 | [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | **fixed in part** |
 | [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
+| [100](bug-100-four-confirm-old-terms.md) | Four validators could confirm a gateway's old terms and tip. | fixed |
+| [101](bug-101-parent-that-lost.md) | A post on a parent that had lost to a sibling was told to try again, for ever. | fixed |
 | [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
+| [110](bug-110-removed-files.md) | A running validator went on saving into files that had been removed. | fixed |
+| [111](bug-111-raised-rate.md) | Raising a chain's rate stopped the chain. | fixed |
+| [112](bug-112-doctor-passes.md) | `lattice doctor` passed a validator that saved nothing, or did not run. | fixed |
+| [113](bug-113-limits-start.md) | `chain limits` exited with 0, and the limits started at another block. | fixed |
+| [114](bug-114-lost-bounds.md) | A segment that was lost with its store's bounds went unnoticed. | fixed |
+| [115](bug-115-slow-snapshots.md) | A validator on a slow link could fetch snapshots for ever. | fixed |
+| [116](bug-116-uncancelled-upgrade.md) | `chain upgrade` could report success although it had cancelled nothing. | fixed |
+| [117](bug-117-debt-after-a-cut.md) | Cutting a quota could keep an owner from replacing a stolen key. | fixed |
+| [118](bug-118-synced-metric.md) | `lattice_synced` stayed 1 on a validator that was cut off. | fixed |
 | [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
+| [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | **fixed in part** |
 | [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
@@ -158,14 +170,14 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
 | [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
 | [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | **fixed in part** |
-| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **open** |
+| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | fixed |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
 | [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
 | [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | **fixed in part** |
-| [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | **fixed in part** |
+| [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | fixed |
 | [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | fixed |
 | [44](bug-44-crowded-out.md) | A producer was kept out of its own places at a backer. | fixed |
-| [45](bug-45-too-little-cpu.md) | With too little CPU, accepted blocks wait for minutes. | **open** |
+| [45](bug-45-too-little-cpu.md) | With too little CPU, accepted blocks wait for minutes. | **fixed in part** |
 | [46](bug-46-the-odds.md) | The odds of the 60 s are too kind. | **fixed in part** |
 | [47](bug-47-flaky-tests.md) | Tests failed now and then, with nothing wrong in the system. | fixed |
 | [48](bug-48-slow-ci.md) | CI took 72 of its 90 minutes, and had lost a check. | fixed |
@@ -173,7 +185,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [50](bug-50-documents.md) | Documents said what was false, or promised less after a failure. | **fixed in part** |
 | [51](bug-51-damage-at-the-next-start.md) | Damage that had been repaired took the rest of its segment at the next start. | fixed |
 | [52](bug-52-gateway-old-terms.md) | After a pause a gateway decided posts by old terms. | fixed |
-| [53](bug-53-skipped-ruling.md) | A validator that skipped a ruling called an invalid block "received". | **fixed in part** |
+| [53](bug-53-skipped-ruling.md) | A validator that skipped a ruling called an invalid block "received". | fixed |
 | [54](bug-54-retry-on-expired-tip.md) | A retry of a post got 409, and its block became final. | fixed |
 | [55](bug-55-rejected-for-now.md) | A chain update was called "rejected", and took effect when a block became final. | fixed |
 | [56](bug-56-old-unknown-chain.md) | A gateway said `unknown-chain` of a chain that exists. | fixed |
@@ -186,8 +198,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [63](bug-63-gateway-flipped-bit.md) | One flipped bit on a gateway's disk gave a false final tip. | fixed |
 | [64](bug-64-not-saved.md) | `submit --backers` said "was not saved" of a final block. | fixed |
 | [65](bug-65-suspended-saved-blocks.md) | A suspended chain's saved blocks did not become final. | fixed |
-| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | **fixed in part** |
-| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | **fixed in part** |
+| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | fixed |
+| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | fixed |
 | [68](bug-68-evidence-expired.md) | After 48 hours nobody had the evidence against a disabled validator. | fixed |
 | [69](bug-69-lost-small-blocks.md) | If small relay blocks were lost on their way, the relay chain stalled. | fixed |
 | [70](bug-70-offence-height.md) | `verify --offences` passed an offence with any height. | fixed |
@@ -200,11 +212,20 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [77](bug-77-stopped-without-a-cause.md) | A full disk sometimes ended with "the validator's runtime stopped". | fixed |
 | [78](bug-78-held-after-repair.md) | After a wipe and a restart, the list of held blocks might omit a saved one. | fixed |
 | [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
-| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | **fixed in part** |
+| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
 | [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
 | [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
 | [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | **open** |
-| [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | **open** |
-| [89](bug-89-rate-without-room.md) | Idle chains can hold a chain below the rate that it was granted. | **open** |
-| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **open** |
+| [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |
+| [89](bug-89-rate-without-room.md) | Idle chains could hold a chain below the rate that it was granted. | fixed |
+| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **fixed in part** |
+| [91](bug-91-stale-chunks-hid-a-bundle.md) | A saved block was served by nobody once all had lost their archives. | fixed |
+| [92](bug-92-a-returning-holder-misled-its-peers.md) | While a holder caught up, its peers called an invalid block "received". | fixed |
+| [93](bug-93-ambiguous-genesis-hash.md) | Two genesis files could have one hash. | fixed |
+| [94](bug-94-new-tips-old-rules.md) | A gateway gave a chain's new tips with the rules and limits of the old ones. | fixed |
+| [95](bug-95-gap-in-the-queue.md) | A gateway that had lost a file of its queue took blocks that could never end. | fixed |
+| [96](bug-96-limits-rejected-for-now.md) | New limits were called "rejected", and took effect after one ordinary block. | fixed |
+| [97](bug-97-untaken-block-taken.md) | A post that got 503 became final after a restart. | fixed |
+| [98](bug-98-paid-twice.md) | The payments producer paid twice after a transfer was cut off. | fixed |
+| [99](bug-99-another-genesis.md) | With another network's genesis, clients passed on that network's tips as their own. | fixed |
