@@ -4,7 +4,7 @@ import random
 import signal
 
 import power
-from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep
+from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep, upgrade_often
 from clients import Producer, audit, drain, watch_everything
 from net import Server, at_once, rules
 
@@ -165,17 +165,23 @@ def flood(net):
     finish(net, producers, net.v[2:])
 
 
+def move_api(server):
+    """Gives the port at which clients expect it, which is now free."""
+    config, public = server.home / "config.toml", server.port
+    server.kill()
+    server.port += 50
+    config.write_text(config.read_text().replace(f":{public}", f":{server.port}"))
+    server.start()
+    return public
+
+
 def liars(net):
     """Two of seven lie in every answer and refuse every hand-in, while gateways lose their disks (bugs 13, 15, 21, 22, 31)."""
     net.retention_s = 60
     net.found({i: ["corrupt-chunks", "false-dispute"] for i in (5, 6)})
     producers = load(net)
     for liar in net.v[5:]:
-        config, public = liar.home / "config.toml", liar.port
-        liar.kill()
-        liar.port += 50
-        config.write_text(config.read_text().replace(f":{public}", f":{liar.port}"))
-        liar.start(), net.run("liar.py", net.host, public, liar.port)
+        net.run("liar.py", net.host, move_api(liar), liar.port)
     watch_everything(net)
     for gateway in net.gateways * 2:
         net.thread(read_closely, net, gateway)
@@ -331,5 +337,94 @@ def blackouts(net):
     finish(net, producers)
 
 
+def removals(net):
+    """Files are removed under one running validator after another, and none restarts until all do (bugs 110 and 114)."""
+    net.n = 4
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(8)
+    for patterns in (["chunks/*", "archive/*"], ["chunks", "archive"], ["chunks*", "archive*"]):
+        for victim in v:
+            net.step(f"{patterns} go under {victim.name}")
+            victim.remove(*patterns), sleep(5), victim.start(), victim.whole()
+        net.step("all restart")
+        net.skip(0), bring_back(v + net.gateways), sleep(3)
+    for victim, patterns, for_s in zip(v, (["chunks/*"], ["log-*/*"], ["*"], ["chunks*", "archive*"]), (0.3, 5, 5, 2)):
+        net.step(f"{patterns} go under {victim.name}, which is killed {for_s} s later")
+        producers[0].due(10), victim.remove(*patterns), sleep(for_s), victim.kill(), bring_back([victim])
+    finish(net, producers, v[2:])
+
+
+def replacements(net):
+    """As `removals`, but each file is replaced by a copy of itself, so its name is still there."""
+    net.n = 4
+    net.found()
+    producers = load(net)
+    watch_everything(net)
+    sleep(6)
+    for victim in net.v:
+        net.step(f"files are replaced under {victim.name}")
+        victim.replace("chunks/*", "archive/*"), sleep(7), victim.whole()
+    drain(net, producers)
+    net.step("all restart")
+    net.skip(0), bring_back(net.v + net.gateways), audit(net, net.v[1:])
+
+
+def starts(net):
+    """Restarts and old disks end one disk epoch after another while blocks are being saved, beside a silent holder (bugs 66, 67, 80 and 90)."""
+    net.found({6: ["withhold-chunks"]})
+    producers, v = load(net), net.honest
+    watch_everything(net)
+    sleep(5)
+    net.step("each restarts in a burst, as soon as the last one is whole")
+    for victim in v:
+        producers[0].due(10), sleep(0.2), victim.kill(), bring_back([victim])
+    net.step("each is copied in a stall, in which no peer can notice an old disk, and comes back on that copy")
+    for i, victim in enumerate(v):
+        stalled = [v[i - 1], v[i - 2], net.v[6]]
+        each(Server.pause, stalled), sleep(1.5), victim.copy_disk(), producers[0].due(3), producers[1].due(1), sleep(1.5)
+        victim.roll_back(), victim.start(), each(Server.resume, stalled), victim.whole()
+    net.step("one restarts in a loop while another is repaired")
+    for i in (0, 2, 4):
+        v[i].wipe(), v[i].start(), producers[0].due(10), restart_loop(net, v[i + 1], 10, 3), each(Server.whole, v[i : i + 2])
+    net.step("all restart in a burst, and then the other disks are replaced")
+    producers[0].due(20), sleep(0.4), net.skip(0), bring_back(net.v + net.gateways)
+    for victim in v[1::2]:
+        victim.wipe(), bring_back([victim])
+    finish(net, producers, v[1::2])
+
+
+def vouching(net):
+    """A third and one give gateways an old chain: two are cut off, and a liar repeats their word. Then the quorum goes (bugs 62, 94 and 100)."""
+    net.found({6: ["no-show"]}, cuttable=[0, 1])
+    producers, v = load(net), net.v
+    net.run("liar.py", net.host, move_api(v[6]), v[0].port, "echo")
+    second = net.gateway("quick", "b")  # It learns of blocks only from validators.
+    watch_everything(net), net.thread(upgrade_often, net)
+
+    def compare(gateway):
+        while not net.over.wait(0.2):
+            info = net.ask(source := random.choice(v[2:6]), f"/v1/chains/{gateway.chain}", timeout=3)
+            if info["status"] == 200 and (number := info["got"]["final"]["number"]):
+                net.ask(source, proof := f"/v1/chains/{gateway.chain}/final/{number}", timeout=3)
+                for path in (proof, f"/v1/chains/{gateway.chain}"):
+                    net.thread(net.ask, gateway, path)
+
+    for gateway in net.gateways:
+        net.thread(compare, gateway)
+    for turn in range(8):
+        sleep(3), net.step("two are cut off")
+        each(Server.cut, v[:2]), producers[0].due(8), sleep(3)
+        if turn % 2:
+            (second.kill, second.wipe)[turn // 2 % 2](), second.start()
+        sleep(5)
+        if turn % 4 == 2:
+            net.step("and the others are paused")
+            each(Server.pause, v[2:6]), sleep(4), each(Server.resume, v[2:6])
+        each(Server.cut, v[:2], False), each(Server.whole, v[:2] + [second])
+    finish(net, producers)
+
+
 # The flood gets the cores to itself.
-TURNS = [[ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [flood]]
+TURNS = [[ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [removals, replacements, starts, vouching], [flood]]

@@ -1,6 +1,7 @@
-"""A lying API in front of a validator: liar.py HOST PORT TRUE_PORT
+"""A lying API in front of a validator: liar.py HOST PORT TRUE_PORT [echo]
 
 It answers at once, and changes its lie every two seconds by the wall clock, so that all liars tell the same one.
+With `echo` it repeats what the validator at TRUE_PORT says without consulting anybody, which is old if that one is cut off.
 """
 
 import http.client
@@ -10,6 +11,7 @@ import sys
 import time
 
 host, port, true_port = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+echo = sys.argv[4:] == ["echo"]
 DENIALS = [(404, "unknown-block"), (410, "expired"), (410, "no-record"), (404, "not-final"), (404, "unknown-chain")]
 REFUSALS = [(422, "invalid-block"), (403, "unknown-producer"), (409, "wrong-parent"), (403, "suspended"), (404, "unknown-parent")]
 STAGES = ["final", "invalid", "approved", "orphaned", "received", "included"]
@@ -48,13 +50,13 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         turn = int(time.time()) // 2
-        if turn % 7 < 3 and self.path.startswith(("/v1/blocks/", "/v1/chains/")):
+        if not echo and turn % 7 < 3 and self.path.startswith(("/v1/blocks/", "/v1/chains/")):
             return self.answer(*problem(*DENIALS[turn % len(DENIALS)]))
         connection = http.client.HTTPConnection(host, true_port, timeout=5)
         connection.request("GET", self.path if "admission" in self.path else self.path.split("?")[0])
         true = connection.getresponse()
         kind, body = true.getheader("Content-Type", ""), true.read()
-        if true.status == 200:
+        if true.status == 200 and not echo:
             body = json.dumps(twist(json.loads(body), turn)).encode() if "json" in kind else body[::-1]
         self.answer(true.status, kind, body)
 

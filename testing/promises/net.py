@@ -184,6 +184,22 @@ class Server:
             for path in paths:
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
 
+    def remove(self, *patterns):
+        """Removes files or folders under the running server."""
+        self.fail("lost", how=f"remove {patterns}")
+        for pattern in patterns:
+            paths = sorted(self.data.glob(pattern))
+            assert paths, f"nothing fits {pattern}"
+            for path in paths:
+                shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
+
+    def replace(self, *patterns):
+        """Puts a copy of each file in its place under the running server, as rsync does."""
+        self.fail("lost", how=f"replace {patterns}")
+        for path in [path for pattern in patterns for path in self.data.glob(pattern)]:
+            shutil.copy(path, self.home / "spare")
+            (self.home / "spare").rename(path)
+
     def whole(self, limit_s=95):
         """Waits, as operating.md tells an operator to, until it votes and lacks no chunk."""
         deadline = time.monotonic() + limit_s
