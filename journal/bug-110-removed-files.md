@@ -20,7 +20,11 @@ validator stops within those seconds, and then its next start finds the loss.
 
 **How it showed.** A tester broke that fix on four real processes, by replacing each segment with a copy of itself, as `rsync` or the restoring of a backup would. The names were all there. After a restart 51 of 91 final blocks were lost.
 
-**The fix.** The stores see only names, so the process compares inodes every second (`node/src/replaced.rs`). If a segment is another file than it was, the validator stops with a message. Its next start is on an old disk, and repairs it.
-`a_validator_stops_if_a_file_is_replaced_under_it` in `cli/tests/watching.rs` shows it. Removing the new file, so that the store would write it again, was not taken: it is the operator's.
+**The fix.** The stores see only names, so the process compares inodes every second (`node/src/replaced.rs`). If a segment is another file than it was, its store copies the records out of the open one, as if it had been removed.
+`a_validator_writes_no_more_to_a_file_that_is_replaced_under_it` in `cli/tests/watching.rs` and the act `replacements` show it.
+
+At first the validator stopped instead. That lost what it had saved since the copy, and the act requires it to go on. Removing the new file was not taken either: a restart just then would find nothing.
 
 The same tester found that a validator stopped if the file of bounds was removed too, because it failed to remove it itself. That is no longer an error (`removing_the_bounds_as_well_does_not_stop_the_store`).
+
+**A lead, from reading.** A store lists its folder only when no request waits, so one that is never idle would not look.

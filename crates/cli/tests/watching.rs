@@ -84,15 +84,15 @@ fn the_doctor_does_not_take_another_validator_on_its_port_for_its_own() {
 }
 
 #[test]
-fn a_validator_stops_if_a_file_is_replaced_under_it() {
+fn a_validator_writes_no_more_to_a_file_that_is_replaced_under_it() {
     let network = Network::found();
     let mut running = network.start_all();
-    let (segment, copy) = (network.configs[0].data.join("chunks/0000000000"), network.log(9));
-    let status = eventually("it stops", || {
+    let folder = network.configs[0].data.join("chunks");
+    let (segment, copy) = (folder.join("0000000000"), network.log(9));
+    eventually("it begins another segment", || {
         std::fs::copy(&segment, &copy).unwrap();
         std::fs::rename(&copy, &segment).unwrap();
-        running[0].0.try_wait().unwrap()
+        folder.join("0000000100").exists().then_some(())
     });
-    let log = std::fs::read_to_string(network.log(0)).unwrap();
-    assert!(status.code() == Some(1) && log.contains("was replaced while it ran"), "{log}");
+    assert!(running[0].0.try_wait().unwrap().is_none());
 }

@@ -78,6 +78,8 @@ pub struct Index {
     forgotten: BTreeMap<Key, u32>,
     /// The segments of which an opening might not find every live record.
     pub suspects: BTreeMap<u32, Suspicion>,
+    /// The segments whose names now lead to other files than the open ones.
+    pub replaced: BTreeSet<u32>,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
     /// How many records have been lost since the opening.

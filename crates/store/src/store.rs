@@ -267,6 +267,19 @@ impl SegmentStore {
         self.shared.index.lock().suspects.len()
     }
 
+    /// Says that another file has taken a segment's name, which the store cannot see by itself. It
+    /// copies the records out of the file that it has open, and is not whole until it has.
+    pub fn note_replaced(&self, segment: u32) {
+        let mut index = self.shared.index.lock();
+        let numbers = index.segment_numbers();
+        index.replaced.insert(segment);
+        index.replaced.retain(|number| numbers.contains(number));
+        drop(index);
+        if numbers.contains(&segment) {
+            self.shared.suspect(segment);
+        }
+    }
+
     /// Says that a lost key is not wanted back.
     pub async fn write_off(&self, key: Key) -> Result<(), Error> {
         self.shared.index.lock().write_off(&key);

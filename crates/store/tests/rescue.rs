@@ -230,3 +230,30 @@ fn removing_the_bounds_as_well_does_not_stop_the_store() {
         expect_all(&open(&context, &disk, 3 * RECORD_BYTES).await.unwrap(), 0..8).await;
     });
 }
+
+#[test]
+fn a_segment_that_is_replaced_by_an_older_copy_costs_nothing_once_the_store_is_told() {
+    let folder = tempfile::tempdir().unwrap();
+    let runner = || tokio::Runner::new(tokio::Config::new().with_storage_directory(folder.path()));
+    let open = async |context: &tokio::Context| {
+        let config =
+            Config { name: "test".into(), version: 1, segment_bytes: 4 << 20, segment_ms: 1000 };
+        SegmentStore::open(context.child("store"), config).await.unwrap()
+    };
+    runner().start(async |context| {
+        let store = open(&context).await;
+        store.mark_whole(true).await.unwrap();
+        fill(&store, 0..3).await;
+        let (segment, copy) = (folder.path().join("test/0000000000"), folder.path().join("copy"));
+        fs::copy(&segment, &copy).unwrap();
+        fs::rename(&copy, &segment).unwrap();
+        // So many that the segment gets an index file, which names more than the copy has.
+        fill(&store, 3..360).await;
+        store.note_replaced(0);
+        while !store.is_whole() {
+            context.sleep(Duration::from_millis(20)).await;
+        }
+        fill(&store, 360..363).await;
+    });
+    runner().start(async |context| expect_all(&open(&context).await, 0..363).await);
+}

@@ -8,7 +8,7 @@
 //! whoever's read finds the damage. A chunk that is lost by name needs no proof: the disk is intact
 //! again once repair has restored it, or has found that it is not owed.
 
-use crate::Error;
+use crate::{Error, Handle};
 use lattice_protocol::BlockId;
 use lattice_store::SegmentStore;
 
@@ -32,5 +32,14 @@ impl Intact {
     /// Stops missing a damaged chunk.
     pub async fn write_off(&self, block: BlockId) -> Result<(), Error> {
         Ok(self.0.write_off(block.0).await?)
+    }
+}
+
+impl Handle {
+    /// Says that a segment in this folder of the data directory was replaced by another file. The relay
+    /// chain's folders need nothing: the next start takes them for those of an old disk (R11).
+    pub fn note_replaced(&self, folder: &str, segment: u32) {
+        let stores = self.0.stores.iter().filter(|(name, _)| *name == folder);
+        stores.for_each(|(_, store)| store.note_replaced(segment));
     }
 }

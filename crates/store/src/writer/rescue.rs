@@ -32,7 +32,10 @@ impl<E: Storage + Clock> Writer<E> {
             return Ok(None);
         };
         let listed = self.files.list().await?;
-        let opens = listed.contains(&File::Segment(number)) && self.files.reopens(number).await?;
+        let is_replaced = self.shared.index.lock().replaced.contains(&number);
+        let opens = !is_replaced
+            && listed.contains(&File::Segment(number))
+            && self.files.reopens(number).await?;
         let index = match opens && listed.contains(&File::Index(number)) {
             true => open_index(&self.files, number).await?,
             false => None,
