@@ -96,3 +96,19 @@ fn a_validator_writes_no_more_to_a_file_that_is_replaced_under_it() {
     });
     assert!(running[0].0.try_wait().unwrap().is_none());
 }
+
+#[test]
+fn a_validator_stops_if_its_record_of_votes_is_replaced_under_it() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    let (folder, copy) = (network.configs[0].data.join("log-record"), network.log(9));
+    let status = eventually("it stops", || {
+        for file in std::fs::read_dir(&folder).unwrap().flatten() {
+            // The validator may have just moved on to the next file.
+            _ = std::fs::copy(file.path(), &copy).and_then(|_| std::fs::rename(&copy, file.path()));
+        }
+        running[0].0.try_wait().unwrap()
+    });
+    let log = std::fs::read_to_string(network.log(0)).unwrap();
+    assert!(status.code() == Some(1) && log.contains("record of votes was replaced"), "{log}");
+}
