@@ -27,7 +27,7 @@ At first the validator stopped instead. That lost what it had saved since the co
 
 The same tester found that a validator stopped if the file of bounds was removed too, because it failed to remove it itself. That is no longer an error (`removing_the_bounds_as_well_does_not_stop_the_store`).
 
-## Three more ways
+## Four more ways
 
 A third tester broke that fix on four real processes.
 
@@ -35,9 +35,11 @@ A third tester broke that fix on four real processes.
 |---|---|---|
 | An older copy was written over the files, which keeps their inodes. | 14 of 16 bundles were lost. | A segment must not shrink, and its last bytes must still be there at the next look. |
 | A new segment was replaced before the first look at it. | 8 of 16 were lost. | A new name is compared with what the process has open. Only Linux tells that. |
+| A segment was replaced by a copy from before a block's second saving. | That block was gone after 84 s of its 100. | A replaced segment counts as a hole, so the extensions that it held are made up for. |
 | The whole data directory was swapped for a copy. | The records of votes were all old, so the network stopped for good, as in [bug 36](bug-36-a-third-fenced.md). | A validator whose record of votes is replaced stops, once its stores have copied their records. |
 
-Two tests in `node/src/replaced.rs` and `a_validator_stops_if_its_record_of_votes_is_replaced_under_it` show them. Nobody has tried to break these three fixes.
-An overwriting that leaves a segment's length and its last 256 bytes alike is found only as any other damage is, by a read or the scrub.
+Two tests in `node/src/replaced.rs`, `a_replaced_segment_takes_back_no_extension_of_an_earlier_ones_record` and `a_validator_stops_if_its_record_of_votes_is_replaced_under_it` show them. Nobody has tried to break these four fixes.
+At first only files of 16 KB or more were compared, and the tester's script for overwriting still lost its bundles.
+An overwriting that leaves alike what a segment ended with at the last look, as a copy that is under a second old does, is found only as any other damage is, by a read or the scrub.
 
 **A lead, from reading.** A store lists its folder only when no request waits, so one that is never idle would not look.

@@ -22,8 +22,8 @@ const RESCUE_PAUSES: u32 = 60;
 const STORES: [&str; 3] = ["chunks", "archive", "verdicts"];
 /// Both folders of the record of votes begin so.
 const RECORD: &str = "log-record";
-/// A segment's first bytes are rewritten in place, so a shorter one is not sampled.
-const SAMPLED_FROM_BYTES: u64 = 16 << 10;
+/// The file's header and the segment's marks are not sampled, since the marks are rewritten in place.
+const SAMPLED_FROM_BYTES: u64 = 4096 + 16 + 256;
 
 /// A folder's name, and a number.
 type Segment = (String, u32);
@@ -137,13 +137,13 @@ fn segment(file: &Path) -> Option<Segment> {
 mod tests {
     use super::*;
 
-    /// A data directory whose one segment is open, and has 20,000 bytes.
+    /// A data directory whose one segment is open, and has 5,000 bytes.
     fn with_a_segment(name: &str) -> (tempfile::TempDir, PathBuf, File) {
         let data = tempfile::tempdir().unwrap();
         fs::create_dir(data.path().join("chunks")).unwrap();
         let path = data.path().join("chunks").join(name);
         let file = File::create(&path).unwrap();
-        file.write_all_at(&[1; 20_000], 0).unwrap();
+        file.write_all_at(&[1; 5000], 0).unwrap();
         (data, path, file)
     }
 
@@ -151,10 +151,10 @@ mod tests {
     fn an_older_copy_over_a_segment_is_noticed_although_the_store_has_written_since() {
         let ((data, path, file), mut known) = (with_a_segment("0000000100"), BTreeMap::new());
         assert_eq!(look(data.path(), &mut known), []);
-        file.write_all_at(&[2; 1000], 20_000).unwrap();
+        file.write_all_at(&[2; 1000], 5000).unwrap();
         assert_eq!(look(data.path(), &mut known), []);
-        fs::write(path, [1; 18_000]).unwrap();
-        file.write_all_at(&[3; 1000], 21_000).unwrap();
+        fs::write(path, [1; 4500]).unwrap();
+        file.write_all_at(&[3; 1000], 6000).unwrap();
         assert_eq!(look(data.path(), &mut known), [("chunks".into(), 1)]);
     }
 

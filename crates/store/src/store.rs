@@ -274,8 +274,10 @@ impl SegmentStore {
         let numbers = index.segment_numbers();
         index.replaced.insert(segment);
         index.replaced.retain(|number| numbers.contains(number));
-        drop(index);
         if numbers.contains(&segment) {
+            // The other file may be a sound, shorter one, in which an opening finds nothing missing.
+            index.extensions.note_hole(segment);
+            drop(index);
             self.shared.suspect(segment);
         }
     }

@@ -257,3 +257,29 @@ fn a_segment_that_is_replaced_by_an_older_copy_costs_nothing_once_the_store_is_t
     });
     runner().start(async |context| expect_all(&open(&context).await, 0..363).await);
 }
+
+#[test]
+fn a_replaced_segment_takes_back_no_extension_of_an_earlier_ones_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let runner = || tokio::Runner::new(tokio::Config::new().with_storage_directory(folder.path()));
+    let open = async |context: &tokio::Context| {
+        let segment_bytes = 3 * RECORD_BYTES;
+        let config = Config { name: "test".into(), version: 1, segment_bytes, segment_ms: 1000 };
+        SegmentStore::open(context.child("store"), config).await.unwrap()
+    };
+    runner().start(async |context| {
+        let store = open(&context).await;
+        store.mark_whole(true).await.unwrap();
+        fill(&store, 0..4).await;
+        let (segment, copy) = (folder.path().join("test/0000000100"), folder.path().join("copy"));
+        fs::copy(&segment, &copy).unwrap();
+        assert_eq!(store.keep_until(key(0), 500).await, Ok(true));
+        fs::rename(&copy, &segment).unwrap();
+        store.note_replaced(1);
+        while !store.is_whole() {
+            context.sleep(Duration::from_millis(20)).await;
+        }
+        store.sync().await.unwrap();
+    });
+    runner().start(async |context| assert_eq!(open(&context).await.kept_until(key(0)), Some(500)));
+}
