@@ -112,3 +112,47 @@ fn a_validator_stops_if_its_record_of_votes_is_replaced_under_it() {
     let log = std::fs::read_to_string(network.log(0)).unwrap();
     assert!(status.code() == Some(1) && log.contains("record of votes was replaced"), "{log}");
 }
+
+/// Bug 126.
+#[test]
+fn a_validator_writes_no_more_relay_blocks_to_a_file_that_is_replaced_under_it() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    let folder = network.configs[0].data.join("log-blocks");
+    let (segment, copy) = (folder.join("0000000000"), network.log(9));
+    eventually("it begins another segment", || {
+        std::fs::copy(&segment, &copy).unwrap();
+        std::fs::rename(&copy, &segment).unwrap();
+        folder.join("0000000100").exists().then_some(())
+    });
+    assert!(running[0].0.try_wait().unwrap().is_none());
+}
+
+/// Bug 126. The new folder is empty, so no name in it is one that the validator has seen.
+#[test]
+fn a_validator_whose_folder_is_swapped_writes_its_record_there_and_stops() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    let data = &network.configs[0].data;
+    std::fs::rename(data, network.log(9)).unwrap();
+    std::fs::create_dir_all(data).unwrap();
+    let status = eventually("it stops", || running[0].0.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1));
+    for folder in ["log-record", "log-blocks"] {
+        assert!(std::fs::read_dir(data.join(folder)).unwrap().count() > 0, "{folder}");
+    }
+}
+
+/// Bug 127. The others are down, so the validator does not fill its record and begin another.
+#[test]
+fn a_validator_writes_its_record_of_votes_again_if_that_is_removed_under_it() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    running.truncate(1);
+    let folders = ["log-record", "log-record-copy"].map(|name| network.configs[0].data.join(name));
+    let files = |folder| std::fs::read_dir(folder).unwrap().flatten();
+    folders.iter().flat_map(files).for_each(|file| _ = std::fs::remove_file(file.path()));
+    eventually("both files are back", || {
+        folders.iter().all(|folder| files(folder).count() > 0).then_some(())
+    });
+}

@@ -60,6 +60,9 @@ impl Tip {
     }
 }
 
+const BLOCKS: &str = "log-blocks";
+const SNAPSHOTS: &str = "log-snapshots";
+
 #[derive(Clone)]
 pub struct Archive {
     blocks: SegmentStore,
@@ -74,10 +77,13 @@ impl Archive {
             SegmentStore::open(context.child("store"), config)
         };
         let keep_ms = KEEP_MS.min(validator_set.params().retention_ms);
-        let blocks =
-            open("log-blocks", format::RELAY_ARCHIVE, 64 << 20, keep_ms.div_ceil(6)).await?;
-        let snapshots = open("log-snapshots", format::SNAPSHOT, 1 << 20, u64::MAX).await?;
+        let blocks = open(BLOCKS, format::RELAY_ARCHIVE, 64 << 20, keep_ms.div_ceil(6)).await?;
+        let snapshots = open(SNAPSHOTS, format::SNAPSHOT, 1 << 20, u64::MAX).await?;
         Ok(Self { blocks, snapshots, keep_ms })
+    }
+
+    pub fn stores(&self) -> [(&'static str, SegmentStore); 2] {
+        [(BLOCKS, self.blocks.clone()), (SNAPSHOTS, self.snapshots.clone())]
     }
 
     fn finality_certificate_key(height: u64) -> Key {

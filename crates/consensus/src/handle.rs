@@ -1,7 +1,9 @@
 //! The validator's handle on the relay chain, and what the relay chain's tasks share.
 
 use crate::{
+    Error,
     archive::Archive,
+    engine::record::RecordFile,
     import::{Command, Origin},
     schedule::Schedule,
     timing::Timing,
@@ -16,11 +18,12 @@ use lattice_protocol::{
     Digest, Entry, FinalityCertificate, RelayBlock, RelayHeader, ValidatorIndex, ValidatorSet,
     decode,
 };
+use lattice_store::SegmentStore;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -56,6 +59,8 @@ pub struct Shared {
     pub links: Arc<dyn Links>,
     pub workers: Arc<dyn Workers>,
     pub archive: Archive,
+    /// The record of votes and the store of skipped views, once the engine has opened them.
+    pub engine_files: OnceLock<(RecordFile, (&'static str, SegmentStore))>,
     pub timing: Timing,
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
@@ -111,6 +116,7 @@ impl Shared {
             links,
             workers,
             archive,
+            engine_files: OnceLock::new(),
             timing,
             schedule,
             archived,
@@ -149,6 +155,21 @@ pub struct Consensus {
 }
 
 impl Consensus {
+    /// The relay chain's segment stores, each with its folder's name.
+    pub fn stores(&self) -> impl Iterator<Item = (&'static str, SegmentStore)> + use<> {
+        let skipped = self.shared.engine_files.get().map(|(_, skipped)| skipped.clone());
+        self.shared.archive.stores().into_iter().chain(skipped)
+    }
+
+    /// Writes the record of votes anew if a start would not find it, or if the caller has seen that
+    /// other files have taken its names.
+    pub async fn mend_record(&self, is_replaced: bool) -> Result<(), Error> {
+        match self.shared.engine_files.get() {
+            Some((record, _)) => record.mend(is_replaced).await,
+            None => Ok(()),
+        }
+    }
+
     /// Sends `entry` to the coming leaders, until it is spent at a final height.
     pub fn submit(&self, entry: Entry) {
         self.command(Command::Submit(entry, Origin::Own));

@@ -50,8 +50,10 @@ impl DataDir {
         Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
     }
 
-    /// Marks the directory as this validator's, unless it is another's.
+    /// Marks the directory as this validator's, unless it is another's. After another's
+    /// backup was unpacked into it, it has both marks.
     pub fn claim(&self, genesis: Digest, identity: PublicKey) -> anyhow::Result<()> {
+        let mut is_marked = false;
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             let owner = name.strip_prefix(OWNER_PREFIX).and_then(|owner| owner.split_once('.'));
@@ -65,10 +67,13 @@ impl DataDir {
                 its_identity == identity.to_string(),
                 "{path} belongs to another validator ({its_identity}, not {identity}); {advice}"
             );
-            return Ok(());
+            is_marked = true;
         }
-        File::create(self.path.join(format!("{OWNER_PREFIX}{genesis}.{identity}")))?;
-        Ok(self.lock.sync_all()?)
+        if !is_marked {
+            File::create(self.path.join(format!("{OWNER_PREFIX}{genesis}.{identity}")))?;
+            self.lock.sync_all()?;
+        }
+        Ok(())
     }
 }
 
@@ -82,4 +87,24 @@ pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
     let [free_bytes, total_bytes] =
         [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
     Ok(lattice_validator::Space { free_bytes, total_bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{Seed, SigningKey};
+
+    /// Bug 134. Whichever mark is listed first, its owner must be refused too.
+    #[test]
+    fn a_directory_with_two_validators_data_is_refused_to_both() {
+        let (folder, genesis) = (tempfile::tempdir().unwrap(), Digest([1; 32]));
+        let owners = [1, 2].map(|seed| SigningKey::new(&Seed([seed; 32])).public());
+        let directory = DataDir::lock(folder.path()).unwrap();
+        directory.claim(genesis, owners[0]).unwrap();
+        File::create(folder.path().join(format!("{OWNER_PREFIX}{genesis}.{}", owners[1]))).unwrap();
+        for owner in owners {
+            let error = directory.claim(genesis, owner).unwrap_err();
+            assert!(error.to_string().contains("belongs to another validator"), "{error}");
+        }
+    }
 }

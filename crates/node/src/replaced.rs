@@ -18,8 +18,11 @@ const PAUSE: Duration = Duration::from_secs(1);
 const LOOKS_KEPT: u32 = 60;
 /// For so many pauses the stores may copy their records before the validator stops.
 const RESCUE_PAUSES: u32 = 60;
+/// After so many pauses each store has listed its folder.
+const NOTICE_PAUSES: u32 = 3;
 /// The stores that only append, and that can write their records again.
-const STORES: [&str; 3] = ["chunks", "archive", "verdicts"];
+const STORES: [&str; 6] =
+    ["chunks", "archive", "verdicts", "log-blocks", "log-snapshots", "log-skipped"];
 /// Both folders of the record of votes begin so.
 const RECORD: &str = "log-record";
 /// The file's header and the segment's marks are not sampled, since the marks are rewritten in place.
@@ -41,31 +44,53 @@ struct Seen {
 /// Resolves if the validator must stop. Call it once the stores are open: from then on none uses a
 /// segment's name twice.
 ///
-/// A replaced record of votes makes the disk an old one at the next start. Those must not add up
-/// unseen, or a later restart of all would find a third fenced.
+/// Whatever happened to the files, the validator first writes what it holds again. It stops if its
+/// record of votes or its whole folder was replaced, since somebody is then restoring or moving it.
 pub async fn watch(data: PathBuf, validator: Handle) -> anyhow::Error {
-    let mut known = BTreeMap::new();
+    let (mut known, first_inode) = (BTreeMap::new(), inode(&data));
     loop {
         let folder = data.clone();
-        let look = move || (look(&folder, &mut known), known);
-        let replaced;
-        (replaced, known) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+        let look = move || (inode(&folder), look(&folder, &mut known), known);
+        let (inode, mut replaced);
+        (inode, replaced, known) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+        let is_swapped = inode.zip(first_inode).is_some_and(|(now, first)| now != first);
+        if is_swapped {
+            replaced = known.keys().cloned().collect();
+        }
         for (folder, number) in &replaced {
             tracing::warn!(folder, number, "a file was replaced while the validator ran");
             validator.note_replaced(folder, *number);
         }
-        if replaced.iter().any(|(folder, _)| folder.starts_with(RECORD)) {
-            for _ in (0..RESCUE_PAUSES).take_while(|_| validator.is_rescuing()) {
-                tokio::time::sleep(PAUSE).await;
-            }
-            return anyhow::anyhow!(
-                "the validator stopped: its record of votes was replaced while it ran. Start it \
-                 again, and wait until `chunks_missing` is 0 before you touch another. Stop a \
-                 validator before you move or restore its data."
-            );
+        let must_stop = is_swapped || replaced.iter().any(|(folder, _)| folder.starts_with(RECORD));
+        // A failure stays with the record, so the next vote reports it, with its cause.
+        _ = validator.consensus().mend_record(must_stop).await;
+        if must_stop {
+            return stop(&data, &validator).await;
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+/// Waits until no open file holds a record that the folder lacks.
+async fn stop(data: &Path, validator: &Handle) -> anyhow::Error {
+    for pauses in 0..RESCUE_PAUSES {
+        // A segment that is newer than the last look is missed by its store, but not at once.
+        if pauses >= NOTICE_PAUSES && !validator.is_rescuing() {
+            break;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    _ = validator.consensus().mend_record(true).await;
+    anyhow::anyhow!(
+        "the validator stopped: its record of votes was replaced in {} while it ran. Start it \
+         again, and wait until `chunks_missing` is 0 before you touch another. Stop a validator \
+         before you move or restore its data.",
+        data.display()
+    )
+}
+
+fn inode(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|file| file.ino())
 }
 
 /// Gives the segments that are not what they were.

@@ -2,7 +2,8 @@
 //!
 //! The value is appended to two files at once, whose syncs overlap. [`twins`](crate::twins) has their
 //! bytes, and says how damage is told from a torn write. A pair of files is a *generation*. When it is
-//! full, and at every opening, the next one is written whole, and then the old one is removed.
+//! full, and at every opening, the next one is written whole, and then the old one is removed. A copy
+//! of the folders can bring old generations back, so an opening looks for the newest that was finished.
 
 use crate::{
     Config, Error, MAX_VALUE_BYTES,
@@ -16,7 +17,7 @@ use commonware_runtime::{
 };
 use futures::future::try_join;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
 /// A durable value, kept in the partition [`Config::name`] and in another with `-copy` added. The
@@ -25,7 +26,12 @@ use tokio::sync::{mpsc, oneshot};
 pub struct Register {
     value: Arc<Mutex<Option<Bytes>>>,
     is_damaged: bool,
-    writes: mpsc::Sender<(Bytes, Reply<()>)>,
+    requests: mpsc::Sender<(Request, Reply<()>)>,
+}
+
+enum Request {
+    Write(Bytes),
+    Mend { is_replaced: bool },
 }
 
 impl Register {
@@ -45,10 +51,10 @@ impl Register {
         let mut writer = Writer { folders, generation: 0, open: None };
         let (value, is_damaged) =
             writer.recover().await.map_err(|cause| Error::disk(&name, &cause))?;
-        let (value, (writes, queue)) = (Arc::new(Mutex::new(value)), mpsc::channel(1));
+        let (value, (requests, queue)) = (Arc::new(Mutex::new(value)), mpsc::channel(1));
         let newest = value.clone();
         context.child("register").spawn(|_| writer.run(queue, newest));
-        Ok(Self { value, is_damaged, writes })
+        Ok(Self { value, is_damaged, requests })
     }
 
     /// Whether opening found that a synced write may be lost. Every opening does, until a write.
@@ -71,8 +77,18 @@ impl Register {
         if value.len() > MAX_VALUE_BYTES / 4 {
             return Err(Error::TooLarge(value.len()));
         }
+        self.ask(Request::Write(value)).await
+    }
+
+    /// Writes the value anew if its files have been removed or overwritten, which no write would
+    /// notice. Only the caller can see that other files have taken their names.
+    pub async fn mend(&self, is_replaced: bool) -> Result<(), Error> {
+        self.ask(Request::Mend { is_replaced }).await
+    }
+
+    async fn ask(&self, request: Request) -> Result<(), Error> {
         let (reply, answer) = oneshot::channel();
-        self.writes.send((value, reply)).await.map_err(|_| Error::Closed)?;
+        self.requests.send((request, reply)).await.map_err(|_| Error::Closed)?;
         answer.await.map_err(|_| Error::Closed)?
     }
 }
@@ -102,47 +118,101 @@ struct Writer<E: Storage> {
 impl<E: Storage + Clock> Writer<E> {
     async fn run(
         mut self,
-        mut writes: mpsc::Receiver<(Bytes, Reply<()>)>,
+        mut requests: mpsc::Receiver<(Request, Reply<()>)>,
         newest: Arc<Mutex<Option<Bytes>>>,
     ) {
         let (name, mut result) = (self.folders[0].partition.clone(), Ok(()));
-        while let Some((value, reply)) = writes.recv().await {
+        while let Some((request, reply)) = requests.recv().await {
             // A failed sync may have lost pages that a second one would report as written.
             if result.is_ok() {
-                result = self.write(&value).await.map_err(|cause| Error::disk(&name, &cause));
-            }
-            if result.is_ok() {
-                *newest.lock() = Some(value);
+                let served = self.serve(request, &newest).await;
+                result = served.map_err(|cause| Error::disk(&name, &cause));
             }
             _ = reply.send(result.clone());
         }
     }
 
+    async fn serve(
+        &mut self,
+        request: Request,
+        newest: &Mutex<Option<Bytes>>,
+    ) -> Result<(), DiskError> {
+        match request {
+            Request::Write(value) => {
+                self.write(&value).await?;
+                *newest.lock() = Some(value);
+            }
+            Request::Mend { is_replaced } => {
+                // With no files open, there is no value yet, or damage that must stay in sight.
+                let (Some(value), Some(pair)) = (newest.lock().clone(), &self.open) else {
+                    return Ok(());
+                };
+                if is_replaced || self.is_out_of_place(pair, &value).await {
+                    let name = &self.folders[0].partition;
+                    tracing::warn!(name, "files were changed from outside, and are written anew");
+                    self.renew(&value).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an opening might not find `value`. Or if it would find only one copy.
+    async fn is_out_of_place(&self, pair: &Pair<E::Blob>, value: &Bytes) -> bool {
+        let mut copies = [Bytes::new(), Bytes::new()];
+        for ((folder, blob), copy) in self.folders.iter().zip(&pair.blobs).zip(&mut copies) {
+            if folder.list().await.is_ok_and(|list| list != [File::Segment(self.generation)]) {
+                return true;
+            }
+            *copy = blob.read_if_sound(0, pair.len as u32).await.ok().flatten().unwrap_or_default();
+        }
+        let found = twins::read(self.generation, &copies[0], &copies[1]);
+        found.is_damaged
+            || found.value.as_ref() != Some(value)
+            || twins::scramble(0, &copies[0]) != copies[1]
+    }
+
     /// The newest value, and whether a newer one may be lost.
     async fn recover(&mut self) -> Result<(Option<Bytes>, bool), DiskError> {
         let lists = [self.folders[0].list().await?, self.folders[1].list().await?];
-        // A generation counts once the one before it is gone from either folder.
-        let Some(File::Segment(generation)) =
+        // A generation was surely finished if all before it are gone from either folder.
+        let Some(File::Segment(finished)) =
             lists.iter().filter_map(|list| list.first().copied()).max()
         else {
             return Ok((None, false));
         };
-        self.generation = generation;
-        let mut copies = [Bytes::new(), Bytes::new()];
-        for (folder, copy) in self.folders.iter().zip(&mut copies) {
-            // A missing file is made here, empty. In a folder that had none, the next generation
-            // would count before it was written.
-            if let Some((blob, len)) = folder.open_segment(generation).await? {
-                *copy = blob.read_if_sound(0, len).await?.unwrap_or_default();
+        // This comes first, since a missing file is made, empty. In a folder that had none, a later
+        // generation would count as finished.
+        let mut contents = self.read(finished).await?;
+        self.generation = finished;
+        let listed: BTreeSet<_> = lists.into_iter().flatten().collect();
+        for &file in &listed {
+            // One that a crash interrupted still has its predecessor.
+            if let File::Segment(later) = file
+                && later > finished
+                && let found = self.read(later).await?
+                && (found.is_finished || !listed.contains(&File::Segment(later - 1)))
+            {
+                (self.generation, contents) = (later, found);
             }
         }
-        let Contents { value, is_damaged } = twins::read(generation, &copies[0], &copies[1]);
+        let Contents { value, is_damaged, .. } = contents;
         // What was read may be unsynced, torn, or in one file only. Damage is left where it lies,
         // so that a crash straight after opening cannot hide it.
         if let Some(value) = value.as_ref().filter(|_| !is_damaged) {
             self.renew(value).await?;
         }
         Ok((value, is_damaged))
+    }
+
+    async fn read(&self, generation: u32) -> Result<Contents, DiskError> {
+        let mut copies = [Bytes::new(), Bytes::new()];
+        for (folder, copy) in self.folders.iter().zip(&mut copies) {
+            if let Some((blob, len)) = folder.open_segment(generation).await? {
+                *copy = blob.read_if_sound(0, len).await?.unwrap_or_default();
+            }
+        }
+        Ok(twins::read(generation, &copies[0], &copies[1]))
     }
 
     async fn write(&mut self, value: &[u8]) -> Result<(), DiskError> {
@@ -161,7 +231,8 @@ impl<E: Storage + Clock> Writer<E> {
     /// Begins the next generation with `value`.
     async fn renew(&mut self, value: &[u8]) -> Result<(), DiskError> {
         self.open = None;
-        self.keep_only(self.generation).await?;
+        // The older ones stay for now, since the one that an opening took may not be synced.
+        self.keep_only(0..=self.generation).await?;
         self.generation += 1;
         let (bytes, end) = twins::file(self.generation, value);
         let (len, file) = (bytes.len(), File::Segment(self.generation));
@@ -169,13 +240,13 @@ impl<E: Storage + Clock> Writer<E> {
         let pair = Pair { blobs, end: 0, len };
         pair.append(bytes).await?;
         self.open = Some(Pair { end, ..pair });
-        self.keep_only(self.generation).await
+        self.keep_only(self.generation..=self.generation).await
     }
 
-    async fn keep_only(&self, generation: u32) -> Result<(), DiskError> {
+    async fn keep_only(&self, generations: RangeInclusive<u32>) -> Result<(), DiskError> {
         for folder in &self.folders {
             for file in folder.list().await? {
-                if file != File::Segment(generation) {
+                if !matches!(file, File::Segment(number) if generations.contains(&number)) {
                     folder.remove(file).await?;
                 }
             }

@@ -31,6 +31,8 @@ pub struct Contents {
     pub value: Option<Bytes>,
     /// A later one may have been confirmed.
     pub is_damaged: bool,
+    /// These files are not what a crash leaves of a generation that was only being begun.
+    pub is_finished: bool,
 }
 
 /// What the second file holds where the first has `bytes`, from `offset` on.
@@ -93,7 +95,10 @@ pub fn read(generation: u32, first: &[u8], second: &[u8]) -> Contents {
         (last, end) = (Some((value, file_bytes)), end + HEADER_BYTES + value.len());
     }
     // The first record is synced before its generation counts.
-    let Some((value, file_bytes)) = last else { return Contents { value: None, is_damaged: true } };
+    let Some((value, file_bytes)) = last else {
+        let is_finished = (1..first.len().max(second.len())).any(|offset| at(offset).is_some());
+        return Contents { value: None, is_damaged: true, is_finished };
+    };
     let could_be_torn = |at: usize| {
         let one = first.get(at).copied().unwrap_or(0);
         let other = second.get(at).copied().unwrap_or(unscramble(at, 0));
@@ -101,10 +106,15 @@ pub fn read(generation: u32, first: &[u8], second: &[u8]) -> Contents {
     };
     // Only the last write can be torn.
     let is_later_record = |offset| at(offset).is_some_and(|(_, len)| len == file_bytes);
+    let has_later_record = (end..file_bytes).any(is_later_record);
     let is_damaged = !(end..file_bytes).all(could_be_torn)
-        || (end..file_bytes).any(is_later_record)
+        || has_later_record
         || hides_a_record(generation, end, files);
-    Contents { value: Some(Bytes::copy_from_slice(value)), is_damaged }
+    // A second record is written only after the first has been confirmed.
+    let has_second_record = end > HEADER_BYTES + value.len() || has_later_record;
+    let is_finished =
+        has_second_record || !is_damaged && first.len() == file_bytes && first == second;
+    Contents { value: Some(Bytes::copy_from_slice(value)), is_damaged, is_finished }
 }
 
 /// Whether another reading of the few bytes in which the files differ gives a record at `offset`.
@@ -145,7 +155,7 @@ mod tests {
     }
 
     fn is_kept_or_reported([first, second]: &[Vec<u8>; 2], last: &[u8]) -> bool {
-        let Contents { value, is_damaged } = read(1, first, second);
+        let Contents { value, is_damaged, .. } = read(1, first, second);
         is_damaged || value.as_deref() == Some(last)
     }
 
@@ -167,7 +177,7 @@ mod tests {
         let [mut first, mut second] = files(&[b"old", &[7; 60]]);
         first[15..50].fill(BLANK);
         second[50..90].copy_from_slice(&scramble(50, &[BLANK; 40]));
-        let Contents { value, is_damaged } = read(1, &first, &second);
+        let Contents { value, is_damaged, .. } = read(1, &first, &second);
         assert_eq!((value.as_deref(), is_damaged), (Some(&[7; 60][..]), false));
     }
 

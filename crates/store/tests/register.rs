@@ -308,3 +308,117 @@ fn a_blank_in_the_same_byte_of_both_files_is_reported() {
     let [first, second] = blanks.map(|blank| Harm::Fill(at.clone(), blank));
     assert!(is_reported([&first, &second]), "it passes for a torn write");
 }
+
+/// Every file, with its folder and its name.
+async fn files(disk: &SimDisk) -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
+    let (copy, mut files) = (SimDisk::new(0), Vec::new());
+    copy.restore(&disk.copy());
+    for folder in FOLDERS {
+        for name in copy.scan(folder).await.unwrap() {
+            let (file, len) = copy.open(folder, &name).await.unwrap();
+            let bytes = file.read_at(0, len as usize, Default::default()).await.unwrap();
+            files.push((folder, name, bytes.coalesce().as_ref().to_vec()));
+        }
+    }
+    files
+}
+
+/// A disk that was copied in two passes: `renewals` after the first, it got `writes` more.
+async fn copied_twice(context: &Context, renewals: u32, writes: u64) -> SimDisk {
+    let disk = written(context).await;
+    let first_pass = files(&disk).await;
+    let mut register = open(context, &disk).await;
+    register.write(value(10, 100)).await.unwrap();
+    if renewals > 1 {
+        disk.crash();
+        register = open(context, &disk).await;
+    }
+    for version in 11..10 + writes {
+        register.write(value(version, 100)).await.unwrap();
+    }
+    disk.crash();
+    put_back(&disk, first_pass).await;
+    disk
+}
+
+async fn put_back(disk: &SimDisk, files: Vec<(&str, Vec<u8>, Vec<u8>)>) {
+    for (folder, name, bytes) in files {
+        let (file, _) = disk.open(folder, &name).await.unwrap();
+        file.write_at(0, bytes, WriteOptions::SYNC).await.unwrap();
+    }
+    disk.crash();
+}
+
+/// Bug 125. The opening is interrupted at each of its steps in turn, by a kill and by a power cut.
+#[test]
+fn an_old_generation_that_a_copy_left_behind_does_not_hide_the_newest() {
+    for (renewals, writes) in [(1, 1), (1, 3), (2, 1), (2, 3)] {
+        for step in 1..40 {
+            simulate(async |context| {
+                let disk = copied_twice(&context, renewals, writes).await;
+                for stop in [SimDisk::kill, SimDisk::crash] {
+                    disk.crash_at(step);
+                    _ = try_open(&context, &disk).await;
+                    stop(&disk);
+                }
+                let register = open(&context, &disk).await;
+                let found = (register.read().await, register.is_damaged());
+                assert_eq!(found, (Ok(Some(value(9 + writes, 100))), false), "step {step}");
+                assert_eq!(files(&disk).await.len(), 2);
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_if_the_newest_has_only_its_first_record() {
+    simulate(async |context| {
+        let (disk, large) = (SimDisk::new(0), |version| value(version, 20_000));
+        let register = open(&context, &disk).await;
+        register.write(large(1)).await.unwrap();
+        let first_pass = files(&disk).await;
+        for version in 2..=5 {
+            register.write(large(version)).await.unwrap();
+        }
+        disk.crash();
+        put_back(&disk, first_pass).await;
+        assert_eq!(files(&disk).await.len(), 4);
+        assert_eq!(open(&context, &disk).await.read().await, Ok(Some(large(5))));
+    });
+}
+
+#[test]
+fn nor_does_it_hide_that_the_newest_is_damaged() {
+    for (renewals, harm) in [(1, Harm::Fill(0..RECORD, 0)), (2, Harm::Cut(0))] {
+        simulate(async |context| {
+            let disk = copied_twice(&context, renewals, 3).await;
+            for folder in FOLDERS {
+                spoil(&disk, folder, &harm).await;
+            }
+            assert!(open(&context, &disk).await.is_damaged(), "{harm:?}");
+        });
+    }
+}
+
+/// Bug 127.
+#[test]
+fn files_that_are_removed_under_an_open_register_are_written_again() {
+    simulate(async |context| {
+        let disk = written(&context).await;
+        let register = open(&context, &disk).await;
+        let sound = files(&disk).await;
+        register.mend(false).await.unwrap();
+        assert!(files(&disk).await == sound, "sound files stay");
+        for folder in FOLDERS {
+            disk.remove(folder, None).await.unwrap();
+        }
+        register.write(value(4, 100)).await.unwrap();
+        register.mend(false).await.unwrap();
+        disk.crash();
+        let register = open(&context, &disk).await;
+        assert_eq!(
+            (register.read().await, register.is_damaged()),
+            (Ok(Some(value(4, 100))), false)
+        );
+    });
+}

@@ -38,12 +38,16 @@ impl Intact {
 impl Handle {
     /// Says that a segment in this folder of the data directory was replaced by another file.
     pub fn note_replaced(&self, folder: &str, segment: u32) {
-        let stores = self.0.stores.iter().filter(|(name, _)| *name == folder);
+        let stores = self.all_stores().filter(|(name, _)| *name == folder);
         stores.for_each(|(_, store)| store.note_replaced(segment));
     }
 
     /// Whether records are still being copied out of such files, or out of damaged ones.
     pub fn is_rescuing(&self) -> bool {
-        self.0.stores.iter().any(|(_, store)| store.suspect_segments() > 0)
+        self.all_stores().any(|(_, store)| store.suspect_segments() > 0)
+    }
+
+    fn all_stores(&self) -> impl Iterator<Item = (&'static str, SegmentStore)> {
+        self.0.stores.iter().cloned().chain(self.consensus().stores())
     }
 }

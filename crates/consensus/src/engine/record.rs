@@ -235,6 +235,11 @@ impl RecordFile {
         Ok(record)
     }
 
+    /// See [`Register::mend`].
+    pub async fn mend(&self, is_replaced: bool) -> Result<(), Error> {
+        Ok(self.0.mend(is_replaced).await?)
+    }
+
     /// Resolves once `record` is synced. One write at a time.
     pub fn write(&self, record: &VoteRecord) -> impl Future<Output = Result<(), Error>> + use<> {
         let (register, bytes) = (self.0.clone(), encode(record));

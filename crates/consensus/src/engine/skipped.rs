@@ -11,15 +11,21 @@ use lattice_net::Runtime;
 use lattice_protocol::{Digest, decode, encode, format::VOTE_RECORD};
 use lattice_store::{Config, SegmentStore};
 
+const FOLDER: &str = "log-skipped";
+
 /// Each value is a batch of views with their nullifications. Its deadline is its last view.
 #[derive(Clone)]
 pub struct SkippedViews(SegmentStore);
 
 impl SkippedViews {
     pub async fn open(context: impl Runtime) -> Result<Self, Error> {
-        let (name, version) = ("log-skipped".into(), VOTE_RECORD.version);
+        let (name, version) = (FOLDER.into(), VOTE_RECORD.version);
         let config = Config { name, version, segment_bytes: 256 << 10, segment_ms: u64::MAX };
         Ok(Self(SegmentStore::open(context, config).await?))
+    }
+
+    pub fn store(&self) -> (&'static str, SegmentStore) {
+        (FOLDER, self.0.clone())
     }
 
     pub async fn read(&self) -> Result<Vec<(u64, Bytes)>, Error> {
