@@ -35,7 +35,7 @@ It built the whole system, and ran it with 600 validators.
 | [restarts](restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. | |
 | [mesh](mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. | |
 | [store](store.md) | Data lies in append-only files and not in a database. | |
-| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) |
+| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md). |
 | [operating](operating.md) | A validator never founds an empty directory by itself, and stops at any panic. | |
 | **Load** | | |
 | [baseline](baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. | |
@@ -216,7 +216,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
 | [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
 | [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
-| [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | **open** |
+| [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | fixed |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |
 | [89](bug-89-rate-without-room.md) | Idle chains could hold a chain below the rate that it was granted. | fixed |
 | [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **fixed in part** |

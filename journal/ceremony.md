@@ -26,6 +26,9 @@ by another road. It becomes the genesis's nonce.
 
 ## Agreeing on the logs
 
+**Replaced.** The way chosen here could be split by anybody who adds files, so the founders now
+[vote in rounds](bug-87-slow-choices.md) before they endorse. The figures below are from before that.
+
 I weighed four ways on paper and built only the last.
 
 | way | what ended it |

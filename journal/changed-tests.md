@@ -287,3 +287,13 @@ Somebody who did not write each change has read it.
 | `false_pieces`, `old_certificates` | They measure on a clock that counts work, and CI now runs them. | As strict only on a free, fast core. |
 | `the_backings_that_a_third_may_send_in_a_second…` | It counts CPU time and sends new forgeries, and CI now runs it. | Stricter where a signature check takes under 100 µs, and looser on a slower machine. |
 | `chunks_that_come_slowly_shrink_the_window` | It expects 4/9 and not 1/2, since a round may now cut the window to a quarter. | As exact as before. |
+
+## With the fix of bug 87
+
+All are in `cli/tests/ceremony.rs`. No second reader has checked these yet.
+
+| test | the change |
+|---|---|
+| `a_choice_that_is_written_slowly_is_the_same_for_all` | It was expected to fail, and read numbered choices, which are gone. `a_stranger_who_writes_a_choice_slowly_does_not_split_the_founders` plays the same attack on whole founders. |
+| `a_folder_that_swaps_the_choice_cannot_make_a_second_genesis` | Swapping a file no longer gets a choice endorsed, so it forges a quorum's votes to finalize each of the two. The assertions are the same. |
+| `a_file_of_holes_is_not_read`, and the cheater of `five_of_seven…` | They use the new functions and letters. |

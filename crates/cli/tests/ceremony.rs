@@ -1,7 +1,7 @@
 //! Founding by strangers, each in its own process. The test itself plays the cheater.
 
 use lattice_node::{
-    ceremony::{Body, Card, Folder, Founder, Letter, Plan, Tally},
+    ceremony::{Body, Card, ChoiceId, Folder, Founder, Letter, Plan, Tally, Vote},
     keyfile,
 };
 use lattice_protocol::{
@@ -107,7 +107,7 @@ fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
     let (plan, folder) = (&room.plan, room.folder());
     let me = plan.index_of(&seed.identity().public()).unwrap();
     let say = |author, body| folder.post(&Letter::new(plan, seed, author, body)).unwrap();
-    let honest = Founder::new(plan, seed).unwrap().speak(false, None).remove(0);
+    let honest = Founder::new(plan, seed).unwrap().speak(false).remove(0);
     let Body::Dealing { commitment, possession, mut shares } = honest.body().clone() else {
         panic!()
     };
@@ -121,7 +121,7 @@ fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
     say(me, Body::Acks(plan.thresholds().indices().map(|to| (to, vec![1; 64])).collect()));
     say(me, Body::Log(vec![0; 900]));
     for author in 0..9 {
-        say(author, Body::Endorsement(Digest([9; 32])));
+        say(author, Body::Vote(Vote::Endorse(Digest([9; 32]))));
         say(author, Body::Log(Vec::new()));
     }
     fs::write(room.file("choice-0"), b"rubbish").unwrap();
@@ -188,37 +188,76 @@ fn without_a_quorum_nothing_is_founded_and_a_later_try_carries_on() {
     assert!(outcome.revealed.is_empty());
 }
 
-#[test]
-fn a_folder_that_swaps_the_choice_cannot_make_a_second_genesis() {
-    let room = Room::new(4);
-    // All four logs are made here, so that there are several quorums to choose from.
+/// Posts the logs of four founders, and gives two sound choices of them.
+fn two_choices(room: &Room) -> [Vec<u8>; 2] {
     let seeds: Vec<_> = (0..4).map(|n| room.seed(n)).collect();
     let mut founders: Vec<_> = seeds.iter().map(|s| Founder::new(&room.plan, s).unwrap()).collect();
     let mut said = Vec::new();
     for _ in ["dealings", "acks", "logs"] {
-        said = founders.iter_mut().flat_map(|founder| founder.speak(false, None)).collect();
+        said = founders.iter_mut().flat_map(|founder| founder.speak(false)).collect();
         for letter in &said {
             room.folder().post(letter).unwrap();
             founders.iter_mut().for_each(|founder| _ = founder.hear(letter));
         }
     }
-    let show = |logs: &[Letter]| {
+    [&said[..3], &said[1..]].map(|logs| {
         let mut tally = Tally::new(&room.plan);
         logs.iter().for_each(|log| tally.hear(log));
-        fs::write(room.file("choice-0"), tally.choose().unwrap()).unwrap();
+        tally.choose().unwrap()
+    })
+}
+
+/// The test has every key, so it can break the voting, and finalize two choices.
+#[test]
+fn a_folder_that_swaps_the_choice_cannot_make_a_second_genesis() {
+    let room = Room::new(4);
+    let offer = |choice: Vec<u8>| ChoiceId::offer(&room.plan, &room.folder(), &choice).unwrap();
+    let [first, second] = two_choices(&room).map(offer);
+    let show = |choice| {
+        let mut shown = Vec::new();
+        for seed in (0..4).map(|n| room.seed(n)) {
+            let author = room.plan.index_of(&seed.identity().public()).unwrap();
+            let vote = Body::Vote(Vote::Finalize(0, choice));
+            shown.push(Letter::new(&room.plan, &seed, author, vote));
+        }
+        // Only the endorsements stay.
+        let before = room.folder().new_letters(&room.plan).unwrap();
+        let endorses = |letter: &Letter| matches!(letter.body(), Body::Vote(Vote::Endorse(_)));
+        shown.extend(before.into_iter().filter(endorses));
+        let files = fs::read_dir(room.file("")).unwrap().map(|entry| entry.unwrap().path());
+        let is_letter = |path: &PathBuf| path.to_string_lossy().contains("/letter-");
+        files.filter(is_letter).for_each(|path| fs::remove_file(path).unwrap());
+        shown.iter().for_each(|letter| room.folder().post(letter).unwrap());
     };
     let attend = |n| room.attend(n, 0, 0).wait_with_output();
-    show(&said[..3]);
+    show(first);
     refusal(attend(0));
     refusal(attend(1));
-    show(&said[1..]);
+    show(second);
     refusal(attend(2));
     refusal(attend(3));
     // Two have endorsed each. None changes its mind, whichever choice it is shown next.
-    for logs in [&said[1..], &said[..3]] {
-        show(logs);
-        (0..4).for_each(|n| assert!(refusal(attend(n)).contains("2 endorsements")));
+    for choice in [second, first] {
+        for n in 0..4 {
+            show(choice);
+            assert!(refusal(attend(n)).contains("2 endorsements"));
+        }
     }
+}
+
+/// Bug 87. Two founders find one choice whole, and the other two find another.
+#[test]
+fn a_stranger_who_writes_a_choice_slowly_does_not_split_the_founders() {
+    let room = Room::new(4);
+    let [first, second] = two_choices(&room);
+    fs::write(room.file("choice-1"), second).unwrap();
+    for (written, founders) in [(first.len() - 1, [0, 1]), (first.len(), [2, 3])] {
+        fs::write(room.file("choice-0"), &first[..written]).unwrap();
+        founders.into_iter().for_each(|n| _ = room.attend(n, 0, 0).wait_with_output());
+    }
+    let running: Vec<_> = (0..4).map(|n| room.attend(n, 0, 120)).collect();
+    let hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
+    assert!(hashes.iter().all(|hash| *hash == hashes[0]));
 }
 
 #[test]
@@ -255,19 +294,5 @@ fn a_letter_arrives_although_a_stranger_has_taken_its_name() {
 fn a_file_of_holes_is_not_read() {
     let room = Room::new(4);
     fs::File::create(room.file("choice-0")).unwrap().set_len(160 << 20).unwrap();
-    assert_eq!(room.folder().new_choices().next().map(|bytes| bytes.len()), Some(0));
-}
-
-/// Each founder endorses the first sound choice that it reads, and only once.
-#[test]
-#[should_panic(expected = "two founders read different choices")] // Open bug 87.
-fn a_choice_that_is_written_slowly_is_the_same_for_all() {
-    let room = Room::new(4);
-    let read = |folder: &mut Folder| folder.new_choices().collect::<Vec<_>>();
-    let (mut early, mut late) = (room.folder(), room.folder());
-    fs::write(room.file("choice-0"), b"a choic").unwrap();
-    let mut first = read(&mut early);
-    fs::write(room.file("choice-0"), b"a choice").unwrap();
-    first.extend(read(&mut early));
-    assert_eq!(first, read(&mut late), "two founders read different choices");
+    assert_eq!(room.folder().named("choice-0").unwrap().count(), 0);
 }

@@ -11,7 +11,7 @@ pub const GENESIS: Format = Format::new("genesis", 1);
 pub const PROOF: Format = Format::new("proof", 1);
 pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Cards and plans. Every letter is signed for a plan, and so for its version.
-pub const CEREMONY: Format = Format::new("ceremony", 1);
+pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 1);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);

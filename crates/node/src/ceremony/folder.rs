@@ -1,8 +1,7 @@
 //! The ceremony's only channel: a folder in which anybody may put anything.
 //!
-//! A letter's name is its hash. A stranger who reads it while it is written can take that name
-//! first, and it then gets a random ending.
-//! Choices are numbered, and each is offered under the lowest free number.
+//! A file's name is a hash of what it holds, with a random ending. Nobody can take such a name
+//! first, and a founder never relies on another's copy, which its owner could change or delete.
 
 use super::{Letter, Plan};
 use lattice_files as files;
@@ -10,7 +9,6 @@ use lattice_protocol::{Digest, encode};
 use rustix::fs::{SeekFrom, seek};
 use std::{
     collections::HashSet,
-    ffi::OsString,
     fs::{self, OpenOptions},
     io::{self, Read, Seek},
     os::unix::fs::OpenOptionsExt,
@@ -51,46 +49,28 @@ pub(super) fn prepare(shared: &Path, plan: &Plan) -> io::Result<PathBuf> {
 /// One plan's files, and how far they have been read.
 pub struct Folder {
     path: PathBuf,
-    read: HashSet<OsString>,
-    next_choice: u64,
+    read: HashSet<String>,
 }
 
 impl Folder {
     pub fn open(shared: &Path, plan: &Plan) -> io::Result<Self> {
-        Ok(Self { path: prepare(shared, plan)?, read: HashSet::new(), next_choice: 0 })
+        Ok(Self { path: prepare(shared, plan)?, read: HashSet::new() })
     }
 
     pub fn post(&self, letter: &Letter) -> io::Result<()> {
         let bytes = encode(letter);
-        let mut path = self.path.join(letter_name(&bytes));
-        // Nobody can guess the second name.
-        for _ in 0..2 {
-            self.add(&path, &bytes)?;
-            if read(&path).is_ok_and(|found| found == bytes) {
-                return Ok(());
-            }
-            path.set_extension(format!("{:032x}", rand::random::<u128>()));
-        }
-        Err(io::Error::other("a letter that was written cannot be read back"))
-    }
-
-    /// Offers a choice of dealers' logs, unless somebody else was quicker.
-    pub fn offer(&self, choice: &[u8]) -> io::Result<()> {
-        self.add(&self.next_choice_path(), choice)
+        self.add(&letter_name(&bytes), &bytes)
     }
 
     /// The signed letters that have appeared since the last call.
     pub fn new_letters(&mut self, plan: &Plan) -> io::Result<Vec<Letter>> {
         let mut letters = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let name = entry?.file_name();
-            if self.read.contains(&name) || !name.as_encoded_bytes().starts_with(b"letter-") {
+        for (name, path) in self.list("letter-")? {
+            if self.read.contains(&name) {
                 continue;
             }
             // A file that is still being copied in is read again next time.
-            let bytes = read(&self.path.join(&name)).ok();
-            let stem = Path::new(&name).file_stem().unwrap_or_default();
-            if let Some(bytes) = bytes.filter(|bytes| *letter_name(bytes) == *stem) {
+            if let Some(bytes) = read(&path).ok().filter(|bytes| letter_name(bytes) == name) {
                 letters.extend(Letter::verified(plan, &bytes));
                 self.read.insert(name);
             }
@@ -98,25 +78,31 @@ impl Folder {
         Ok(letters)
     }
 
-    /// The choices that have appeared since the last call, in order. An unreadable one is empty.
-    pub fn new_choices(&mut self) -> impl Iterator<Item = Vec<u8>> {
-        std::iter::from_fn(|| {
-            let path = self.next_choice_path();
-            fs::symlink_metadata(&path).ok()?;
-            self.next_choice += 1;
-            Some(read(&path).unwrap_or_default())
-        })
+    pub(super) fn add(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let path = self.path.join(format!("{name}.{:032x}", rand::random::<u128>()));
+        files::create(&path, bytes, files::PUBLIC)
     }
 
-    fn next_choice_path(&self) -> PathBuf {
-        self.path.join(format!("choice-{}", self.next_choice))
+    /// The readable files whose names begin with `prefix`, one at a time.
+    pub fn named(
+        &self,
+        prefix: &str,
+    ) -> io::Result<impl Iterator<Item = (String, Vec<u8>)> + use<>> {
+        let files = self.list(prefix)?.into_iter();
+        Ok(files.filter_map(|(name, path)| Some((name, read(&path).ok()?))))
     }
 
-    fn add(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        match files::create(path, bytes, files::PUBLIC) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            other => other,
+    /// The names that begin with `prefix`, without their endings, and their files.
+    fn list(&self, prefix: &str) -> io::Result<Vec<(String, PathBuf)>> {
+        let mut found = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let name = path.file_stem().and_then(|name| name.to_str()).unwrap_or_default();
+            if name.starts_with(prefix) {
+                found.push((name.to_owned(), path));
+            }
         }
+        Ok(found)
     }
 }
 

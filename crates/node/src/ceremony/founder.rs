@@ -32,7 +32,6 @@ pub struct Founder<'a> {
     acked_by: Signers,
     player: Player<MinSig, PrivateKey>,
     acks: Vec<(ValidatorIndex, Vec<u8>)>,
-    endorsed: bool,
 }
 
 impl<'a> Founder<'a> {
@@ -61,7 +60,6 @@ impl<'a> Founder<'a> {
             acked_by: Signers::default(),
             player: Player::new(plan.round(), key.parsed()).map_err(|_| Error::NotInPlan)?,
             acks: Vec::new(),
-            endorsed: false,
         })
     }
 
@@ -78,13 +76,13 @@ impl<'a> Founder<'a> {
             }
             Body::Acks(acks) => _ = self.count_ack(letter.author, acks),
             Body::Log(_) => drop(self.dealer.take_if(|_| own)),
-            Body::Endorsement(_) => self.endorsed |= own,
+            Body::Proposal(..) | Body::Vote(_) | Body::Certificate(..) => {}
         }
         false
     }
 
-    /// What it has to say now. `first` is the genesis of the first sound choice, if any.
-    pub fn speak(&mut self, impatient: bool, first: Option<Digest>) -> Vec<Letter> {
+    /// What it has to say now.
+    pub fn speak(&mut self, impatient: bool) -> Vec<Letter> {
         let mut bodies = Vec::from_iter(self.dealing.take());
         if !self.acks.is_empty() {
             bodies.push(Body::Acks(mem::take(&mut self.acks)));
@@ -93,10 +91,6 @@ impl<'a> Founder<'a> {
         let enough = if impatient { thresholds.quorum() } else { thresholds.size() };
         if let Some(dealer) = self.dealer.take_if(|_| self.acked_by.len() >= enough) {
             bodies.push(Body::Log(dealer.finalize::<N3f1>().encode().into()));
-        }
-        if let Some(genesis) = first.filter(|_| !self.endorsed) {
-            self.endorsed = true;
-            bodies.push(Body::Endorsement(genesis));
         }
         bodies.into_iter().map(|body| Letter::new(self.plan, self.seed, self.me, body)).collect()
     }

@@ -1,6 +1,6 @@
 //! What founders say to each other. Byte strings are in commonware's encoding.
 
-use super::{Plan, card};
+use super::{ChoiceId, Plan, Round, Vote, card};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
 use lattice_protocol::{Digest, Seed, Signature, ValidatorIndex, decode, encode};
@@ -9,13 +9,20 @@ use lattice_protocol::{Digest, Seed, Signature, ValidatorIndex, decode, encode};
 pub enum Body {
     /// A commitment to the author's polynomial, a proof that it knows the constant term, and each
     /// founder's share of it, encrypted.
-    Dealing { commitment: Vec<u8>, possession: Vec<u8>, shares: Vec<Vec<u8>> },
+    Dealing {
+        commitment: Vec<u8>,
+        possession: Vec<u8>,
+        shares: Vec<Vec<u8>>,
+    },
     /// For each of these dealers: its share for the author matched its commitment.
     Acks(Vec<(ValidatorIndex, Vec<u8>)>),
     /// The author's dealing, with each founder's ack or else its share in the clear.
     Log(Vec<u8>),
-    /// The only genesis that the author will ever endorse under this plan.
-    Endorsement(Digest),
+    /// The choice of logs for which this round's leader asks the others to vote.
+    Proposal(Round, ChoiceId),
+    Vote(Vote),
+    /// The signatures of a quorum's letters with this vote.
+    Certificate(Vote, Vec<(ValidatorIndex, Signature)>),
 }
 
 /// A body that a founder of the plan has signed.
@@ -23,7 +30,7 @@ pub enum Body {
 pub struct Letter {
     pub(super) author: ValidatorIndex,
     pub(super) body: Body,
-    signature: Signature,
+    pub(super) signature: Signature,
 }
 
 impl Letter {
@@ -38,6 +45,15 @@ impl Letter {
 
     pub(super) fn verified(plan: &Plan, bytes: &[u8]) -> Option<Self> {
         let (author, body, signature): (ValidatorIndex, Body, Signature) = decode(bytes).ok()?;
+        Self::checked(plan, author, body, signature)
+    }
+
+    pub(super) fn checked(
+        plan: &Plan,
+        author: ValidatorIndex,
+        body: Body,
+        signature: Signature,
+    ) -> Option<Self> {
         let key = &plan.cards().get(usize::from(author))?.identity;
         let holds = card::verify(key, &message(plan, author, &body), &signature);
         holds.then_some(Self { author, body, signature })

@@ -6,9 +6,17 @@
 //!
 //! The folder is not trusted: letters are signed and shares are encrypted. Each founder endorses
 //! one genesis at most, and accepts one only with a quorum's endorsements, so no two founders
-//! leave with different ones. Whoever can delete or rewrite files there can only stall it.
+//! leave with different ones. They first [`Vote`] on which to endorse, so that nobody can split
+//! them. Whoever can delete or rewrite honest founders' files can only stall it.
 
+mod agreement;
+#[cfg(test)]
+mod agreement_tests;
+mod attendee;
 mod card;
+#[cfg(test)]
+mod cheater_tests;
+mod choice;
 mod folder;
 mod founder;
 mod letter;
@@ -17,14 +25,18 @@ mod plan;
 mod possession;
 #[cfg(test)]
 mod rogue_tests;
+mod votes;
 
 pub use card::Card;
+pub use choice::ChoiceId;
 pub use folder::Folder;
 pub use founder::Founder;
 pub use letter::{Body, Letter};
 pub use outcome::{Outcome, Tally};
 pub use plan::Plan;
+pub use votes::{Round, Vote};
 
+use attendee::Attendee;
 use lattice_protocol::{Digest, GenesisError, Seed, ValidatorKeys, format::UnknownVersion};
 use std::{
     io,
@@ -32,6 +44,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use votes::Votes;
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -74,34 +87,14 @@ pub fn attend(
     (shared, notebook): (&Path, &Path),
     timeout: Timeouts,
 ) -> Result<(Outcome, ValidatorKeys), Error> {
-    let (mut shared, mut notebook) = (Folder::open(shared, plan)?, Folder::open(notebook, plan)?);
-    let mut founder = Founder::new(plan, seed)?;
-    let mut tally = Tally::new(plan);
-    for letter in notebook.new_letters(plan)? {
-        founder.hear(&letter);
-        shared.post(&letter)?;
-    }
+    let mut attendee = Attendee::new(plan, seed, (shared, notebook))?;
     let (began, mut reported) = (Instant::now(), String::new());
     loop {
-        for letter in shared.new_letters(plan)? {
-            if founder.hear(&letter) {
-                notebook.post(&letter)?;
-            }
-            tally.hear(&letter);
+        let now = began.elapsed();
+        if attendee.step(now, now >= timeout.for_all)? {
+            return attendee.finish();
         }
-        shared.new_choices().for_each(|choice| tally.consider(&choice));
-        if let Some(choice) = tally.choose() {
-            shared.offer(&choice)?;
-        }
-        for letter in founder.speak(began.elapsed() >= timeout.for_all, tally.first()) {
-            notebook.post(&letter)?;
-            shared.post(&letter)?;
-        }
-        if let Some(outcome) = tally.founded() {
-            let keys = founder.finish(&outcome)?;
-            return Ok((outcome, keys));
-        }
-        let progress = format!("{}, {}", founder.progress(), tally.progress());
+        let progress = attendee.progress();
         if began.elapsed() >= timeout.for_quorum {
             return Err(Error::Unfinished(progress));
         }
@@ -116,8 +109,14 @@ pub fn attend(
 /// What a finished ceremony founded, checked from its public files alone.
 pub fn observe(plan: &Plan, shared: &Path) -> Result<Outcome, Error> {
     let mut shared = Folder::open(shared, plan)?;
-    let mut tally = Tally::new(plan);
-    shared.new_letters(plan)?.iter().for_each(|letter| tally.hear(letter));
-    shared.new_choices().for_each(|choice| tally.consider(&choice));
-    tally.founded().ok_or_else(|| Error::Unfinished(tally.progress()))
+    let (mut tally, mut votes) = (Tally::new(plan), Votes::new(plan));
+    for letter in shared.new_letters(plan)? {
+        tally.hear(&letter);
+        votes.hear(&letter);
+    }
+    let choice = votes.decided().map(|decided| decided.fetch(plan, &shared)).transpose()?;
+    let outcome = choice.flatten().and_then(|choice| Outcome::of(plan, &choice));
+    let endorsements = outcome.as_ref().map_or(0, |o| votes.count(Vote::Endorse(o.genesis.hash())));
+    let founded = outcome.filter(|_| endorsements >= plan.thresholds().quorum());
+    founded.ok_or_else(|| Error::Unfinished(tally.progress(endorsements)))
 }

@@ -1,7 +1,7 @@
-//! The public side of the ceremony, which anybody can check: logs, choices and endorsements.
+//! The public side of the ceremony, which anybody can check: logs, and what a choice of them gives.
 //!
 //! Any quorum of sound logs gives a sound key, but each quorum gives another. So one *choice* of
-//! logs must win: founders endorse the first sound one that they find in the folder.
+//! logs must win: the founders vote on it.
 
 use super::{Body, Letter, Plan};
 use commonware_codec::{Copying, Decode, Encode};
@@ -14,7 +14,7 @@ use commonware_cryptography::{
 };
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, ordered::Set};
-use lattice_protocol::{BlsKey, Digest, Genesis, Signers, ValidatorIndex, decode, encode, format};
+use lattice_protocol::{BlsKey, Genesis, ValidatorIndex, decode, encode, format};
 use std::collections::BTreeMap;
 
 type Logs = dkg::Logs<MinSig, PublicKey, N3f1>;
@@ -78,15 +78,13 @@ fn reckon(logs: &mut Logs) -> Option<dkg::Output<MinSig, PublicKey>> {
     dkg::observe(&mut rand::rng(), logs.clone(), &Sequential).ok()
 }
 
-/// What has been said in public so far.
+/// The logs that have been posted so far.
 pub struct Tally<'a> {
     plan: &'a Plan,
     logs: Logs,
     signed_logs: BTreeMap<ValidatorIndex, Vec<u8>>,
     /// How many logs there were when a choice was last found impossible.
     too_few: usize,
-    outcomes: Vec<(Digest, Outcome)>,
-    endorsers: BTreeMap<Digest, Signers>,
 }
 
 impl<'a> Tally<'a> {
@@ -96,36 +94,23 @@ impl<'a> Tally<'a> {
             logs: Logs::new(plan.round()),
             signed_logs: BTreeMap::new(),
             too_few: plan.thresholds().quorum() - 1,
-            outcomes: Vec::new(),
-            endorsers: BTreeMap::new(),
         }
     }
 
     pub fn hear(&mut self, letter: &Letter) {
-        match &letter.body {
-            Body::Log(bytes) if !self.signed_logs.contains_key(&letter.author) => {
-                let own = |(dealer, _): &(PublicKey, _)| *dealer == self.plan.key(letter.author);
-                if let Some((dealer, log)) = signed_log(self.plan, bytes).filter(own) {
-                    self.logs.record(dealer, log);
-                    self.signed_logs.insert(letter.author, bytes.clone());
-                }
-            }
-            Body::Endorsement(genesis) => {
-                self.endorsers.entry(*genesis).or_default().insert(letter.author);
-            }
-            _ => {}
+        if let Body::Log(bytes) = &letter.body
+            && !self.signed_logs.contains_key(&letter.author)
+            && let Some((dealer, log)) = signed_log(self.plan, bytes)
+            && dealer == self.plan.key(letter.author)
+        {
+            self.logs.record(dealer, log);
+            self.signed_logs.insert(letter.author, bytes.clone());
         }
     }
 
-    /// Takes the folder's next choice, if it is sound.
-    pub fn consider(&mut self, choice: &[u8]) {
-        let outcome = Outcome::of(self.plan, choice);
-        self.outcomes.extend(outcome.map(|outcome| (outcome.genesis.hash(), outcome)));
-    }
-
-    /// A choice to offer, if the folder has no sound one and a quorum's logs are sound.
+    /// A choice to offer, if a quorum's logs are sound.
     pub fn choose(&mut self) -> Option<Vec<u8>> {
-        if !self.outcomes.is_empty() || self.signed_logs.len() <= self.too_few {
+        if self.signed_logs.len() <= self.too_few {
             return None;
         }
         let Some(output) = reckon(&mut self.logs) else {
@@ -136,25 +121,8 @@ impl<'a> Tally<'a> {
         Some(encode(&dealers.iter().map(|dealer| &self.signed_logs[dealer]).collect::<Vec<_>>()))
     }
 
-    /// The genesis hash of the first sound choice.
-    pub fn first(&self) -> Option<Digest> {
-        self.outcomes.first().map(|(genesis, _)| *genesis)
-    }
-
-    /// Takes out the outcome that a quorum has endorsed. There can be only one.
-    pub fn founded(&mut self) -> Option<Outcome> {
-        let quorum = self.plan.thresholds().quorum();
-        let won = self.outcomes.iter().position(|(hash, _)| self.endorsements(hash) >= quorum)?;
-        Some(self.outcomes.remove(won).1)
-    }
-
-    pub(super) fn progress(&self) -> String {
-        let endorsements = self.first().map_or(0, |genesis| self.endorsements(&genesis));
+    pub(super) fn progress(&self, endorsements: usize) -> String {
         let (logs, quorum) = (self.signed_logs.len(), self.plan.thresholds().quorum());
         format!("{logs} logs and {endorsements} endorsements are in, {quorum} of each are needed")
-    }
-
-    fn endorsements(&self, genesis: &Digest) -> usize {
-        self.endorsers.get(genesis).map_or(0, Signers::len)
     }
 }

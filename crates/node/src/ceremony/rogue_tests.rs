@@ -105,7 +105,7 @@ fn round(founders: &mut [Founder], heard: &[Letter]) -> Vec<Letter> {
     for founder in founders.iter_mut() {
         heard.iter().for_each(|letter| _ = founder.hear(letter));
     }
-    founders.iter_mut().flat_map(|founder| founder.speak(false, None)).collect()
+    founders.iter_mut().flat_map(|founder| founder.speak(false)).collect()
 }
 
 fn constant_term(letter: &Letter) -> G2 {
