@@ -1,6 +1,6 @@
 # Bug 13: a wiped or rolled-back gateway signed a sibling of its own saved block
 
-**Fixed in part.** What is left takes a change of key as well. No fix lets the gateway go on by itself, and one that waits has not been built.
+**Fixed in part.** What is left takes [dozens of replayed siblings](#failed-blocks-pushed-a-saved-one-out-of-the-lists) as well.
 
 **How it showed.** By reading, and then in the tests below. A gateway that had reported a block as saved lost its disk before the
 block was included. It started from the included tip, and signed another child of it. Only one of the two can be final.
@@ -29,12 +29,12 @@ until the block is rebuilt, denied or posted again. Its 503 names the block. [An
 
 - *A block that a retired key signed first.* Key A has a block spread, A is retired, and the gateway has the same block saved under key B. Availability votes name only the id, so with two lying backers
   no honest validator ever sees B's signature. After the loss of its disk the gateway then sees just what it would see if a thief of A had made the block. It must not adopt a thief's block.
-  Nor can it wait for every header by a key that is no producer's, since a liar can sign any number of those. Honest backers give the same result today, since a holder keeps the first signature.
+  So it [waits](#the-retired-key-once-more), and cannot go on by itself.
 - *A block that got 200 and had not left the machine.* The lost disk had its only trace. It was never called saved.
 
 In both cases only one sibling becomes final, and a saved one can be fetched for its 24 hours.
 
-**Tests.** `gateway/tests/gateway/lost_disks.rs`. The first has 600 validators, of whom 399 list nothing, and failed before the fix. The last shows the retired key, and is expected to fail.
+**Tests.** `gateway/tests/gateway/lost_disks.rs`. The first has 600 validators, of whom 399 list nothing, and failed before the fix. The last four are about the retired key.
 The test with holders out of reach was replaced, since it demanded an answer while they never came back. It now demands 503 for 50 s, and then the saved block as the parent.
 `cli/tests/lost_gateway.rs` has real processes: a block is saved and cannot be included, and the gateway and every validator are killed. The lists are tested in `validator/src/held/tests.rs` and `sim/repair`.
 
@@ -74,12 +74,24 @@ A gateway signs none after it, so that takes chunks that are delayed or replayed
 
 ## The retired key, once more
 
-The proof above shows that the gateway may not *adopt* such a block. It could still *wait* for it, which is right whoever made it. That was worked out on paper, and not built:
+The proof above shows that the gateway may not *adopt* such a block. It can still *wait* for it, which is right whoever made it, and now does (`gateway/src/recover/retired.rs`).
 
-- The relay chain keeps a chain's former keys, but `/v1/chains/{name}` does not give them. With them, the gateway could wait only for valid children of its tip that a former key signed.
-- Whoever has the retired key can sign any number of those, and liars can list 64 each. Each must be denied by a third and one before the gateway is ready, so this needs a budget for each lister.
-- A thief can also leave one half spread before the key is retired. Every start would then need `--force-block` until the chain has moved on, and so would an ordinary change of key with a new disk and a block under way.
+A first design on paper needed the chain's former keys from the validators, and a budget for each lister, since a liar can sign any number of headers with a key of its own. But the key need not be known.
+A saved block has at least `data_chunks` honest holders, and each lists it. So the gateway counts the lists that name a block under any key that is no producer's:
 
-So retiring a stolen key would no longer free a chain by itself. The other cure is to have the block's id, or the availability vote, name the signer. That changes the protocol, and the rule that one bundle on one parent is one block.
+- Once too few validators are left to make up that number, the block is not saved. A liar's inventions end here, with no signature checked and no bundle fetched.
+- Once more list it than the relay chain tolerates liars, it is rebuilt and run. If it is unsaved or invalid, it is passed over. Otherwise the gateway is not ready, and its 503 names the block.
+- In between, the gateway waits for more lists than a quorum.
+
+Posting the same bundle ends the wait. The gateway then makes the block anew under its own key, and takes it only if the id is the same.
+
+**Tests.** `a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first` and `one_list_with_a_retired_keys_block_makes_a_gateway_wait_for_more` failed before. Two more show that inventions and invalid blocks hold nobody up.
+Their validators are scripted. The case was not played on real processes.
+
+**Cost.** Retiring a key no longer always frees a chain by itself. If that key left a valid child of the tip saved and not included, a gateway that starts without a record of that block waits.
+It needs the same bundle or `--force-block`, once, or the expiry of the chunks. If there are two such children, only the last two help. A liar who lists an invention makes a start wait for two thirds of the validators to omit it, as its silence would.
+A block that the retired key left half spread can make it wait for validators that are down.
+
+The cure without a wait is to have the block's id, or the availability vote, name the signer. That changes the protocol, and the rule that one bundle on one parent is one block.
 
 **Who found it.** The review of commit 5a09828.

@@ -297,3 +297,8 @@ All are in `cli/tests/ceremony.rs`. No second reader has checked these yet.
 | `a_choice_that_is_written_slowly_is_the_same_for_all` | It was expected to fail, and read numbered choices, which are gone. `a_stranger_who_writes_a_choice_slowly_does_not_split_the_founders` plays the same attack on whole founders. |
 | `a_folder_that_swaps_the_choice_cannot_make_a_second_genesis` | Swapping a file no longer gets a choice endorsed, so it forges a quorum's votes to finalize each of the two. The assertions are the same. |
 | `a_file_of_holes_is_not_read`, and the cheater of `five_of_seven…` | They use the new functions and letters. |
+
+## With the wait for a retired key's block
+
+`a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first` was expected to fail. It demanded that the gateway build on the block unasked, which [it must not do](bug-13-gateway-lost-disk.md#the-retired-key-once-more), since the block may be a thief's.
+It now demands 503 until the bundle is posted again, and then that block as the parent. Two validators list the block, where all four did. No second reader has checked this yet.

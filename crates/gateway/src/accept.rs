@@ -207,7 +207,12 @@ impl Gateway {
         Ok(())
     }
 
-    async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
+    pub(super) async fn draft(
+        &self,
+        terms: &ChainInfo,
+        parent: Tip,
+        post: Post,
+    ) -> Result<Draft, Problem> {
         let (number, Post { bundle, head, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
         let head = match head {

@@ -154,13 +154,16 @@ impl Ledger {
 
     /// The same, for a block that may be one that is [missing](Self::missing).
     pub fn may_sign(&self) -> Result<(), Problem> {
-        self.terms.as_ref().map_err(Clone::clone)?;
+        let terms = self.terms.as_ref().map_err(Clone::clone)?;
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
-        if let Some(SignedHeader { body, .. }) = self.held_children().first() {
-            let what =
-                format!("block {}, which it lacks, to be rebuilt or posted again", body.id());
+        if let Some(SignedHeader { body, key, .. }) = self.held_children().first() {
+            let what = if terms.producers.contains(key) {
+                format!("block {}, which it lacks, to be rebuilt or posted again", body.id())
+            } else {
+                format!("block {}, which a retired key signed, to be posted again", body.id())
+            };
             return Err(waits_for(&what, body.number));
         }
         if !self.is_moving() {
@@ -248,16 +251,14 @@ impl Ledger {
     }
 
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's
-    /// terms allow.
+    /// rules allow. One by a retired key counts, since this gateway may have signed it too.
     pub fn held_children(&self) -> Vec<SignedHeader> {
         let Ok(terms) = &self.terms else { return Vec::new() };
         let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
             return Vec::new();
         };
-        let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
-            body.extends(&tip)
-                && terms.producers.contains(key)
-                && body.rules == terms.rules_at(body.number).hash
+        let is_child = |SignedHeader { body, .. }: &&SignedHeader| {
+            body.extends(&tip) && body.rules == terms.rules_at(body.number).hash
         };
         self.held.iter().filter(is_child).cloned().collect()
     }

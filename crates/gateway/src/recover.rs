@@ -6,21 +6,39 @@
 //!
 //! Silent liars can keep that in doubt until the block's chunks expire, and a block whose holders
 //! are out of reach looks the same. So no timer ends the wait. Only an operator may take the risk.
+//!
+//! A block that is listed only under a retired key may be this gateway's own, or that of the key's
+//! thief. So it is waited for, and signed only if it is posted again.
 
-use super::{Gateway, accept::Post, ledger::waits_for};
+mod retired;
+
+use super::{
+    Gateway,
+    accept::Post,
+    ledger::{Ledger, waits_for},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Code, Draft, Error, RunError, blocking, describes, wire::ChainInfo};
-use lattice_protocol::{SignedHeader, Tip, ValidatorIndex};
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use lattice_protocol::{Header, SignedHeader, Tip, ValidatorIndex};
+use retired::Retired;
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 
 const RETRY: Duration = Duration::from_millis(500);
 const LIST_TIME: Duration = Duration::from_secs(30);
 const LIST_BYTES: usize = 128 << 10;
 const WARN_EVERY: Duration = Duration::from_secs(30);
+/// How often a retired key's block is looked for again, since its chunks expire.
+const RECHECK: Duration = Duration::from_secs(600);
 
 impl Gateway {
-    /// The headers above the final tip that any of a quorum holds, and that a producer has signed.
+    /// The headers above the final tip that any of a quorum holds and a producer has signed, and
+    /// those by other keys that may be saved.
     pub(super) async fn held_headers(
         &self,
         terms: &ChainInfo,
@@ -35,23 +53,44 @@ impl Gateway {
         self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
         let validator_set = self.client.validator_set();
         let (thresholds, after) = (validator_set.thresholds(), terms.finalized.number);
-        let lists: FuturesUnordered<_> =
-            thresholds.indices().map(|at| self.held_at(at, after)).collect();
-        let (mut lists, mut found) = (lists.take(thresholds.quorum()), BTreeMap::new());
-        while let Some(list) = lists.next().await {
-            for header in list {
-                let is_ours = header.body.chain == self.chain
-                    && header.body.number > after
-                    && (header.key == self.key.public() || terms.producers.contains(&header.key));
+        let mut lists: FuturesUnordered<_> =
+            thresholds.indices().map(async |at| (at, self.held_at(at, after).await)).collect();
+        let (mut found, mut retired) = (BTreeMap::new(), Retired::new(thresholds));
+        let (mut ids, mut heard) = (BTreeSet::new(), 0);
+        while let Some((at, list)) = lists.next().await {
+            let is_open =
+                |one: &SignedHeader| one.body.chain == self.chain && one.body.number > after;
+            for header in list.into_iter().filter(is_open) {
                 let name = (header.body.id(), header.key.to_string());
-                if is_ours && !found.contains_key(&name) {
+                if header.key != self.key.public() && !terms.producers.contains(&header.key) {
+                    retired.note(header, at);
+                } else if let Entry::Vacant(place) = found.entry(name) {
                     // A liar gets one forgery checked.
                     let Ok(()) = header.check(validator_set) else { break };
-                    found.insert(name, header);
+                    ids.insert(header.body.id());
+                    place.insert(header);
                 }
             }
+            heard += 1;
+            if heard >= thresholds.quorum() {
+                let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
+                let matters = |body: &&Header| body.number >= next && !ids.contains(&body.id());
+                let Some(id) = doubtful.find(matters).map(Header::id) else { break };
+                let what = format!("more validators to say whether they hold block {id}");
+                self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
+            }
         }
-        found.into_values().collect()
+        let others = retired.held().filter(|header| !ids.contains(&header.body.id()));
+        found.into_values().chain(others.cloned()).collect()
+    }
+
+    /// Whether the block can be handed in with this signature.
+    fn may_adopt(&self, terms: &ChainInfo, header: &SignedHeader) -> bool {
+        terms.producers.contains(&header.key) && header.check(self.client.validator_set()).is_ok()
+    }
+
+    fn may_adopt_now(&self, ledger: &Ledger, header: &SignedHeader) -> bool {
+        ledger.terms.as_ref().is_ok_and(|terms| self.may_adopt(terms, header))
     }
 
     async fn held_at(&self, at: ValidatorIndex, after: u64) -> Vec<SignedHeader> {
@@ -85,6 +124,9 @@ impl Gateway {
                 self.change(|ledger| ledger.held.retain(|one| !children.contains(one)));
                 continue;
             };
+            if !self.may_adopt_now(&self.ledger.borrow(), &draft.header) {
+                continue;
+            }
             let (block, number) = (draft.id(), draft.header.body.number);
             tracing::info!(%block, number, "a block that this disk lacks was rebuilt");
             self.change(|ledger| ledger.resumed = ledger.resumed.max(number));
@@ -95,12 +137,18 @@ impl Gateway {
         }
     }
 
-    /// The block, if it is saved and valid.
+    /// The block, if it is saved and valid. While its key is no producer's, that does not end.
     async fn rebuild(&self, header: &SignedHeader) -> Option<Draft> {
         let mut warned = Instant::now();
         loop {
             match self.try_rebuild(header).await {
-                Ok(draft) => return draft,
+                Ok(None) => return None,
+                Ok(draft) => {
+                    self.until(RECHECK, |ledger| self.may_adopt_now(ledger, header)).await;
+                    if self.may_adopt_now(&self.ledger.borrow(), header) {
+                        return draft;
+                    }
+                }
                 Err(error) if warned.elapsed() > WARN_EVERY => {
                     let (block, number) = (header.body.id(), header.body.number);
                     tracing::warn!(%block, number, %error, "waiting for a block that may be saved");
@@ -120,7 +168,9 @@ impl Gateway {
         post: &Post,
     ) -> Option<Draft> {
         // Of two, the other may be the one that is saved.
-        let [header] = self.ledger.borrow().held_children().try_into().ok()?;
+        let mut children = self.ledger.borrow().held_children();
+        children.dedup_by(|a, b| a.body == b.body);
+        let [header] = children.try_into().ok()?;
         let draft = Draft { header, bundle: post.bundle.clone(), chain_updates: None, key: None };
         let (validator_set, head) = (self.client.validator_set().clone(), post.head);
         let same = move |Draft { header: SignedHeader { body, .. }, bundle, .. }: &Draft| {
@@ -128,7 +178,14 @@ impl Gateway {
                 && head.is_none_or(|head| head == body.head)
                 && describes(&validator_set, body, bundle)
         };
-        let draft = blocking(move || Some(draft).filter(same)).await?;
+        let mut draft = blocking(move || Some(draft).filter(same)).await?;
+        if !self.may_adopt(terms, &draft.header) {
+            terms.producers.contains(&self.key.public()).then_some(())?;
+            // Made anew, since the head under a retired key may be a thief's false one.
+            let post = Post { bundle: post.bundle.clone(), ..*post };
+            draft =
+                self.draft(terms, parent, post).await.ok().filter(|own| own.id() == draft.id())?;
+        }
         self.change(|ledger| ledger.resumed = ledger.resumed.max(draft.header.body.number));
         Some(draft.built_from(terms))
     }

@@ -151,16 +151,70 @@ async fn an_operator_can_force_the_next_block_and_no_other() {
     assert_eq!(forced.patiently("", "next").await.1["parent"], ZEROS);
 }
 
+fn by_another_key(validators: &Validators, mut block: Draft) -> Draft {
+    let key = SigningKey::new(&Seed([2; 32]));
+    block.header = SignedHeader::new(&validators.set, &key, block.header.body);
+    block
+}
+
 /// A key that is now retired had the block spread first, so its holders list that signature. The
-/// gateway then had the same block saved under its own key.
+/// gateway then had the same block saved under its own key. Or else the block is a thief's.
 #[tokio::test]
-#[should_panic(expected = "it signed a sibling")] // Open bug 13.
 async fn a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first() {
     let validators = Validators::start(4).await;
     let origin = validators.chain.lock().included;
-    let mut saved = draft(&validators, origin, 8);
-    let retired = SigningKey::new(&Seed([2; 32]));
-    saved.header = SignedHeader::new(&validators.set, &retired, saved.header.body);
-    let gateway = wiped(&validators, vec![saved], 0, None).await;
-    assert_ne!(gateway.patiently("", "next").await.1["parent"], ZEROS, "it signed a sibling");
+    let saved = by_another_key(&validators, draft(&validators, origin, 8));
+    let gateway = wiped(&validators, vec![saved.clone()], 2, None).await;
+    waiting_for(&gateway, &saved).await;
+    // It has the bundle by now, and still neither adopts the block nor passes it over.
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        waiting_for(&gateway, &saved).await;
+    }
+    let again = until(async || {
+        Some(gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await).filter(|answer| answer.0 != 503)
+    });
+    assert_eq!(again.await.1["id"], saved.id().to_string());
+    let file = std::fs::read_dir(gateway.data.path().join("queue")).unwrap().next().unwrap();
+    let (written, own) = (std::fs::read(file.unwrap().path()).unwrap(), SigningKey::new(&PRODUCER));
+    assert!(written.windows(32).any(|bytes| bytes == own.public().0), "it has not signed it");
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
+    let forced = validators.forced_gateway(Some(1)).await;
+    assert_eq!(forced.patiently("", "next").await.1["parent"], ZEROS);
+}
+
+/// Of the two honest holders, one is out of reach. The liar who signed for the block denies it.
+#[tokio::test]
+async fn one_list_with_a_retired_keys_block_makes_a_gateway_wait_for_more() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let saved = by_another_key(&validators, draft(&validators, origin, 8));
+    let usual = holding(vec![saved.clone()], 2, None);
+    validators.script(move |at, path| match path {
+        ["chains", _, "held"] if at == 3 => no(Code::Unavailable),
+        _ => usual(at, path),
+    });
+    waiting_for(&validators.gateway().await, &saved).await;
+}
+
+/// The liars sign a valid block with a key of their own, and serve its bundle.
+#[tokio::test]
+async fn a_block_that_liars_have_invented_does_not_hold_a_gateway_up() {
+    for (size, first_liar) in [(4, 3), (6, 5), (100, 67)] {
+        let validators = Validators::start(size).await;
+        let origin = validators.chain.lock().included;
+        let invented = by_another_key(&validators, draft(&validators, origin, 8));
+        let gateway = wiped(&validators, vec![invented; 2], first_liar, None).await;
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
+    }
+}
+
+#[tokio::test]
+async fn a_retired_keys_invalid_block_does_not_hold_a_gateway_up() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let mut invalid = draft(&validators, origin, 8);
+    invalid.header.body.head = Head([1; 32]);
+    let gateway = wiped(&validators, vec![by_another_key(&validators, invalid)], 0, None).await;
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
 }
