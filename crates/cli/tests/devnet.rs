@@ -77,3 +77,26 @@ fn a_devnet_stops_and_resumes() {
         thread::sleep(Duration::from_millis(50));
     }
 }
+
+/// Bug 142.
+#[test]
+fn a_devnet_does_not_resume_with_other_rules_than_it_is_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, rules) = (folder.path().join("devnet"), folder.path().join("rules.wasm"));
+    let start = |variant| {
+        fs::write(&rules, lattice_executor::toy::module(variant)).unwrap();
+        let mut command = command(&dir);
+        command.arg("--chain").arg(format!("mine={}", rules.display())).stdout(Stdio::piped());
+        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+        Devnet { lines: BufReader::new(process.stdout.take().unwrap()).lines(), process }
+    };
+    let mut first = start(1);
+    first.next_final();
+    Command::new("sh").args(["-c", &format!("kill {}", first.process.id())]).status().unwrap();
+    first.process.wait().unwrap();
+
+    let mut second = start(2);
+    assert!(!second.lines.by_ref().any(|line| line.unwrap().starts_with("final")), "it resumed");
+    let error = std::io::read_to_string(second.process.stderr.take().unwrap()).unwrap();
+    assert!(error.contains("is not the rules that mine was founded with"), "{error}");
+}

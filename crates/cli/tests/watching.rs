@@ -156,3 +156,36 @@ fn a_validator_writes_its_record_of_votes_again_if_that_is_removed_under_it() {
         folders.iter().all(|folder| files(folder).count() > 0).then_some(())
     });
 }
+
+/// Bug 140. A killed `rsync` leaves such a file. Each start lists every folder.
+#[test]
+fn a_strangers_file_in_a_stores_folder_does_not_stop_a_validator() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    running[0].terminate();
+    for folder in std::fs::read_dir(&network.configs[0].data).unwrap().flatten() {
+        if folder.path().is_dir() {
+            std::fs::write(folder.path().join(".0000000000.AbCdEf"), "half a copy").unwrap();
+            std::fs::create_dir(folder.path().join("aa")).unwrap();
+        }
+    }
+    running[0] = network.start(0);
+    eventually("it votes again", || {
+        assert!(running[0].0.try_wait().unwrap().is_none(), "it has stopped");
+        network.status(0).filter(|status| status["synced"] == true)
+    });
+}
+
+/// Bug 141. A validator that starts on a directory which was not founded is fenced.
+#[test]
+fn init_founds_the_directory_that_the_validator_will_use() {
+    let (network, home) = (Network::found(), tempfile::tempdir().unwrap());
+    let (home, config) = (home.path(), &network.configs[0]);
+    std::fs::copy(&config.genesis, home.join("genesis.json")).unwrap();
+    std::fs::copy(&config.keys, home.join("validator.key")).unwrap();
+    let mut init = common::lattice();
+    let output =
+        init.arg("init").arg(home).env("LATTICE_DATA", home.join("other")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(home.join("other/log-record").exists() && !home.join("data").exists());
+}

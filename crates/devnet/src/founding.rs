@@ -121,6 +121,17 @@ impl Founding {
              or give another --dir",
             site.root.display()
         );
+        for (name, file) in &options.chains {
+            let module = user_chain(name, file)?.0.rules.module;
+            let is_same =
+                |chain: &Registration| chain.name == *name && chain.rules.module == module;
+            ensure!(
+                genesis.chains.iter().any(is_same),
+                "{} is not the rules that {name} was founded with; resume without --chain and use \
+                 `lattice chain upgrade`, or give another --dir",
+                file.display()
+            );
+        }
         let ports = match Ports::reclaim(&manifest.ports) {
             Some(ports) => ports,
             None => {

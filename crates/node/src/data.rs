@@ -77,6 +77,21 @@ impl DataDir {
     }
 }
 
+/// The names of the files in `folder` that a store may have made, which it writes in hexadecimal.
+pub fn stored_names(folder: &Path) -> std::io::Result<Vec<Vec<u8>>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let text = entry.file_name().to_string_lossy().into_owned();
+        if let Some(name) = hex::decode(&text).ok().filter(|name| hex::encode(name) == text)
+            && entry.file_type()?.is_file()
+        {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
 /// The file system that holds `path`, as far as this user may fill it.
 pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
     let disk = rustix::fs::statvfs(path)?;

@@ -13,7 +13,7 @@ pub struct Args {
     /// The folder that holds genesis.json and validator.key
     home: PathBuf,
     /// The data directory [default: HOME/data]
-    #[arg(long)]
+    #[arg(long, env = "LATTICE_DATA")]
     data: Option<PathBuf>,
     /// Where to listen for other validators [default: the port on its card]
     #[arg(long)]

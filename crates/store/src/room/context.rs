@@ -55,7 +55,12 @@ impl<E: Storage> Storage for WithRoom<E> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        match (self.inner.scan(partition).await, &self.room.0.list) {
+            (Err(Error::PartitionCorrupt(_)), Some(list)) => {
+                list(partition).map_err(|_| Error::ReadFailed)
+            }
+            (names, _) => names,
+        }
     }
 }
 

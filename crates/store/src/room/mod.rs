@@ -46,6 +46,10 @@ impl Space {
 /// Tells the space of the file system that holds the stores. With `None`, nothing is refused.
 pub type MeasureSpace = Arc<dyn Fn() -> Option<Space> + Send + Sync>;
 
+/// Lists a store's folder, and leaves out what no store can have made. The runtime refuses to list
+/// a folder that holds any such thing, as the temporary file of a copy.
+pub type ListFolder = Arc<dyn Fn(&str) -> std::io::Result<Vec<Vec<u8>>> + Send + Sync>;
+
 /// The ballast's file, on any runtime.
 trait Ballast: Send + Sync {
     /// Adds a step if it is shorter than `bytes`, and gives its length.
@@ -81,6 +85,7 @@ pub struct Room(Arc<Inner>);
 
 struct Inner {
     measure: MeasureSpace,
+    list: Option<ListFolder>,
     ballast: Box<dyn Ballast>,
     /// `None` until it is known. The lock is held while the ballast changes.
     ballast_bytes: tokio::sync::Mutex<Option<u64>>,
@@ -99,9 +104,10 @@ impl Drop for Claim {
 
 impl Room {
     /// It keeps its ballast in `storage`.
-    pub fn new(storage: impl Storage, measure: MeasureSpace) -> Self {
+    pub fn new(storage: impl Storage, measure: MeasureSpace, list: Option<ListFolder>) -> Self {
         Self(Arc::new(Inner {
             measure,
+            list,
             ballast: Box::new(storage),
             ballast_bytes: tokio::sync::Mutex::default(),
             claimed_bytes: AtomicU64::default(),
