@@ -13,6 +13,7 @@ pub use milestones::{CERTIFICATE_PERIODS, Milestones};
 
 use lattice_protocol::{Params, Proof};
 use lattice_relay::State;
+use milestones::Milestone;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -113,10 +114,33 @@ impl Ages {
     /// That also covers a ruling that this validator skipped by a snapshot, since it ended those
     /// periods later.
     pub fn horizon_ms(&self) -> u64 {
-        let retention_ms = self.0.params.retention_ms;
-        let then = self.now_ms().checked_sub(retention_ms + grace_ms(&self.0.params));
-        let then = then.and_then(|then_ms| self.0.milestones.lock().as_of(then_ms));
-        then.map_or(0, |then| then.settled_ms + retention_ms)
+        self.a_retention_ago().map_or(0, |then| then.settled_ms + self.0.params.retention_ms)
+    }
+
+    fn a_retention_ago(&self) -> Option<Milestone> {
+        let age_ms = self.0.params.retention_ms + grace_ms(&self.0.params);
+        self.0.milestones.lock().as_of(self.now_ms().checked_sub(age_ms)?)
+    }
+
+    fn period_at(&self, milestone: Milestone) -> u64 {
+        milestone.height / self.0.params.period_heights
+    }
+
+    /// Whether nothing is owed any more for a vote of this period, by the rule of the horizon.
+    pub fn is_period_over(&self, period: u64) -> bool {
+        let settled_in = period.saturating_add(CERTIFICATE_PERIODS);
+        self.a_retention_ago().is_some_and(|then| self.period_at(then) >= settled_in)
+    }
+
+    /// Whether a chunk with this deadline is kept for as long as any vote so far for `period` needs.
+    ///
+    /// The horizon passes it only once a period is over that began after `signed_ms`.
+    pub fn outlasts(&self, deadline_ms: u64, period: u64) -> bool {
+        let signed_ms = deadline_ms.saturating_sub(self.0.params.retention_ms);
+        let then = self.0.milestones.lock().as_of(signed_ms);
+        deadline_ms >= self.promised_until_ms()
+            || then.is_some_and(|then| self.period_at(then) + 1 >= period)
+            || self.is_period_over(period)
     }
 
     /// A running time by which a ruling had been made. A new disk takes all rulings for new.
@@ -139,6 +163,11 @@ impl Ages {
     /// validator to validator does not keep it alive.
     pub fn proof_until_ms(&self, proof: &Proof) -> u64 {
         self.ruled_by_ms(proof) + proof_life_ms(&self.0.params)
+    }
+
+    /// The earliest deadline that the chunk of a block may have, given that of its ruling's proof.
+    pub fn ruled_until_ms(&self, proof_until_ms: u64) -> u64 {
+        (proof_until_ms + self.0.params.retention_ms).saturating_sub(proof_life_ms(&self.0.params))
     }
 
     pub fn is_proof_over(&self, proof: &Proof) -> bool {

@@ -1,6 +1,6 @@
 //! Follows the relay chain: tells the stages, files the rulings, and frees what has expired.
 
-use crate::{Error, Handle, event_log};
+use crate::{Error, Handle, ages::life_ms, event_log};
 use lattice_consensus::{Finalized, Mode, Update};
 use lattice_protocol::RulingKind;
 use lattice_relay::State;
@@ -90,15 +90,19 @@ impl RelayFollower {
     /// R3: deletes what has had its life in running time, and nothing that is pending.
     async fn prune(&self, state: &State) -> Result<(), Error> {
         let shared = &self.handle.0;
-        let horizon_ms = shared.ages.horizon_ms();
+        let (horizon_ms, params) = (shared.ages.horizon_ms(), shared.validator_set.params());
         let pending: Vec<_> = state.pending().map(|pending| pending.id).collect();
         for block in &pending {
             shared.chunks.extend(block).await?;
         }
         // Until it has started, it may yet be fenced, and find that it needs them for longer.
         if shared.newest.lock().mode != Mode::Starting {
-            shared.chunks.prune(horizon_ms).await?;
+            // A ruling that it has yet to fetch may give one another life.
+            let lacks_rulings = !shared.archive.coverage.unchecked().is_empty();
+            let wait_ms = if lacks_rulings { life_ms(params) } else { 0 };
+            shared.chunks.prune(horizon_ms.saturating_sub(wait_ms)).await?;
         }
+        shared.chunks.tend_savings(params).await?;
         shared.verdicts.prune(&pending, shared.ages.promised_until_ms(), horizon_ms).await?;
         shared.archive.save_milestones().await?;
         shared.archive.prune().await?;

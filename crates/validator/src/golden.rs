@@ -47,7 +47,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
         let ages = Ages::new(params, 0, Milestones::default(), || 0);
         Chunks::new(chunks, archive.clone(), ages.clone())
-            .hold(record.header.clone(), chunk, 9)
+            .hold(record.header.clone(), chunk, 9, 5)
             .await
             .unwrap();
         Verdicts::new(verdicts).record(block, Verdict::Valid, 9).await.unwrap();

@@ -1,6 +1,6 @@
 //! What the stages may know of the disk. It is all in memory, and they cannot change it.
 
-use crate::{ages::Ages, held::HeldHeaders};
+use crate::{ages::Ages, archive::has_final_proof, held::HeldHeaders, savings::Savings};
 use lattice_protocol::{BlockId, Digest, Header};
 use lattice_store::{Key, SegmentStore};
 use std::sync::Arc;
@@ -54,11 +54,12 @@ pub struct ChunkIndex {
     archive: Arc<dyn Index>,
     ages: Ages,
     pub(crate) headers: Arc<HeldHeaders>,
+    pub(crate) savings: Arc<Savings>,
 }
 
 impl ChunkIndex {
     pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>, ages: Ages) -> Self {
-        Self { index, archive, ages, headers: Arc::default() }
+        Self { index, archive, ages, headers: Arc::default(), savings: Arc::default() }
     }
 
     pub fn contains(&self, block: &BlockId) -> bool {
@@ -91,6 +92,17 @@ impl ChunkIndex {
     /// Whether a chunk is here, and will be for the retention time from now.
     pub fn lasts(&self, block: &BlockId) -> bool {
         self.index.kept_until(block.0).is_some_and(|ms| ms >= self.ages.promised_until_ms())
+    }
+
+    /// Whether a chunk is here, and will be for as long as a saving in `period` needs it.
+    pub fn outlasts(&self, block: &BlockId, period: u64) -> bool {
+        self.index.kept_until(block.0).is_some_and(|ms| self.ages.outlasts(ms, period))
+    }
+
+    /// Whether the disk may not know of a held block's saving in `period`, which is not over.
+    pub fn may_have_missed(&self, block: &BlockId, period: u64) -> bool {
+        let is_known = self.savings.period(block) >= Some(period) && self.outlasts(block, period);
+        !is_known && !self.ages.is_period_over(period) && !has_final_proof(&*self.archive, block)
     }
 
     /// Whether the chunk of a block that is not final was pruned here, and has not been sent again.

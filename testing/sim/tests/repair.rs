@@ -42,7 +42,9 @@ async fn saved_only(world: &mut World) -> Arc<Truth> {
 }
 
 fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
-    let bytes = encode(&Message::Inventory { before: None, blocks, next, length: 0 }).into();
+    let bytes =
+        encode(&Message::Inventory { before: None, blocks, next, length: 0, savings: Vec::new() })
+            .into();
     world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
 }
 
@@ -248,6 +250,7 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
                     blocks: Vec::new(),
                     next: Some(u64::MAX),
                     length: 0,
+                    savings: Vec::new(),
                 })
             }
             _ => Forgery::None,
@@ -310,6 +313,7 @@ fn a_sample_of_inventories_is_enough_neither_after_a_restart_nor_after_a_lost_di
                 blocks: Vec::new(),
                 next: None,
                 length: 0,
+                savings: Vec::new(),
             }),
             _ => Forgery::None,
         };
@@ -346,7 +350,13 @@ fn outlasts_an_endless_inventory(invented: usize) {
                     header.id()
                 };
                 let blocks = (0..invented).map(invent).collect();
-                Forgery::Reply(Message::Inventory { before, blocks, next: Some(1), length: 0 })
+                Forgery::Reply(Message::Inventory {
+                    before,
+                    blocks,
+                    next: Some(1),
+                    length: 0,
+                    savings: Vec::new(),
+                })
             }
             (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block), .. }) => {
                 let record = headers.get(&block).map(|header| {

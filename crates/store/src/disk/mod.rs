@@ -42,6 +42,14 @@ impl Image {
         let finder = memchr::memmem::Finder::new(bytes);
         self.0.values().any(|file| finder.find(file).is_some())
     }
+
+    /// This copy, but with the partitions whose names begin with `prefix` as `other` has them.
+    pub fn with_part_of(mut self, other: &Self, prefix: &str) -> Self {
+        self.0.retain(|(partition, _), _| !partition.starts_with(prefix));
+        let part = other.0.iter().filter(|((partition, _), _)| partition.starts_with(prefix));
+        self.0.extend(part.map(|(name, bytes)| (name.clone(), bytes.clone())));
+        self
+    }
 }
 
 impl SimDisk {

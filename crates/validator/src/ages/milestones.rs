@@ -11,7 +11,7 @@ pub const CERTIFICATE_PERIODS: u64 = 3;
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Milestone {
     pub at_ms: u64,
-    height: u64,
+    pub height: u64,
     /// No availability vote from before this running time could still be used.
     pub settled_ms: u64,
 }

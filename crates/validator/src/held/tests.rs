@@ -53,10 +53,12 @@ fn is_listed_after(steps: &[Step]) -> bool {
         for &step in steps {
             match step {
                 Step::Small => bundle_bytes = 1,
-                Step::Saved => _ = chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap(),
+                Step::Saved => {
+                    _ = chunks.hold(headers[0].clone(), chunk.clone(), 0, 0).await.unwrap()
+                }
                 Step::SavedAhead => {
                     headers[0].body.number = 2 * KEPT as u64;
-                    chunks.hold(headers[0].clone(), chunk.clone(), 0).await.unwrap();
+                    chunks.hold(headers[0].clone(), chunk.clone(), 0, 0).await.unwrap();
                 }
                 Step::Final(index) | Step::NeverRuled(index) => {
                     for number in 0..2 * KEPT as u64 {
@@ -68,7 +70,7 @@ fn is_listed_after(steps: &[Step]) -> bool {
                         let proof = (step == Step::Final(index)).then_some(proof);
                         let record = BlockRecord { header: header.clone(), proof, timeline: None };
                         rulings.put(record).await.unwrap();
-                        chunks.hold(header, chunk.clone(), 0).await.unwrap();
+                        chunks.hold(header, chunk.clone(), 0, 0).await.unwrap();
                     }
                 }
                 Step::Failed { above, numbers } => {
@@ -76,7 +78,7 @@ fn is_listed_after(steps: &[Step]) -> bool {
                         let mut header = headers[0].clone();
                         header.body.number += above + attempt % numbers;
                         header.body.bundle_bytes += 1 + attempt as u32;
-                        chunks.hold(header, chunk.clone(), 0).await.unwrap();
+                        chunks.hold(header, chunk.clone(), 0, 0).await.unwrap();
                     }
                 }
                 Step::Asked => _ = chunks.held(&chain(0), 0, 1).await,

@@ -30,7 +30,7 @@ use crate::{
     wire::Query,
 };
 use bytes::Bytes;
-use lattice_protocol::{BlockId, Header};
+use lattice_protocol::{BlockId, Header, SignedHeader};
 use std::{collections::BTreeMap, net::IpAddr};
 
 pub struct Recovery {
@@ -109,13 +109,16 @@ impl Recovery {
         Progress { missing: chunks.missing + self.proofs.missing(ctx), ..chunks }
     }
 
-    /// `record` is what the archive has on a block that repair wants.
+    /// `record` is what the disk has on a block that repair wants.
     pub fn on_recalled(
         &mut self,
         ctx: &mut Context,
         block: BlockId,
         record: Option<Box<BlockRecord>>,
     ) {
+        if let Some(record) = record.as_ref().filter(|_| ctx.chunks.contains(&block)) {
+            return self.renew(ctx, block, &record.header);
+        }
         let pending = || ctx.state.pending_block(&block).cloned().map(Known::pending);
         // A block that was dropped may have been saved again since, which only its holders know.
         let record = record.filter(|record| record.is_final());
@@ -124,6 +127,22 @@ impl Recovery {
         }
         let (nonce, hint) = (self.next_nonce(), self.repair.next_lister(&block));
         self.lookups.start(ctx, nonce, Query::Block(block), hint, lookups::Waiter::Repair(block));
+    }
+
+    /// One peer's word must do, since only one honest holder is sure to be among those who are heard.
+    /// So a liar can keep a chunk here, but it takes the room of a block that it could have invented.
+    fn renew(&mut self, ctx: &mut Context, block: BlockId, header: &SignedHeader) {
+        let saving = self.repair.saving_of(&block);
+        let Some(period) = saving.filter(|&period| ctx.chunks.may_have_missed(&block, period))
+        else {
+            return self.repair.on_outcome(ctx, block, Outcome::Held);
+        };
+        if !self.allowances.has_room(ctx, header, !ctx.is_whole()) {
+            ctx.meters.dropped("repair_over_rate");
+            return self.repair.on_outcome(ctx, block, Outcome::Failed(Failure::Scarce));
+        }
+        self.allowances.charge(ctx, header);
+        ctx.job(Job::Renew(block, period));
     }
 
     /// Takes on to its next step each of repair's blocks whose lookup or rebuild has ended.
@@ -151,8 +170,11 @@ impl Recovery {
     fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
         // A new disk takes every ruling for new, and liars may have kept every block since genesis.
         let is_outlived = known.proof.as_ref().is_some_and(|proof| ctx.proofs.has_outlived(proof));
+        let is_saved_again =
+            self.repair.saving_of(&block).is_some_and(|period| !ctx.ages.is_period_over(period));
+        let may_have_forgotten = is_saved_again || !(ctx.is_disk_intact)();
         if is_outlived
-            || !retention(ctx, &known).is_worth_restoring(&ctx.chunks, (ctx.is_disk_intact)())
+            || !retention(ctx, &known).is_worth_restoring(&ctx.chunks, may_have_forgotten)
         {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
@@ -175,7 +197,8 @@ impl Recovery {
                 if self.is_hearsay(&block, &known) {
                     self.allowances.charge(ctx, &known.header);
                 }
-                return ctx.job(Job::Restore(Box::new(known), bundle));
+                let period = self.repair.saving_of(&block).unwrap_or(0);
+                return ctx.job(Job::Restore(Box::new(known), bundle, period));
             }
             // A dropped block may be badly encoded. New disks then get no chunk of it, until too few
             // are left to show that.

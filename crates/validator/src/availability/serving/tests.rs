@@ -86,7 +86,13 @@ fn reads_of_old_chunks_leave_room_for_a_pending_blocks() {
 #[test]
 fn a_peer_has_a_budget_of_inventories() {
     let (mut h, mut server) = (Harness::new(7), PeerServer::default());
-    let page = Message::Inventory { before: None, blocks: Vec::new(), next: None, length: 0 };
+    let page = Message::Inventory {
+        before: None,
+        blocks: Vec::new(),
+        next: None,
+        length: 0,
+        savings: Vec::new(),
+    };
     for _ in 0..300 {
         server.on_ask_inventory(&mut h.ctx, 1, None);
         h.jobs().iter().for_each(|_| server.on_answer(&mut h.ctx, 1, &page));

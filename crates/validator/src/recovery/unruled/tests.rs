@@ -81,3 +81,32 @@ fn blocks_that_were_saved_before_their_chain_was_slowed_are_restored() {
         assert!(is_stored(&mut h, &mut recovery, header), "block {number}");
     }
 }
+
+/// Peer 1 lists a block that is held here, and says that it has just been saved. Whether it is renewed.
+fn is_renewed(h: &mut Harness, recovery: &mut Recovery, header: SignedHeader) -> bool {
+    let block = header.body.id();
+    h.hold(block);
+    recovery.repair.on_savings(&h.ctx, 1, &[block], &[(0, u64::MAX), (u16::MAX, 0)]);
+    let record = BlockRecord { header, proof: None, timeline: None };
+    recovery.on_recalled(&mut h.ctx, block, Some(Box::new(record)));
+    h.jobs().iter().any(|job| matches!(job, Job::Renew(_, 1)))
+}
+
+#[test]
+fn a_liar_renews_no_chunk_on_a_whole_disk_and_after_a_start_only_within_its_chains_room() {
+    for is_whole in [true, false] {
+        let (mut h, mut recovery) = (Harness::new(4), Recovery::new(0));
+        h.ctx.is_start_proven = is_whole;
+        recovery.repair.on_synced(&h.ctx);
+        recovery.repair.on_tick(&mut h.ctx);
+        let signed = h.block(&chain(0), 100).header;
+        assert_eq!(is_renewed(&mut h, &mut recovery, signed.clone()), !is_whole);
+
+        let mut other = signed.clone();
+        other.body.number += 1;
+        while recovery.allowances.has_room(&h.ctx, &signed, true) {
+            recovery.allowances.charge(&h.ctx, &signed);
+        }
+        assert!(!is_renewed(&mut h, &mut recovery, other));
+    }
+}
