@@ -163,6 +163,11 @@ impl SegmentStore {
         self.shared.index.lock().latest_deadline_ms()
     }
 
+    /// The latest deadline that damage could yet give a record, in place of a lost extension.
+    pub fn latest_extension_ms(&self) -> u64 {
+        self.shared.index.lock().extensions.latest_ms
+    }
+
     /// The keys that [`prune`](Self::prune) would forget at `now_ms`.
     pub fn expiring(&self, now_ms: u64) -> Vec<Key> {
         self.shared.index.lock().expiring(now_ms)

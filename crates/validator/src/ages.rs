@@ -4,8 +4,8 @@
 //! comes back. So ages are in *running time*: a monotonic clock, summed over this disk's runs. It
 //! never runs faster than true time. Time switched off does not count, which only keeps data longer.
 //!
-//! Every deadline on the disk is at most one life after the running time at which it was written.
-//! The latest deadline therefore tells a new run where to go on, and no other record is needed.
+//! A new run goes on from the running time at which the milestones were last saved. What a crash
+//! loses of it only keeps data longer, too.
 
 mod milestones;
 

@@ -1,0 +1,105 @@
+//! Bug 129: a loss of data sets the running time back, and files from before it outlast that.
+
+use super::*;
+use commonware_runtime::Storage;
+use lattice_sim::{Setup, simulate};
+use lattice_store::disk::Image;
+
+async fn repair(world: &mut World) {
+    world.machine(3).start();
+    world.run_for(1000).await;
+    world.expect("its repair is done", 120_000, |world| is_done(world, 3)).await;
+}
+
+/// Validator 3 is four days old, and has just extended a chunk, when it loses the `folders`. Later it
+/// meets another `fault`, which is given the disk as it was.
+fn a_young_block_stays(folders: &[&str], fault: impl AsyncFn(&mut Machine, &Image)) {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(129, 4) }, async |world| {
+        world.run_heights(2).await;
+        world.age(96 * HOUR_MS).await;
+        let twice = orphan(world);
+        save(world, &twice, &[0, 1]).await;
+        world.run_for(60_000).await;
+        world.age(2 * HOUR_MS).await;
+        world.producers[0].hand_in_to(&twice, vec![0, 1]);
+        world.run_for(60_000).await;
+
+        world.machine(3).kill();
+        let before = world.machine(3).disk.copy();
+        for folder in folders {
+            // A store that nobody has written to may have no bounds yet.
+            _ = world.machine(3).disk.remove(folder, None).await;
+        }
+        repair(world).await;
+        let truth = world.finalize_one(0).await;
+        world.age(2 * HOUR_MS).await;
+        world.finalize_one(0).await;
+        world.run_heights(5 * PERIOD).await;
+        world.machine(3).kill();
+        fault(world.machine(3), &before).await;
+        repair(world).await;
+        world.run_heights(5 * PERIOD).await;
+        let known = world.handle(3).unwrap().block(truth.id()).await;
+        world.require(known.is_ok_and(|known| known.proof.is_some()), "it has the young proof");
+        world.expect_intact(3, &truth).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn bounds_that_outlast_their_stores_age_nothing() {
+    a_young_block_stays(&["chunks", "archive", "verdicts"], async |machine, _| {
+        let mut names = machine.disk.scan("chunks").await.unwrap();
+        names.sort();
+        assert!(names.len() > 1, "a segment before the hole is to stay");
+        machine.disk.remove("chunks", names.last().map(Vec::as_slice)).await.unwrap();
+    });
+}
+
+#[test]
+fn chunks_from_before_a_loss_age_nothing() {
+    let all =
+        ["chunks", "chunks-bounds", "archive", "archive-bounds", "verdicts", "verdicts-bounds"];
+    a_young_block_stays(&all, async |machine, before| {
+        machine.disk.restore(&machine.disk.copy().with_part_of(before, "chunks"));
+    });
+}
+
+/// Validator 1 takes a chunk after 40 minutes of a stall, restarts, and is offered one after 80.
+#[test]
+fn a_restart_does_not_forget_how_long_a_stall_has_lasted() {
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(130, 4) }, async |world| {
+        world.run_heights(2).await;
+        let (blocks, caught) = ([orphan(world), orphan(world)], Arc::new(Mutex::new(Vec::new())));
+        let catcher = caught.clone();
+        let send = forge(world, move |_, to, message| match message {
+            Message::ChunkDelivery(delivery) => {
+                catcher.lock().extend((to == 1).then_some(delivery));
+                Forgery::Loss
+            }
+            _ => Forgery::None,
+        });
+        blocks.iter().for_each(|truth| world.producers[0].hand_in_to(truth, vec![0, 3]));
+        forge_for(world, &send, 60_000, |_| false).await;
+        world.machines.iter_mut().for_each(Machine::kill);
+        world.machines[..2].iter_mut().for_each(Machine::start);
+        world.net().surrender(|_| Fate::Deliver);
+        let mut is_taken = Vec::new();
+        for truth in &blocks {
+            world.run_for(1000).await;
+            world.machines.iter().for_each(Machine::pause);
+            world.skip(HOUR_MS * 2 / 3).await;
+            world.machines.iter().for_each(Machine::resume);
+            let delivery = caught.lock().iter().find(|it| it.header == truth.header).cloned();
+            let message = Message::ChunkDelivery(delivery.expect("its chunk was sent"));
+            let (lane, bytes) = (message.lane(), encode(&message).into());
+            world.net().inject(Packet { from: 0, to: 1, lane, bytes });
+            world.run_for(1000).await;
+            is_taken.push(world.holds(1, truth));
+            world.machine(1).crash();
+            world.machine(1).start();
+        }
+        assert_eq!(is_taken, [true, false]);
+    })
+    .unwrap();
+}
