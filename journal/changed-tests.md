@@ -309,3 +309,4 @@ It now demands 503 until the bundle is posted again, and then that block as the 
 |---|---|
 | `so_does_one_that_nobody_notices` | It is no longer expected to fail. |
 | Those that forge an inventory, or call `Chunks::hold` | They fill in a new field, with nothing or a fixed period. No assertion has changed. |
+| The simulator's check that no validator stops | In seed 159 a liar approved an invalid block blindly, just as it adopted the true verdict from the dispute, and its signer stopped it. A liar that stops for two verdicts is now started again. Any other stop, and any of an honest validator, still fails. No second reader has checked this yet. |
