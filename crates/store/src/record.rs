@@ -3,6 +3,9 @@
 //! A segment is two *marks*, then records: a [`Header`] and a value each. An index file is a
 //! segment's headers alone. Every checksum covers its own position too, so bytes that land in the
 //! wrong place are never believed.
+//!
+//! An old copy of a segment is sound in itself. So each segment's first header holds a [`Link`] to
+//! the segment before it.
 
 use crate::Key;
 use bytes::{Buf, BufMut};
@@ -58,7 +61,8 @@ pub struct Header {
     pub value_bytes: u32,
     pub value_checksum: u32,
     /// How much of the segment was synced when this record was written. A bad record below that
-    /// offset is damage, not a torn tail (R11).
+    /// offset is damage, not a torn tail (R11). Nothing is synced before a segment's first record,
+    /// so that one has the segment's [`Link`] here.
     pub synced: u32,
 }
 
@@ -123,6 +127,22 @@ impl Header {
 
     pub fn matches(&self, value: &[u8]) -> bool {
         value.len() == self.value_bytes as usize && crc32fast::hash(value) == self.value_checksum
+    }
+}
+
+/// A checksum of a segment's headers, from the first up to some point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link(pub u32);
+
+impl Link {
+    /// Of no header at all, so it fits every segment.
+    pub const EMPTY: Self = Self(FIRST_OFFSET);
+
+    /// Leaves out the header's own checksum, which would cancel the rest.
+    pub fn then(self, encoded: &[u8; HEADER_BYTES]) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.0);
+        hasher.update(&encoded[..HEADER_BYTES - 4]);
+        Self(hasher.finalize())
     }
 }
 

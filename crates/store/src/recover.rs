@@ -7,7 +7,7 @@ use crate::{
     bounds::BoundsFile,
     files::{File, Files, Source, Unreadable, is_damage},
     index::Index,
-    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position, decode_marks},
+    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, Position, decode_marks},
     writer::OpenSegment,
 };
 use bytes::Bytes;
@@ -75,6 +75,18 @@ struct Replay {
     doubted: BTreeSet<Key>,
     /// Some segment says that it has a synced record.
     has_synced: bool,
+    /// The newest segment that has a record.
+    last_used: Option<u32>,
+    previous: Option<Previous>,
+}
+
+/// The segment that was read last.
+struct Previous {
+    number: u32,
+    /// One for each of its records. A link that was made while its end could not be read covers
+    /// only some of them.
+    links: Vec<Link>,
+    has_hole: bool,
 }
 
 impl Replay {
@@ -88,8 +100,32 @@ impl Replay {
         self.last_hole = self.last_hole.max(Some(number));
     }
 
+    fn before(&self, number: u32) -> Option<&Previous> {
+        self.previous.as_ref().filter(|previous| previous.number + 1 == number)
+    }
+
+    /// The link for a segment that has no record yet.
+    fn link_for(&self, number: u32) -> Link {
+        self.before(number).and_then(|it| it.links.last().copied()).unwrap_or(Link::EMPTY)
+    }
+
+    /// Notices if the segment before is not the one that this one followed, but an old copy.
+    fn check_link(&mut self, number: u32, link: Link) {
+        let fits = |it: &Previous| it.has_hole || link == Link::EMPTY || it.links.contains(&link);
+        if !self.before(number).is_none_or(fits) {
+            self.note_hole(number - 1);
+        }
+    }
+
     fn apply(&mut self, number: u32, contents: &Contents) {
+        if let Some(first) = contents.records.first() {
+            self.check_link(number, Link(first.header.synced));
+            self.last_used = Some(number);
+        }
+        let (mut link, mut links) = (Link::EMPTY, Vec::new());
         for RecoveredRecord { offset, header, is_sound } in &contents.records {
+            link = link.then(&header.encode(Position { segment: number, offset: *offset }));
+            links.push(link);
             self.index.apply(*offset, header);
             self.index.extensions.note(header);
             if !is_sound {
@@ -98,9 +134,11 @@ impl Replay {
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
         self.has_synced |= contents.synced > FIRST_OFFSET;
-        if contents.end < contents.synced {
+        let has_hole = contents.end < contents.synced;
+        if has_hole {
             self.note_hole(number);
         }
+        self.previous = Some(Previous { number, links, has_hole });
     }
 }
 
@@ -145,10 +183,12 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         replay.index.extensions.is_forgotten = true;
         open = begin_segment(files, open.number + 2, &mut replay).await?;
     }
-    let Replay { mut index, holes, last_hole, doubted, .. } = replay;
+    let Replay { mut index, holes, last_hole, doubted, last_used, .. } = replay;
     index.extensions = index.extensions.merge(bounds.get().extensions);
     if let Some(segment) = last_hole {
         index.extensions.note_hole(segment);
+        // Bounds that do not know the newest segment may be an old copy too.
+        index.extensions.is_forgotten |= last_used.is_some_and(|number| number >= owed.end);
     }
     index.make_up_for_lost_extensions();
     // An index file would bring these back as if they were sound.
@@ -188,6 +228,7 @@ async fn recover_last<E: Storage + Clock>(
         contents.end = contents.records[torn].offset;
         contents.records.truncate(torn);
     }
+    let link = replay.link_for(number);
     replay.index.add_segment(number, blob.clone());
     replay.apply(number, &contents);
     if len > 0 {
@@ -204,7 +245,7 @@ async fn recover_last<E: Storage + Clock>(
         // Nothing written after a hole could be found again.
         return begin_segment(files, number + 1, replay).await;
     }
-    Ok(OpenSegment::new(number, blob, contents.records.iter().map(|record| record.header)))
+    Ok(OpenSegment::new(number, blob, link, contents.records.iter().map(|record| record.header)))
 }
 
 async fn begin_segment<E: Storage + Clock>(
@@ -214,7 +255,7 @@ async fn begin_segment<E: Storage + Clock>(
 ) -> Result<OpenSegment<E::Blob>, Error> {
     let (blob, _) = files.open(File::Segment(number)).await?;
     replay.index.add_segment(number, blob.clone());
-    Ok(OpenSegment::new(number, blob, []))
+    Ok(OpenSegment::new(number, blob, replay.link_for(number), []))
 }
 
 /// An index file and its length.
@@ -258,6 +299,13 @@ async fn read_sealed(
     len: u32,
 ) -> Result<Contents, Error> {
     let mut records = read_index(index, segment).await?;
+    if let Some(&RecoveredRecord { offset, header, .. }) = records.last()
+        && let Ok(bytes) = source.read(offset, HEADER_BYTES as u32).await
+        && Header::decode(&bytes, Position { segment, offset }).is_some_and(|it| it != header)
+    {
+        // The two files come from different copies of the store.
+        records.clear();
+    }
     let Some(end) = records.last().map(RecoveredRecord::end).filter(|end| *end >= len) else {
         return read_segment(source, segment, len, records).await;
     };
@@ -294,7 +342,9 @@ async fn read_segment(
     loop {
         let bytes = window.read(offset, HEADER_BYTES as u32).await?;
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
-        synced = synced.max(header.synced);
+        if offset > FIRST_OFFSET {
+            synced = synced.max(header.synced);
+        }
         if offset + header.record_bytes() > len {
             break;
         }

@@ -7,7 +7,7 @@ use crate::{
     Config, Error, Key,
     bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
-    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, MARK_BYTES, Position, encode_mark},
+    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, MARK_BYTES, Position, encode_mark},
     recover::SegmentFiles,
     store::Shared,
 };
@@ -77,11 +77,20 @@ pub struct OpenSegment<B> {
     /// Its index file so far.
     headers: Vec<u8>,
     first_deadline_ms: Option<u64>,
+    /// What its first record says of the segment before it.
+    link: Link,
+    /// What the next segment will say of this one.
+    next_link: Link,
 }
 
 impl<B: Blob> OpenSegment<B> {
     /// A segment that holds `headers`' records, all synced.
-    pub fn new(number: u32, blob: Arc<B>, headers: impl IntoIterator<Item = Header>) -> Self {
+    pub fn new(
+        number: u32,
+        blob: Arc<B>,
+        link: Link,
+        headers: impl IntoIterator<Item = Header>,
+    ) -> Self {
         let mut open = Self {
             number,
             blob,
@@ -92,6 +101,8 @@ impl<B: Blob> OpenSegment<B> {
             marks_written: 0,
             headers: Vec::new(),
             first_deadline_ms: None,
+            link,
+            next_link: Link::EMPTY,
         };
         headers.into_iter().for_each(|header| _ = open.place(&header));
         open.synced = open.len;
@@ -102,6 +113,7 @@ impl<B: Blob> OpenSegment<B> {
     fn place(&mut self, header: &Header) -> [u8; HEADER_BYTES] {
         let encoded = header.encode(Position { segment: self.number, offset: self.len });
         self.headers.extend(encoded);
+        self.next_link = self.next_link.then(&encoded);
         self.len += header.record_bytes();
         if header.kind.has_value() {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
@@ -126,7 +138,8 @@ impl<B: Blob> OpenSegment<B> {
         let (offset, fused) = (self.len, sync && self.synced == self.len);
         let mut parts = Vec::with_capacity(2 * records.len());
         for record in records {
-            let header = Header { synced: self.synced, ..record.header };
+            let synced = if self.len == FIRST_OFFSET { self.link.0 } else { self.synced };
+            let header = Header { synced, ..record.header };
             parts.push(IoBuf::from(self.place(&header).to_vec()));
             parts.push(IoBuf::from(record.value.clone()));
         }
@@ -369,7 +382,7 @@ impl<E: Storage + Clock> Writer<E> {
         }
         let (blob, _) = self.files.open(File::Segment(number + 1)).await?;
         self.shared.index.lock().add_segment(number + 1, blob.clone());
-        self.open = OpenSegment::new(number + 1, blob, []);
+        self.open = OpenSegment::new(number + 1, blob, self.open.next_link, []);
         Ok(())
     }
 
