@@ -147,6 +147,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | **fixed in part** |
 | [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
+| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
 | [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |

@@ -35,6 +35,12 @@ impl Extensions {
         }
     }
 
+    /// Records of this segment come back, which the extensions since its hole have passed by.
+    pub fn note_unheeded(&mut self, segment: u32) {
+        (self.lost_before, self.lost_until_ms) =
+            (self.lost_before.max(segment + 1), self.latest_ms);
+    }
+
     /// No forgotten extension gave a later deadline than `ms`.
     pub fn recall(&mut self, ms: u64) {
         (self.latest_ms, self.lost_until_ms) = (self.latest_ms.max(ms), self.lost_until_ms.max(ms));

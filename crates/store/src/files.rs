@@ -8,6 +8,9 @@ use std::{sync::Arc, time::Duration};
 /// A shorter segment gets no index file. It is read, and so checked, at every opening.
 pub const INDEXED_FROM_BYTES: u32 = 1 << 20;
 
+/// After this many failed reads the disk may be out for a moment only, so the rest can wait.
+pub const MOST_UNREADABLE: usize = 16;
+
 /// The version of the marks, headers and index files, and of a register's files.
 const LAYOUT_VERSION: u8 = 2;
 
@@ -36,6 +39,13 @@ impl File {
             _ => None,
         }
     }
+}
+
+pub enum Opened<B> {
+    /// With its length.
+    File(Arc<B>, u32),
+    /// The runtime then shows none of the file.
+    BadHeader { may_pass: bool },
 }
 
 /// One segment store's partition.
@@ -82,11 +92,19 @@ impl<E: Storage + Clock> Files<E> {
 
     /// Opens a segment. `None` if its file's header is damaged: the runtime then shows none of it.
     pub async fn open_segment(&self, number: u32) -> Result<Option<(Arc<E::Blob>, u32)>, Error> {
+        Ok(match self.try_segment(number).await? {
+            Opened::File(blob, len) => Some((blob, len)),
+            Opened::BadHeader { .. } => None,
+        })
+    }
+
+    /// The same, but it tells a header that cannot be read from one that is wrong.
+    pub async fn try_segment(&self, number: u32) -> Result<Opened<E::Blob>, Error> {
         match self.open(File::Segment(number)).await {
-            Ok((blob, len)) => Ok(Some((blob, u32::try_from(len).unwrap_or(u32::MAX)))),
+            Ok((blob, len)) => Ok(Opened::File(blob, u32::try_from(len).unwrap_or(u32::MAX))),
             Err(cause @ (Error::BlobCorrupt(..) | Error::ReadFailed)) => {
                 tracing::warn!(%cause, "a segment is damaged, and its records count as lost");
-                Ok(None)
+                Ok(Opened::BadHeader { may_pass: matches!(cause, Error::ReadFailed) })
             }
             Err(cause) => Err(cause),
         }

@@ -1,6 +1,10 @@
 //! What a segment store holds and where: 48 bytes a record in log order, and a table that points at
 //! them.
 
+mod unread;
+
+pub use unread::UnreadTail;
+
 use crate::{
     Cursor, Key,
     extensions::Extensions,
@@ -13,6 +17,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     sync::Arc,
 };
+use unread::UnreadRecord;
 
 /// The open segment is not retired for less waste than this while anything in it is alive.
 const WORTH_MOVING_BYTES: u64 = 64 << 10;
@@ -76,6 +81,8 @@ pub struct Index {
     lost: BTreeMap<Key, u64>,
     /// The keys that expired or were lost, with the segment that still holds their last record.
     forgotten: BTreeMap<Key, u32>,
+    pub unread: BTreeMap<Key, UnreadRecord>,
+    pub unread_tails: BTreeMap<u32, UnreadTail>,
     /// The segments of which an opening might not find every live record.
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The segments whose names now lead to other files than the open ones.
@@ -84,6 +91,10 @@ pub struct Index {
     pub is_marked_whole: bool,
     /// How many records have been lost since the opening.
     pub losses: u64,
+    /// How many have come back because they could be read after all.
+    pub revivals: u64,
+    /// How many prunings there have been since the opening.
+    prunings: u64,
     pub extensions: Extensions,
 }
 
@@ -125,6 +136,7 @@ impl Index {
     pub fn lose(&mut self, key: &Key) {
         self.losses += 1;
         self.lost.extend(self.deadline_ms(key).map(|deadline_ms| (*key, deadline_ms)));
+        self.note_unread(key);
         self.forget(key);
     }
 
@@ -140,7 +152,8 @@ impl Index {
 
     /// A lost record is missed for as long as it would have been kept.
     pub fn miss_until(&mut self, key: &Key, ms: u64) {
-        if let Some(deadline_ms) = self.lost.get_mut(key) {
+        let unread = self.unread.get_mut(key).map(|record| &mut record.deadline_ms);
+        for deadline_ms in self.lost.get_mut(key).into_iter().chain(unread) {
             *deadline_ms = ms.max(*deadline_ms);
         }
     }
@@ -198,17 +211,9 @@ impl Index {
             entry.deadline_ms = entry.deadline_ms.max(deadline_ms);
             return true;
         }
-        self.remove(&key);
-        self.lost.remove(&key);
-        self.forgotten.remove(&key);
         let segment = self.segments.back_mut().expect("records follow their segment");
-        let slot = Slot { segment: segment.number, entry: segment.entries.len() as u32 };
-        segment.entries.push(Entry { key, deadline_ms, offset, bytes });
-        segment.copies.extend((header.kind == Kind::Copy).then_some(offset));
-        segment.live_bytes += u64::from(bytes);
-        segment.earliest_ms = segment.earliest_ms.min(deadline_ms);
-        let rehash = |slot: &Slot| self.hasher.hash_one(entry(&self.segments, *slot).key);
-        self.table.insert_unique(self.hasher.hash_one(key), slot, rehash);
+        let slot = segment.push(offset, header);
+        self.link(slot);
         true
     }
 
@@ -227,7 +232,10 @@ impl Index {
         let Extensions { lost_before, lost_until_ms, .. } = self.extensions;
         let older = self.segments.iter_mut().filter(|segment| segment.number < lost_before);
         let deadlines = older.flat_map(|s| &mut s.entries).map(|entry| &mut entry.deadline_ms);
-        deadlines.chain(self.lost.values_mut()).for_each(|ms| *ms = lost_until_ms.max(*ms));
+        let records = self.unread.values_mut().map(|record| &mut record.deadline_ms);
+        let tails = self.unread_tails.values_mut().map(|tail| &mut tail.deadline_ms);
+        let missed = self.lost.values_mut().chain(records).chain(tails);
+        deadlines.chain(missed).for_each(|ms| *ms = lost_until_ms.max(*ms));
     }
 
     pub fn latest_deadline_ms(&self) -> u64 {
@@ -249,6 +257,9 @@ impl Index {
         }
         expired.iter().for_each(|key| self.forget(key));
         self.lost.retain(|_, deadline_ms| *deadline_ms >= now_ms);
+        self.unread.retain(|_, record| record.deadline_ms >= now_ms);
+        self.unread_tails.retain(|_, tail| tail.deadline_ms >= now_ms);
+        self.prunings += 1;
     }
 
     /// The last of the oldest segments that are worth retiring. Their live records will be copied,
@@ -322,6 +333,13 @@ impl Index {
 }
 
 impl Segment {
+    fn push(&mut self, offset: u32, header: &Header) -> Slot {
+        let Header { key, deadline_ms, .. } = *header;
+        self.entries.push(Entry { key, deadline_ms, offset, bytes: header.record_bytes() });
+        self.copies.extend((header.kind == Kind::Copy).then_some(offset));
+        Slot { segment: self.number, entry: self.entries.len() as u32 - 1 }
+    }
+
     fn position(&self, offset: u32) -> u64 {
         Position { segment: self.number, offset }.pack()
     }

@@ -15,6 +15,7 @@ mod index;
 mod record;
 mod recover;
 mod register;
+mod reread;
 mod room;
 mod scrub;
 mod store;
@@ -51,7 +52,7 @@ pub struct Cursor(pub u64);
 /// Why a segment store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The record failed its checksum or could not be read, and is now absent.
+    /// The record failed its checksum or could not be read, and is absent until it reads again.
     #[error("a stored record is damaged and has been dropped")]
     Damaged,
     /// The disk refused an operation. After a write or a sync, every later write fails too,

@@ -5,8 +5,8 @@
 use crate::{
     Key,
     bounds::BoundsFile,
-    files::{File, Files, Source, Unreadable, is_damage},
-    index::Index,
+    files::{File, Files, Opened, Source, Unreadable, is_damage},
+    index::{Index, UnreadTail},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, Position, decode_marks},
     writer::OpenSegment,
 };
@@ -28,10 +28,10 @@ pub struct Recovered<B> {
     pub damage: u64,
 }
 
-struct RecoveredRecord {
-    offset: u32,
-    header: Header,
-    is_sound: bool,
+pub struct RecoveredRecord {
+    pub offset: u32,
+    pub header: Header,
+    pub is_sound: bool,
 }
 
 impl RecoveredRecord {
@@ -40,17 +40,30 @@ impl RecoveredRecord {
     }
 }
 
-struct Contents {
-    records: Vec<RecoveredRecord>,
+pub struct Contents {
+    pub records: Vec<RecoveredRecord>,
     /// Where the records end.
     end: u32,
     /// How much of the segment is known to have been synced.
     synced: u32,
     /// The disk could not give all of it.
     has_bad_sector: bool,
+    /// It could not give the header at `end`.
+    pub has_unread_tail: bool,
 }
 
 impl Contents {
+    /// No record after these has a later deadline. Once a segment has a value, no later batch brings
+    /// a deadline that is more than `segment_ms` later.
+    fn latest_deadline_ms(&self, segment_ms: u64) -> u64 {
+        let first = self.records.iter().find(|record| record.header.kind.has_value());
+        let is_followed = |first: &&RecoveredRecord| {
+            self.records[1..].iter().any(|record| record.header.synced > first.offset)
+        };
+        let first_ms = first.filter(is_followed).map_or(u64::MAX, |first| first.header.deadline_ms);
+        first_ms.saturating_add(segment_ms)
+    }
+
     fn first_torn(&self) -> Option<usize> {
         (0..self.records.len()).find(|&nth| self.is_torn(nth))
     }
@@ -67,6 +80,7 @@ impl Contents {
 
 #[derive(Default)]
 struct Replay {
+    segment_ms: u64,
     index: Index,
     /// Stretches of synced data that are gone or unreadable. Each held one record at least.
     holes: u64,
@@ -90,7 +104,10 @@ struct Previous {
 }
 
 impl Replay {
-    fn lose_segment(&mut self, number: u32) {
+    fn lose_segment(&mut self, number: u32, may_pass: bool) {
+        if may_pass {
+            self.index.unread_tails.insert(number, UnreadTail { len: None, deadline_ms: u64::MAX });
+        }
         self.index.add_segment(number, Arc::new(Unreadable));
         self.note_hole(number);
     }
@@ -117,7 +134,7 @@ impl Replay {
         }
     }
 
-    fn apply(&mut self, number: u32, contents: &Contents) {
+    fn apply(&mut self, number: u32, len: u32, contents: &Contents) {
         if let Some(first) = contents.records.first() {
             self.check_link(number, Link(first.header.synced));
             self.last_used = Some(number);
@@ -138,11 +155,18 @@ impl Replay {
         if has_hole {
             self.note_hole(number);
         }
+        if has_hole && contents.has_unread_tail {
+            let deadline_ms = contents.latest_deadline_ms(self.segment_ms);
+            self.index.unread_tails.insert(number, UnreadTail { len: Some(len), deadline_ms });
+        }
         self.previous = Some(Previous { number, links, has_hole });
     }
 }
 
-pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E::Blob>, Error> {
+pub async fn recover<E: Storage + Clock>(
+    files: &Files<E>,
+    segment_ms: u64,
+) -> Result<Recovered<E::Blob>, Error> {
     let (mut numbers, mut indexed) = (Vec::new(), BTreeSet::new());
     for file in files.list().await? {
         match file {
@@ -150,7 +174,7 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
             File::Index(number) => _ = indexed.insert(number),
         }
     }
-    let mut replay = Replay::default();
+    let mut replay = Replay { segment_ms, ..Replay::default() };
     // Segments are numbered without gaps, and an index file goes before its segment does.
     let bounds = BoundsFile::open(files).await?;
     let owed = bounds.get().first..bounds.get().end;
@@ -165,16 +189,19 @@ pub async fn recover<E: Storage + Clock>(files: &Files<E>) -> Result<Recovered<E
         (_, any) => any.map_or(owed.start, |number| number + 1),
     };
     for number in numbers.into_iter().filter(|number| *number != last) {
-        let Some((blob, len)) = files.open_segment(number).await? else {
-            replay.lose_segment(number);
-            continue;
+        let (blob, len) = match files.try_segment(number).await? {
+            Opened::File(blob, len) => (blob, len),
+            Opened::BadHeader { may_pass } => {
+                replay.lose_segment(number, may_pass);
+                continue;
+            }
         };
         let index = if indexed.contains(&number) { open_index(files, number).await? } else { None };
         let mut contents = read_sealed(&*blob, index, number, len).await?;
         // A segment holds a record, and is synced to its end, before the next one is made.
         contents.synced = contents.synced.max(len).max(FIRST_OFFSET + 1);
         replay.index.add_segment(number, blob);
-        replay.apply(number, &contents);
+        replay.apply(number, len, &contents);
     }
     let mut open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
     if bounds.is_missing() && (replay.has_synced || last > 0) {
@@ -211,16 +238,19 @@ async fn recover_last<E: Storage + Clock>(
     had_a_record: bool,
     replay: &mut Replay,
 ) -> Result<OpenSegment<E::Blob>, Error> {
-    let Some((blob, len)) = files.open_segment(number).await? else {
-        replay.lose_segment(number);
-        return begin_segment(files, number + 1, replay).await;
+    let (blob, len) = match files.try_segment(number).await? {
+        Opened::File(blob, len) => (blob, len),
+        Opened::BadHeader { may_pass } => {
+            replay.lose_segment(number, may_pass);
+            return begin_segment(files, number + 1, replay).await;
+        }
     };
     let mut contents = read_segment(&*blob, number, len, Vec::new()).await?;
     if contents.has_bad_sector {
         // A write beside a bad sector may fail too, so this file takes no more.
         blob.sync().await?;
         replay.index.add_segment(number, blob);
-        replay.apply(number, &contents);
+        replay.apply(number, len, &contents);
         return begin_segment(files, number + 1, replay).await;
     }
     contents.synced = contents.synced.max(FIRST_OFFSET + u32::from(had_a_record));
@@ -230,7 +260,7 @@ async fn recover_last<E: Storage + Clock>(
     }
     let link = replay.link_for(number);
     replay.index.add_segment(number, blob.clone());
-    replay.apply(number, &contents);
+    replay.apply(number, len, &contents);
     if len > 0 {
         // After a failed sync Linux keeps the pages readable but calls them clean, so a sync alone
         // would not save them.
@@ -273,8 +303,12 @@ pub struct SegmentFiles {
 impl SegmentFiles {
     /// Where the records that an opening would find end.
     pub async fn legible_end(self) -> Result<u32, Error> {
-        let Some(source) = self.source else { return Ok(0) };
-        Ok(read_sealed(&*source, self.index, self.number, self.len).await?.end)
+        Ok(self.read().await?.map_or(0, |contents| contents.end))
+    }
+
+    pub async fn read(self) -> Result<Option<Contents>, Error> {
+        let Some(source) = self.source else { return Ok(None) };
+        read_sealed(&*source, self.index, self.number, self.len).await.map(Some)
     }
 }
 
@@ -312,7 +346,7 @@ async fn read_sealed(
     for record in records.iter_mut().filter(|record| record.header.value_bytes > 0) {
         record.is_sound = record.end() <= len;
     }
-    Ok(Contents { records, end: len, synced: end, has_bad_sector: false })
+    Ok(Contents { records, end: len, synced: end, has_bad_sector: false, has_unread_tail: false })
 }
 
 /// A sealed segment's records, as far as its index file is legible.
@@ -339,8 +373,10 @@ async fn read_segment(
         Window { source, len, start: 0, bytes: Bytes::new(), bad_before: 0, has_failed: false };
     let mut synced = decode_marks(segment, window.read(0, FIRST_OFFSET).await?);
     let mut offset = records.last().map_or(FIRST_OFFSET, RecoveredRecord::end);
+    let mut has_unread_tail;
     loop {
         let bytes = window.read(offset, HEADER_BYTES as u32).await?;
+        has_unread_tail = bytes.is_empty() && offset < len;
         let Some(header) = Header::decode(bytes, Position { segment, offset }) else { break };
         if offset > FIRST_OFFSET {
             synced = synced.max(header.synced);
@@ -354,7 +390,13 @@ async fn read_segment(
     }
     // What cannot be read may have been synced.
     let synced = if window.has_failed { synced.max(len) } else { synced };
-    Ok(Contents { records, end: offset, synced, has_bad_sector: window.has_failed })
+    Ok(Contents {
+        records,
+        end: offset,
+        synced,
+        has_bad_sector: window.has_failed,
+        has_unread_tail,
+    })
 }
 
 /// Reads a file from front to back in large pieces.

@@ -11,8 +11,8 @@
 //! as soon as the file is seen to be gone.
 
 use crate::{
-    Cursor, Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, store::Shared,
-    writer::Request,
+    Cursor, Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, reread::Rereader,
+    store::Shared, writer::Request,
 };
 use std::{
     collections::BTreeSet,
@@ -33,9 +33,19 @@ const PAGE: usize = 16;
 pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>, opened_at: SystemTime) {
     let store = || Some(SegmentStore { shared: shared.clone(), requests: requests.upgrade()? });
     let (mut cursor, mut examined) = (first_cursor(&shared, opened_at), BTreeSet::new());
+    let mut rereader = Rereader::default();
     loop {
-        let is_due = || shared.is_scrub_due.load(Ordering::Relaxed) || next_due(&shared).is_some();
+        let is_due = || {
+            shared.is_scrub_due.load(Ordering::Relaxed)
+                || shared.is_reread_due.load(Ordering::Relaxed)
+                || next_due(&shared).is_some()
+        };
         poll_fn(|_| if is_due() { Poll::Ready(()) } else { Poll::Pending }).await;
+        if shared.is_reread_due.swap(false, Ordering::Relaxed)
+            && let Some(store) = store()
+        {
+            rereader.on_look(&store).await;
+        }
         let mut pages = 0;
         if shared.is_scrub_due.swap(false, Ordering::Relaxed) {
             let mut index = shared.index.lock();

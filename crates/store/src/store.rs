@@ -39,6 +39,8 @@ pub struct Shared {
     pub metrics: StoreMetrics,
     /// Set by the writer at each pruning.
     pub is_scrub_due: AtomicBool,
+    /// Set by the writer every few seconds while something is unread.
+    pub is_reread_due: AtomicBool,
 }
 
 impl Shared {
@@ -89,7 +91,7 @@ impl SegmentStore {
             version: config.version,
         };
         let Recovered { index, open, indexed, bounds, damage } =
-            recover(&files).await.map_err(|cause| Error::disk(&name, &cause))?;
+            recover(&files, config.segment_ms).await.map_err(|cause| Error::disk(&name, &cause))?;
         let metrics = StoreMetrics {
             syncs: context.counter("syncs", "Group commits"),
             damaged: context.counter("damaged", "Records lost to damage"),
@@ -97,9 +99,15 @@ impl SegmentStore {
         };
         metrics.damaged.inc_by(damage);
         let index = Mutex::new(index);
-        let is_scrub_due = AtomicBool::new(false);
-        let shared =
-            Arc::new(Shared { name, damage_at_open: damage, index, metrics, is_scrub_due });
+        let (is_scrub_due, is_reread_due) = Default::default();
+        let shared = Arc::new(Shared {
+            name,
+            damage_at_open: damage,
+            index,
+            metrics,
+            is_scrub_due,
+            is_reread_due,
+        });
         let (requests, queue) = mpsc::channel(QUEUE);
         let mut writer =
             Writer { files, config, shared: shared.clone(), open, indexed, bounds, failure: None };
@@ -132,7 +140,8 @@ impl SegmentStore {
     }
 
     /// A key's newest value. A record that fails its checksum or cannot be read gives
-    /// [`Error::Damaged`]. From then on it is absent, and among the [`lost`](Self::lost).
+    /// [`Error::Damaged`]. It is then absent, and among the [`lost`](Self::lost). The store goes on
+    /// trying to read it, and takes it back if it can.
     pub async fn get(&self, key: Key) -> Result<Option<Bytes>, Error> {
         let Some(found) = self.shared.index.lock().find(&key) else { return Ok(None) };
         let value = found.read().await.map_err(|cause| Error::disk(&self.shared.name, &cause))?;
@@ -178,10 +187,18 @@ impl SegmentStore {
     /// Damage never takes that back. If opening finds that it may have, all older records are kept
     /// until the latest deadline that was given in this way.
     pub async fn keep_until(&self, key: Key, ms: u64) -> Result<bool, Error> {
-        self.shared.index.lock().miss_until(&key, ms);
-        match self.kept_until(key) {
+        let (kept_ms, unread_ms) = {
+            let mut index = self.shared.index.lock();
+            let deadlines = (index.deadline_ms(&key), index.unread_until(&key));
+            // An unread record may come back, so its deadline moves only with the disk's.
+            if deadlines.1.is_none() {
+                index.miss_until(&key, ms);
+            }
+            deadlines
+        };
+        match kept_ms.or(unread_ms) {
             None => Ok(false),
-            Some(deadline_ms) if deadline_ms >= ms => Ok(true),
+            Some(deadline_ms) if deadline_ms >= ms => Ok(kept_ms.is_some()),
             Some(_) => {
                 let record = Some(QueuedRecord::new(Kind::Extend, key, Bytes::new(), ms));
                 self.ask(|reply| Request::Append { record, sync: true, reply }).await
@@ -206,7 +223,8 @@ impl SegmentStore {
     /// Forgets the records whose deadline is before `now_ms`, and returns the bytes freed on disk.
     ///
     /// Space comes back a segment at a time. Until then a restart brings a forgotten record back,
-    /// with its old deadline. Records that outlive their segment by far are copied forward.
+    /// with its old deadline. Records that outlive their segment by far are copied forward. A
+    /// segment with something that cannot be read stays for up to 48 prunings, and so do later ones.
     ///
     /// It also has a share of the records checked for damage, without waiting for that.
     pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
@@ -255,7 +273,7 @@ impl SegmentStore {
     }
 
     /// Up to `limit` keys that damage has taken, and how many there are. A key counts until it is
-    /// put again, is written off, or would have expired.
+    /// put again, can be read again, is written off, or would have expired.
     pub fn lost(&self, limit: usize) -> (Vec<Key>, usize) {
         let index = self.shared.index.lock();
         (index.lost().take(limit).copied().collect(), index.lost().len())
@@ -264,6 +282,11 @@ impl SegmentStore {
     /// A number that rises with each record that damage takes, and never falls while it is open.
     pub fn losses(&self) -> u64 {
         self.shared.index.lock().losses
+    }
+
+    /// A number that rises with each record that comes back because it can be read after all.
+    pub fn revivals(&self) -> u64 {
+        self.shared.index.lock().revivals
     }
 
     /// How many segments have damage that might cost more records at the next opening. The segment

@@ -8,7 +8,7 @@ use crate::{
     bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, MARK_BYTES, Position, encode_mark},
-    recover::SegmentFiles,
+    recover::{Contents, SegmentFiles},
     store::Shared,
 };
 use bytes::Bytes;
@@ -48,6 +48,10 @@ pub enum Request {
     Probe { segment: u32, reply: Reply<Option<SegmentFiles>> },
     /// Copies forward the records from `end` on, and answers whether none is left.
     Rescue { segment: u32, end: u32, reply: Reply<bool> },
+    /// Answers with the files of a segment that has an unread tail, and where that begins.
+    Reopen { segment: u32, reply: Reply<Option<(SegmentFiles, u32)>> },
+    /// Takes in the records of that tail.
+    Revive { segment: u32, contents: Contents, reply: Reply<()> },
 }
 
 pub struct QueuedRecord {
@@ -232,6 +236,8 @@ impl<E: Storage + Clock> Writer<E> {
                         Either::Left((None, _)) => return,
                         Either::Right(_) => {
                             self.suspect_removed_segments(&mut removed).await;
+                            let has_unread = self.shared.index.lock().has_unread();
+                            self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
                             watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
                             continue;
                         }
@@ -279,6 +285,14 @@ impl<E: Storage + Clock> Writer<E> {
             Request::Rescue { segment, end, reply } => {
                 self.commit(batch).await;
                 _ = reply.send(self.attempt(async move |w| w.rescue(segment, end).await).await);
+            }
+            Request::Reopen { segment, reply } => {
+                _ = reply.send(Ok(self.reopen(segment).await.ok().flatten()));
+            }
+            Request::Revive { segment, contents, reply } => {
+                self.commit(batch).await;
+                _ = reply
+                    .send(self.attempt(async move |w| w.revive(segment, contents).await).await);
             }
         }
     }
@@ -386,10 +400,14 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(())
     }
 
-    /// Copies the oldest segment's live records to the newest, and removes it.
+    /// Copies the oldest segment's live records to the newest, and removes it. One that is held for
+    /// the sake of something unread stays.
     async fn retire(&mut self, through: u32) -> Result<Option<u64>, DiskError> {
         let oldest = self.shared.index.lock().oldest_segment();
         let Some(oldest) = oldest.filter(|oldest| *oldest <= through) else { return Ok(None) };
+        if self.shared.index.lock().first_held(self.config.segment_bytes) == Some(oldest) {
+            return Ok(None);
+        }
         if oldest == self.open.number {
             self.seal().await?;
         }
@@ -410,6 +428,15 @@ impl<E: Storage + Clock> Writer<E> {
         }
         // Also syncs any unsynced put that replaced a record which is about to go.
         self.append(&batch.records, true).await?;
+        {
+            // A read may have failed meanwhile, or a record may have come back.
+            let mut index = self.shared.index.lock();
+            let is_held = index.first_held(self.config.segment_bytes) == Some(oldest);
+            if is_held || !index.live_in(oldest).is_empty() {
+                return Ok(None);
+            }
+            index.give_up(oldest);
+        }
         let next = self.shared.index.lock().second_segment().unwrap_or(self.open.number);
         // With the index files of segments that were lost.
         while let Some(&number) = self.indexed.first().filter(|number| **number < next) {

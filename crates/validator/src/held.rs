@@ -46,10 +46,16 @@ struct Reading {
     /// The chunks and the bytes of final blocks that were read.
     final_chunks: usize,
     final_bytes: usize,
+    /// The store's count when this reading began.
+    revivals: u64,
 }
 
 impl Reading {
     async fn next(&mut self, chunks: &Chunks) -> Option<BlockId> {
+        // It may have passed over a chunk that could not be read then.
+        if self.revivals != chunks.revivals() {
+            *self = Self { revivals: chunks.revivals(), ..Self::default() };
+        }
         while self.page.is_empty() && !self.is_last_page {
             let (page, next) = chunks.inventory(self.next_page, READ_CHUNKS).await;
             (self.page, self.next_page, self.is_last_page) = (page.into(), next, next.is_none());

@@ -2,18 +2,14 @@
 
 use super::{Batch, QueuedRecord, Writer};
 use crate::{
-    files::File,
+    files::{File, MOST_UNREADABLE, Opened},
     index::Suspicion,
     record::{HEADER_BYTES, Kind},
-    recover::{SegmentFiles, open_index},
+    recover::{Contents, RecoveredRecord, SegmentFiles, open_index},
 };
 use bytes::Bytes;
 use commonware_runtime::{Clock, Error as DiskError, Storage};
 use std::collections::BTreeSet;
-
-/// After this many failed reads in a row the disk may be out for a moment only. The rest are not
-/// given up, but left for the next pruning.
-const MOST_UNREADABLE: usize = 16;
 
 impl<E: Storage + Clock> Writer<E> {
     /// An open file can be read, written and synced after it has been removed, so no request would
@@ -41,6 +37,58 @@ impl<E: Storage + Clock> Writer<E> {
             false => None,
         };
         Ok(Some(SegmentFiles { number, source: opens.then_some(source), len, index }))
+    }
+
+    /// The files of a segment that has an unread tail, and where that begins.
+    pub(super) async fn reopen(
+        &self,
+        number: u32,
+    ) -> Result<Option<(SegmentFiles, u32)>, DiskError> {
+        let tail_len = || self.shared.index.lock().unread_tails.get(&number).map(|tail| tail.len);
+        let listed = self.files.list().await?;
+        if tail_len() == Some(None)
+            && listed.contains(&File::Segment(number))
+            && let Opened::File(blob, len) = self.files.try_segment(number).await?
+        {
+            self.shared.index.lock().set_source(number, blob, len);
+        }
+        let source = self.shared.index.lock().source_of(number);
+        let Some((len, (source, end))) = tail_len().flatten().zip(source) else { return Ok(None) };
+        let index = match listed.contains(&File::Index(number)) {
+            true => open_index(&self.files, number).await?,
+            false => None,
+        };
+        Ok(Some((SegmentFiles { number, source: Some(source), len, index }, end)))
+    }
+
+    /// Takes in the records of a segment that the opening could not read.
+    pub(super) async fn revive(
+        &mut self,
+        number: u32,
+        contents: Contents,
+    ) -> Result<(), DiskError> {
+        let known_end = {
+            let mut index = self.shared.index.lock();
+            let source =
+                index.source_of(number).filter(|_| index.unread_tails.contains_key(&number));
+            let Some((_, end)) = source else { return Ok(()) };
+            if contents.records.last().is_some_and(|last| last.offset >= end) {
+                index.extensions.note_unheeded(number);
+            }
+            end
+        };
+        // The deadlines that the records come back with must outlast a restart.
+        self.settle().await?;
+        let mut index = self.shared.index.lock();
+        for RecoveredRecord { offset, header, is_sound } in contents.records {
+            if offset >= known_end {
+                index.revive_from_tail(number, offset, &header, is_sound);
+            }
+        }
+        if !contents.has_unread_tail {
+            index.unread_tails.remove(&number);
+        }
+        Ok(())
     }
 
     /// Copies forward the live records of a segment that an opening could read only up to `end`, and

@@ -5,10 +5,14 @@ use crate::{
     archive::Archive,
     validation::code,
 };
-use commonware_runtime::{Runner, Supervisor, deterministic};
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use lattice_protocol::MAX_BUNDLE_BYTES;
 use lattice_relay::testing::{Net, chain};
-use lattice_store::{Config, SegmentStore};
+use lattice_store::{
+    Config, SegmentStore,
+    disk::{SimDisk, WithDisk},
+};
+use std::time::Duration;
 
 /// What befalls a chunk's block, and its holder.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +31,8 @@ enum Step {
     /// From here on bundles are so small that all of their chunks are read.
     Small,
     Asked,
+    /// The disk gives nothing until after the answer.
+    AskedInAnOutage,
     Restart,
 }
 
@@ -37,10 +43,13 @@ fn is_listed_after(steps: &[Step]) -> bool {
         let serials = [0, 1].map(|index| net.include(&chain(index)));
         let mut headers = serials.map(|serial| net.block(serial).header.clone());
         let applied = net.approve(serials[1]);
+        let disk = SimDisk::new(0);
         let open = async |name: &'static str| {
             let config =
                 Config { name: name.into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1 };
-            SegmentStore::open(context.child(name), config).await.unwrap()
+            SegmentStore::open(WithDisk::new(context.child(name), disk.clone()), config)
+                .await
+                .unwrap()
         };
         let (store, archive) = (open("chunks").await, open("archive").await);
         let ages = Ages::new(net.validator_set.params(), 0, Milestones::default(), || 0);
@@ -82,6 +91,12 @@ fn is_listed_after(steps: &[Step]) -> bool {
                     }
                 }
                 Step::Asked => _ = chunks.held(&chain(0), 0, 1).await,
+                Step::AskedInAnOutage => {
+                    disk.fail_reads(u64::MAX);
+                    chunks.held(&chain(0), 0, 1).await;
+                    disk.fail_reads(0);
+                    context.sleep(Duration::from_secs(70)).await;
+                }
                 Step::Restart => chunks = start(),
             }
         }
@@ -142,4 +157,10 @@ fn failed_siblings_do_not_displace_a_saved_block_in_either_order() {
 fn failed_siblings_on_both_sides_do_not_displace_a_saved_block() {
     let failed = Step::Failed { above: 0, numbers: 1 };
     assert!(is_listed_after(&[Step::Asked, failed, Step::Saved, failed]), "it is displaced");
+}
+
+/// Bug 130.
+#[test]
+fn a_saved_block_whose_chunk_could_not_be_read_for_a_while_is_listed() {
+    assert!(is_listed_after(&[Step::Saved, Step::Restart, Step::AskedInAnOutage]));
 }

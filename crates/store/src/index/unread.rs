@@ -1,0 +1,144 @@
+//! What could not be read, but is still on the disk.
+//!
+//! A disk that is out for a moment fails just as a bad sector does, and it may be out at many
+//! validators at once. So whatever a failed read has cost is [read again](crate::reread), and its
+//! segment is not retired meanwhile. That holds up the later segments too, so it has limits.
+
+use super::{Entry, Found, Index, Slot, Suspicion, entry, rank};
+use crate::{Key, files::Source, record::Header};
+use std::{
+    hash::BuildHasher,
+    ops::Bound::{self, Unbounded},
+    sync::Arc,
+};
+
+/// Nothing holds a segment for more prunings. For a validator that is one retention time.
+const MOST_PRUNINGS: u64 = 48;
+/// After this many, it is given up if most of the store is waste. A restart begins both counts anew,
+/// so this is what bounds the disk.
+const LEAST_PRUNINGS: u64 = 3;
+/// So many segments of waste are always allowed.
+const SPARE_SEGMENTS: u64 = 4;
+
+/// A key's newest record, which failed to read. It stays one if the key is written off.
+pub struct UnreadRecord {
+    slot: Slot,
+    bytes: u32,
+    pub deadline_ms: u64,
+    /// How many prunings there had been.
+    since: u64,
+}
+
+/// The end of a segment, in which the opening could not read a header.
+pub struct UnreadTail {
+    /// Of the file. `None` while it cannot be opened.
+    pub len: Option<u32>,
+    /// Nothing in it has a later deadline.
+    pub deadline_ms: u64,
+}
+
+impl Index {
+    /// Call it before the record is forgotten.
+    pub(super) fn note_unread(&mut self, key: &Key) {
+        let Some(slot) = self.slot(key) else { return };
+        let Entry { bytes, deadline_ms, .. } = *entry(&self.segments, slot);
+        self.unread.insert(*key, UnreadRecord { slot, bytes, deadline_ms, since: self.prunings });
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty() || !self.unread_tails.is_empty()
+    }
+
+    pub fn unread_until(&self, key: &Key) -> Option<u64> {
+        self.unread.get(key).map(|record| record.deadline_ms)
+    }
+
+    /// The unread record with the next key, going round.
+    pub fn next_unread(&self, after: Bound<Key>) -> Option<Found> {
+        let (_, record) = self.unread.range((after, Unbounded)).chain(&self.unread).next()?;
+        let segment = &self.segments[rank(&self.segments, record.slot.segment)];
+        let found = segment.found(&segment.entries[record.slot.entry as usize]);
+        Some(Found { bytes: record.bytes, ..found })
+    }
+
+    /// The oldest segment that must stay for the sake of something unread.
+    pub fn first_held(&self, segment_bytes: u64) -> Option<u32> {
+        let live_bytes = self.segments.iter().map(|segment| segment.live_bytes);
+        let wanted: u64 = live_bytes.chain(self.unread.values().map(|it| it.bytes.into())).sum();
+        let allowed = segment_bytes.saturating_mul(SPARE_SEGMENTS).saturating_add(2 * wanted);
+        let patience = if self.bytes() > allowed { LEAST_PRUNINGS } else { MOST_PRUNINGS };
+        let records = self.unread.values().map(|record| (record.slot.segment, record.since));
+        let tails = self.unread_tails.keys().map(|segment| (*segment, 0));
+        let held = records.chain(tails).filter(|(_, since)| self.prunings - since < patience);
+        held.map(|(segment, _)| segment).min()
+    }
+
+    /// From now on nothing comes back in this segment, so it can be removed.
+    pub fn give_up(&mut self, segment: u32) {
+        self.unread.retain(|_, record| record.slot.segment != segment);
+        self.unread_tails.remove(&segment);
+    }
+
+    /// Takes back a record that has been read after all, unless it was replaced or given up since.
+    pub fn revive(&mut self, found: &Found) {
+        let is_it = |record: &&UnreadRecord| {
+            record.slot.segment == found.at.segment
+                && entry(&self.segments, record.slot).offset == found.at.offset
+        };
+        let Some(record) = self.unread.get(&found.key).filter(is_it) else { return };
+        let UnreadRecord { slot, bytes, deadline_ms, .. } = *record;
+        let rank = rank(&self.segments, slot.segment);
+        let entry = &mut self.segments[rank].entries[slot.entry as usize];
+        (entry.bytes, entry.deadline_ms) = (bytes, deadline_ms);
+        self.link(slot);
+        self.note_revival(slot.segment);
+    }
+
+    /// An examination may have passed over what is back, or be waiting for the disk.
+    fn note_revival(&mut self, segment: u32) {
+        self.revivals += 1;
+        self.suspects.insert(segment, Suspicion::Due);
+    }
+
+    /// Makes an entry its key's newest record.
+    pub(super) fn link(&mut self, slot: Slot) {
+        let Entry { key, bytes, deadline_ms, .. } = *entry(&self.segments, slot);
+        self.remove(&key);
+        self.lost.remove(&key);
+        self.forgotten.remove(&key);
+        self.unread.remove(&key);
+        let rank = rank(&self.segments, slot.segment);
+        let segment = &mut self.segments[rank];
+        segment.live_bytes += u64::from(bytes);
+        segment.earliest_ms = segment.earliest_ms.min(deadline_ms);
+        let rehash = |slot: &Slot| self.hasher.hash_one(entry(&self.segments, *slot).key);
+        self.table.insert_unique(self.hasher.hash_one(key), slot, rehash);
+    }
+
+    /// Gives an unread segment its file, which has opened at last.
+    pub fn set_source(&mut self, number: u32, source: Arc<dyn Source>, len: u32) {
+        let Some(tail) = self.unread_tails.get_mut(&number) else { return };
+        tail.len = Some(len);
+        let rank = rank(&self.segments, number);
+        self.segments[rank].source = source;
+    }
+
+    /// Takes in the next record of an unread tail. Its extensions went unheeded at the opening, so
+    /// it is kept as long as any lost extension could ask.
+    pub fn revive_from_tail(&mut self, number: u32, offset: u32, header: &Header, is_sound: bool) {
+        let (key, rank) = (header.key, rank(&self.segments, number));
+        self.segments[rank].bytes += u64::from(header.record_bytes());
+        let newest = self.slot(&key).map(|slot| slot.segment).or(self.forgotten.get(&key).copied());
+        if !header.kind.has_value() || newest > Some(number) {
+            return;
+        }
+        let promised_ms = self.deadline_ms(&key).or(self.unread_until(&key)).unwrap_or(0);
+        let deadline_ms = header.deadline_ms.max(promised_ms).max(self.extensions.lost_until_ms);
+        let slot = self.segments[rank].push(offset, &Header { deadline_ms, ..*header });
+        self.link(slot);
+        self.note_revival(number);
+        if !is_sound {
+            self.lose(&key);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Bug 130. Reads that fail for a while cost no record, and a sector that is bad for good does not
+//! fill the disk.
+
+mod common;
+
+use common::{key, open, simulate, value};
+use commonware_runtime::{Clock, deterministic::Context};
+use lattice_store::{Error, SegmentStore, disk::SimDisk};
+use std::{ops::Range, time::Duration};
+
+const VALUE_BYTES: usize = 3000;
+const RECORD_BYTES: u64 = 57 + VALUE_BYTES as u64;
+const SEGMENT_BYTES: u64 = 3 * RECORD_BYTES;
+
+async fn fill(store: &SegmentStore, keys: Range<u64>, until_ms: u64) {
+    for n in keys {
+        store.put(key(n), value(n, VALUE_BYTES), until_ms).await.unwrap();
+    }
+}
+
+/// A whole store with the keys 0 to 7.
+async fn filled(context: &Context, disk: &SimDisk, until_ms: u64) -> SegmentStore {
+    let store = open(context, disk, SEGMENT_BYTES).await.unwrap();
+    store.mark_whole(true).await.unwrap();
+    fill(&store, 0..8, until_ms).await;
+    store
+}
+
+async fn expect_all(store: &SegmentStore, keys: Range<u64>) {
+    for n in keys {
+        assert!(store.get(key(n)).await == Ok(Some(value(n, VALUE_BYTES))), "{n} is lost");
+    }
+}
+
+async fn end_outage(context: &Context, disk: &SimDisk) {
+    disk.fail_reads(0);
+    context.sleep(Duration::from_secs(70)).await;
+}
+
+/// The archive writes off all that it loses, and repair may.
+#[test]
+fn records_that_could_not_be_read_outlast_prunings_and_come_back() {
+    for (is_written_off, restarts) in [(false, false), (true, false), (true, true)] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let mut store = filled(&context, &disk, 100).await;
+            disk.fail_reads(u64::MAX);
+            for n in 0..8 {
+                // The examination of its segment may have dropped it already.
+                assert!(matches!(store.get(key(n)).await, Err(Error::Damaged) | Ok(None)));
+                if is_written_off {
+                    store.write_off(key(n)).await.unwrap();
+                }
+            }
+            for _ in 0..10 {
+                store.prune(0).await.unwrap();
+            }
+            if restarts {
+                disk.crash();
+                store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            }
+            end_outage(&context, &disk).await;
+            expect_all(&store, 0..8).await;
+            assert!(restarts || store.is_whole());
+            store.prune(101).await.unwrap();
+            assert_eq!((store.len(), store.bytes()), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn a_record_that_pruning_cannot_copy_is_not_removed() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        store.keep_until(key(1), 500).await.unwrap();
+        disk.fail_reads(u64::MAX);
+        store.prune(200).await.unwrap();
+        end_outage(&context, &disk).await;
+        expect_all(&store, 1..2).await;
+        store.prune(200).await.unwrap();
+        assert_eq!(store.bytes(), RECORD_BYTES);
+    });
+}
+
+#[test]
+fn a_record_comes_back_with_its_extension_and_never_over_a_newer_one() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        disk.fail_reads(u64::MAX);
+        for n in 0..2 {
+            assert_eq!(store.get(key(n)).await, Err(Error::Damaged));
+        }
+        assert_eq!(store.keep_until(key(0), 500).await, Ok(false));
+        store.put(key(1), value(9, 9), 100).await.unwrap();
+        end_outage(&context, &disk).await;
+        let check = async |store: &SegmentStore| {
+            assert_eq!(store.kept_until(key(0)), Some(500));
+            assert_eq!(store.get(key(1)).await, Ok(Some(value(9, 9))));
+        };
+        check(&store).await;
+        disk.crash();
+        check(&open(&context, &disk, SEGMENT_BYTES).await.unwrap()).await;
+    });
+}
+
+/// The outage covers the opening's first read, then its first two, and so on.
+#[test]
+fn what_an_opening_could_not_read_outlasts_a_pruning_and_comes_back() {
+    for failures in (1..20).chain([u64::MAX]) {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = filled(&context, &disk, 100).await;
+            store.put(key(0), value(9, 9), 100).await.unwrap();
+            store.keep_until(key(2), 500).await.unwrap();
+            disk.crash();
+            disk.fail_reads(failures);
+            let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            store.put(key(1), value(9, 9), 100).await.unwrap();
+            store.prune(0).await.unwrap();
+            end_outage(&context, &disk).await;
+            let check = async |store: &SegmentStore| {
+                expect_all(store, 2..8).await;
+                assert!(store.kept_until(key(2)) >= Some(500), "{failures} failures");
+                for n in 0..2 {
+                    assert_eq!(store.get(key(n)).await, Ok(Some(value(9, 9))), "{failures}");
+                }
+            };
+            check(&store).await;
+            disk.crash();
+            let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            check(&store).await;
+            assert_eq!(store.damage_at_open(), 0);
+        });
+    }
+}
+
+/// Under a value that is kept for ever, and under a first header, which hides all deadlines.
+#[test]
+fn a_sector_that_is_bad_for_good_holds_up_only_so_much_waste() {
+    for (byte, prunings_in_a_run) in [(1500, 1000), (1500, 4), (16, 1000), (16, 4)] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let mut store = filled(&context, &disk, u64::MAX).await;
+            assert!(disk.spoil_sector_at("test", byte));
+            for now in 0..100 {
+                if now % prunings_in_a_run == 0 {
+                    disk.crash();
+                    store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+                }
+                fill(&store, 100 + now..101 + now, now).await;
+                store.prune(now).await.unwrap();
+                assert!(disk.used_bytes() < 40 * RECORD_BYTES, "byte {byte}, at {now}");
+            }
+            expect_all(&store, 3..8).await;
+        });
+    }
+}
+
+#[test]
+fn an_idle_store_gives_up_a_bad_sector_after_48_prunings() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        store.keep_until(key(0), u64::MAX).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 1500));
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        for pruning in 1..=48 {
+            store.prune(200).await.unwrap();
+            assert_eq!(store.bytes() == 0, pruning == 48);
+        }
+        assert_eq!(store.lost(9).0, [key(0)]);
+    });
+}

@@ -1,0 +1,30 @@
+# Bug 130: a few seconds of failed reads made validators delete intact chunks
+
+**Fixed.**
+
+**How it showed.** A tester made all reads fail for three seconds at three of four validators, while a client asked for five bundles. No byte on any disk was harmed.
+The five bundles were never served again, also after a restart.
+
+**The cause.** A store took a failed read for damage, forgot where the record was, and never read it again. Its bytes then counted as waste, so the next pruning removed the segment.
+Repair could not help, since the peers had done the same. A segment that could not be read during a start went the same way.
+
+**The fix.** The store remembers each lost record's place, and each stretch that its opening could not read. It reads them again after two seconds, and then ever more rarely, down to once a minute.
+What reads back and passes its checksum is taken back, unless its key has been put since. That holds for keys that were written off too, since the archive writes off all that it loses.
+An extension of such a record is written to the log like any other.
+
+Meanwhile pruning keeps that segment, and so the later ones. The hold ends when the record is put again or expires. So that a sector which is bad for good cannot fill the disk, it also ends
+
+- after 48 prunings, which is a retention time, or
+- after 3, once the store is larger than twice its wanted records plus four segments.
+
+**What went wrong on the way.** The list of held blocks reads each chunk once. It would have left out a chunk that came back later, on a disk that was whole again. It now reads anew.
+
+**The tests.** Five of the six in `store/outages` failed before. The sixth guards the bound on the disk.
+`a_saved_block_whose_chunk_could_not_be_read_for_a_while_is_listed` covers the list.
+
+**The cost.** A bad record that repair cannot restore may double the disk in use, for a retention time at most. So may a bad header in a segment without an index file.
+If records come back that an opening could not read, they and the older ones may stay for one more life. A validator reads up to 16 bad records a minute.
+
+**What is left.** An outage that outlasts the hold loses the records, as a dead disk would. Both counts begin anew at a start, so a validator that never
+runs for three prunings (90 minutes) keeps a segment whose first header is unreadable, and the later ones.
+While a stretch is unread, pruning may copy forward an older value of a key that was put again in it, and the older value then stays.
