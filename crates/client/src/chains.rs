@@ -5,7 +5,7 @@
 
 use crate::{
     Client, Error,
-    quorum_query::{Care, Denials},
+    quorum_query::Denials,
     wire::{ChainInfo, MAX_TEAM, Stage},
 };
 use futures::{StreamExt, stream};
@@ -102,8 +102,7 @@ fn with_tips(terms: &ChainInfo, finalized: Tip, included: Tip) -> ChainInfo {
 impl Client {
     /// One validator's word on a chain.
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
-        let query = if self.1 == Care::Current { "?current=true" } else { "" };
-        let info: ChainInfo = self.get(at, &format!("/v1/chains/{name}{query}")).await?;
+        let info: ChainInfo = self.get_state(at, &format!("/v1/chains/{name}?")).await?;
         let thresholds = self.validator_set().thresholds();
         let is_group = |group: &[ValidatorIndex]| {
             group.len() <= MAX_TEAM && group.iter().all(|&backer| thresholds.contains(backer))
@@ -112,7 +111,8 @@ impl Client {
         sound.then_some(info).ok_or_else(|| Error::lie("that is not the chain"))
     }
 
-    /// A chain's terms and tips. Each is true, and no older than an honest, synced validator's.
+    /// A chain's terms and tips. Each is true, and misses nothing that was final at this call,
+    /// unless the client is [polling](Self::polling).
     pub async fn certain_chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
         let certain = self.certain();
         let (mut tally, mut denials) = (Tally::default(), Denials::new(certain));
@@ -130,7 +130,7 @@ impl Client {
     /// Every chain by name, each as [`Self::certain_chain`] gives it, or `None` if too few agree.
     pub async fn certain_chains(&self) -> Result<Vec<(ChainName, Option<ChainInfo>)>, Error> {
         let ask = |at| async move {
-            let all: Vec<ChainInfo> = self.get(at, "/v1/chains").await?;
+            let all: Vec<ChainInfo> = self.get_state(at, "/v1/chains?").await?;
             // A chain that was listed twice would be counted twice.
             let is_list = all.is_sorted_by(|one, next| one.name < next.name);
             let is_sound = is_list && all.len() <= self.0.config.most_chains;
@@ -184,7 +184,7 @@ impl Client {
         recent.sort_by_cached_key(|tip| (Reverse(tips.votes(tip)), tip.number, tip.id, tip.head));
         recent.dedup();
         for &tip in recent.into_iter().take(TIPS_CHECKED) {
-            if let Ok(status) = self.thorough().vouched_status(tip.id).await
+            if let Ok(status) = self.unhurried().vouched_status(tip.id).await
                 && (Stage::Included..=Stage::Final).contains(&status.stage)
                 && (&status.chain, status.header.tip()) == (name, tip)
             {

@@ -80,7 +80,8 @@ impl Client {
     /// are drawn anew each time.
     pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
         let ask = |at| async move {
-            self.chain_at(at, chain).await.map(|info| (info.backers, info.spare_backers))
+            let info = self.polling().chain_at(at, chain).await?;
+            Ok((info.backers, info.spare_backers))
         };
         let (members, spares) = self.agreed(self.witnesses(), ask).await?;
         self.with_group(chain, |group| {

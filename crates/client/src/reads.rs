@@ -34,9 +34,9 @@ impl Client {
         if let Some(rules) = known.map(|known| &known.rules).find(|rules| rules.hash() == hash) {
             return Ok(rules.clone());
         }
-        let path = &format!("/v1/chains/{chain}/rules?number={number}");
+        let path = &format!("/v1/chains/{chain}/rules?number={number}&");
         self.first(|at| async move {
-            let rules: Rules = self.get(at, path).await.map_err(without_not_final)?;
+            let rules: Rules = self.get_state(at, path).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
         })
@@ -46,7 +46,8 @@ impl Client {
     /// A block's header, and the validator that gave it.
     async fn header(&self, id: BlockId) -> Result<(ValidatorIndex, Header), Error> {
         let ask = |at| async move {
-            Ok((at, self.claimed_status(at, id, None).await.map_err(without_not_final)?.header))
+            let status = self.polling().claimed_status(at, id, None).await;
+            Ok((at, status.map_err(without_not_final)?.header))
         };
         match self.first(ask).await {
             Err(error) if !error.is_lasting() => self.ask_a_holder(id).await.or(Err(error)),

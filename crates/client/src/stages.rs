@@ -77,7 +77,7 @@ impl Client {
         until: Option<(Stage, Duration)>,
     ) -> Result<BlockStatus, Error> {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
-        let path = format!("/v1/blocks/{id}?until={until}&");
+        let path = format!("/v1/blocks/{id}?until={until}&{}", self.hint(wait));
         let said: BlockStatus = self.poll_within(MAX_LINE_BYTES, at, &path, wait).await?;
         let is_ruled = matches!(said.stage, Stage::Final | Stage::Invalid | Stage::Orphaned);
         if said.header.id() != id || !(is_ruled || OPEN.contains(&said.stage)) {
@@ -89,7 +89,8 @@ impl Client {
     }
 
     /// A block's status. An end is verified by its proof. Any other stage but `received`, and each
-    /// detail, is the word of a third and one.
+    /// detail, is the word of a third and one. It misses nothing that was on the relay chain at this
+    /// call, unless the client is [polling](Self::polling).
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
         let mut status = self.vouched_status(id).await?;
         // Hundreds are not asked for a detail that the caller can do without.
@@ -136,7 +137,9 @@ impl Client {
             return answer;
         }
         // Honest validators who are between two stages settle neither, but both are true of it.
-        let is_informed = claims.is_no_further(Stage::Disputed);
+        // That will do only for a hint, since liars may be all who name the earlier one.
+        let is_informed =
+            claims.is_settled() || self.takes_hints() && claims.is_no_further(Stage::Disputed);
         claims.status().filter(|_| is_informed).ok_or_else(|| denials.undecided())
     }
 

@@ -49,7 +49,7 @@ impl Probe {
     }
 
     pub async fn chains(&self, of: ValidatorIndex) -> Result<Vec<ChainInfo>> {
-        Ok(self.0.get(of, "/v1/chains").await?)
+        Ok(self.0.get(of, "/v1/chains?hint=true").await?)
     }
 
     pub async fn checks_begun(&self, by: ValidatorIndex, from: Serial) -> Result<Vec<Serial>> {

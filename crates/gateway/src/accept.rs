@@ -18,7 +18,7 @@ use std::{
 };
 use tokio::time::timeout;
 
-/// How long a post waits for a doubt about its parent, or its refusal, to be settled.
+/// How long a post waits for a doubt about its parent to be settled.
 const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
@@ -71,16 +71,8 @@ impl Gateway {
         if let Some(draft) = self.repeated(&terms, parent, &post).await {
             return self.enqueue(draft).await;
         }
-        let draft = async {
-            self.has_room(&terms, is_fresh, parent, &post)?;
-            self.draft(&terms, parent, post).await
-        };
-        let draft = match draft.await {
-            Err(refusal) if !refusal.code.is_passing() => {
-                return Err(self.confirmed(refusal, &terms).await);
-            }
-            draft => draft?,
-        };
+        self.has_room(&terms, is_fresh, parent, &post)?;
+        let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
@@ -99,20 +91,6 @@ impl Gateway {
         let is_other =
             |missing: &Tip| missing.number == parent.number + 1 && missing.id != draft.id();
         ledger.missing().filter(is_other).map_or(Ok(()), |missing| Err(lacks(missing)))
-    }
-
-    /// `refusal`, if the terms that it rests on are the newest. A look may have asked only liars
-    /// and one validator that is behind.
-    async fn confirmed(&self, refusal: Problem, terms: &ChainInfo) -> Problem {
-        let began = Instant::now();
-        match timeout(DOUBT_TIME, self.client.current().certain_chain(&self.chain)).await {
-            Ok(Ok(now)) if now.chain_updates() == terms.chain_updates() => refusal,
-            Ok(Ok(now)) => {
-                self.change(|ledger| ledger.hear(now, began));
-                Code::Unavailable.because("the chain's terms have just changed")
-            }
-            _ => terms_are_old(),
-        }
     }
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
@@ -218,7 +196,7 @@ impl Gateway {
         let head = match head {
             Some(head) => head,
             None => {
-                let rules = self.client.rules(&self.chain, number, hash).await;
+                let rules = self.client.polling().rules(&self.chain, number, hash).await;
                 // A denial says only that the chain has moved on since the terms were read.
                 let rules = rules.map_err(|error| Code::Unavailable.because(error))?;
                 let (client, bundle) = (self.client.clone(), bundle.clone());

@@ -74,7 +74,7 @@ impl Gateway {
             if !matches!(ending, Err(Undelivered::Undetermined(_))) {
                 return ending;
             }
-            if let Ok(info) = self.client.certain_chain(&self.chain).await {
+            if let Ok(info) = self.client.polling().certain_chain(&self.chain).await {
                 self.change(|ledger| ledger.raise(info.finalized));
             }
             if self.ledger.borrow().has_passed(header) {

@@ -73,7 +73,7 @@ pub(super) struct Ledger {
     /// When the newest look began that gave or confirmed `terms`. A pause can fall inside a look, so
     /// its end says nothing.
     looked_at: Option<Instant>,
-    /// The same, among the looks that a third and one have answered.
+    /// The same, among the looks that a third and one have answered after consulting a quorum.
     certain_at: Option<Instant>,
     /// After this the network counts as unable to finalize.
     pub moving_until: Option<Instant>,

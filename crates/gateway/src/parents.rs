@@ -92,16 +92,12 @@ impl Gateway {
         }
         // An earlier run, or another producer, may have blocks on the relay chain that are not
         // final.
-        let Some(mut tip) = included.filter(|tip| tip.number >= number).map(|tip| tip.id) else {
-            return Ok(None);
-        };
-        loop {
-            let status = self.client.block(tip).await?;
-            if status.number <= number {
-                return Ok(Some(status).filter(|status| !status.stage.is_dead()));
-            }
-            tip = status.parent;
+        let Some(tip) = included.filter(|tip| tip.number >= number) else { return Ok(None) };
+        let mut id = tip.id;
+        for _ in number..tip.number {
+            id = self.client.polling().block(id).await?.parent;
         }
+        Ok(Some(self.client.block(id).await?).filter(|status| !status.stage.is_dead()))
     }
 
     /// Only the newest block is sure to reach the relay chain: it is alive here, or a third and one

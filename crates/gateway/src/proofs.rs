@@ -44,7 +44,7 @@ impl Gateway {
         if *name == self.chain {
             self.until(wait, |ledger| ledger.final_number() >= number).await;
         } else if !wait.is_zero() {
-            match self.final_proof(&self.client, name, number).await {
+            match self.final_proof(&self.client.polling(), name, number).await {
                 Err(problem) if problem.code == Code::NotFinal => {}
                 answer => return answer,
             }
@@ -73,12 +73,10 @@ impl Gateway {
 
     /// The answer for a block whose proof was not found by its id.
     pub(super) async fn proof_by_number(&self, block: BlockStatus) -> Result<Proof, Problem> {
-        let why = match self.final_proof(&self.client.current(), &block.chain, block.number).await {
+        let why = match self.final_proof(&self.client, &block.chain, block.number).await {
             Ok(proof) if proof.ruling.block == block.id => return Ok(proof),
             Ok(proof) => format!("the final block with its number is {}", proof.ruling.block),
-            Err(problem) if problem.code == Code::NotFinal => {
-                format!("the block is {}, not final yet", block.stage)
-            }
+            Err(problem) if problem.code == Code::NotFinal => "the block is not final yet".into(),
             Err(problem) => return Err(problem),
         };
         Err(Code::NotFinal.because(why))

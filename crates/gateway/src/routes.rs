@@ -13,7 +13,7 @@ use axum::{
 use futures::{FutureExt, future::join};
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Connection, Path, Query, Site, receive},
+    server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
     wire::{BlockStatus, Stage},
 };
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
@@ -186,7 +186,7 @@ impl Gateway {
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
         if self.ledger.borrow().status(id).is_none() {
             // A repeat of a block that an earlier run got onto the relay chain.
-            return lattice_http::server::Reads::block(self, id, stage, limit).await.ok();
+            return Reads::block(self, id, stage, limit, Hint { hint: true }).await.ok();
         }
         self.until(limit, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= stage)).await;
         self.ledger.borrow().status(id)

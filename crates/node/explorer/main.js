@@ -78,7 +78,7 @@ async function refreshBlock() {
   if (id === settled) return;
   settled = null;
   try {
-    const status = await get(`v1/blocks/${id}`);
+    const status = await get(`v1/blocks/${id}?hint=true`);
     if (["final", "invalid"].includes(status.stage)) settled = id;
     drawBlock(status);
   } catch (error) {

@@ -1,8 +1,10 @@
-//! A validator says "no" only of a state that a quorum has vouched for since the request came.
+//! A validator says "no", or anything else that can go stale, only of a state
+//! that a quorum has vouched for since the request came.
 
 use lattice_net::Lane;
 use lattice_protocol::{
-    BlockId, ChainName, ChainUpdate, Registration, SignedChainUpdate, SigningKey, decode,
+    BlockId, ChainName, ChainUpdate, Header, Registration, SignedChainUpdate, SignedHeader,
+    SigningKey, decode, encode,
 };
 use lattice_sim::{Setup, World, fuzz::Server, simulate};
 use lattice_validator::wire::Message;
@@ -11,13 +13,9 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-async fn get(world: &mut World, server: &Server, path: &str) -> String {
-    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
-    server.ask(world, request.into(), u64::MAX).await.unwrap()
-}
-
 async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
-    get(world, server, path).await[9..12].parse().unwrap()
+    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
+    server.ask(world, request.into(), 12).await.unwrap()[9..].parse().unwrap()
 }
 
 /// The server waits for a quorum in real time, which a busy machine can use up.
@@ -67,7 +65,7 @@ fn a_validator_that_was_just_cut_off_denies_nothing_that_exists() {
                 "/v1/chains/new/rules".into(),
                 "/v1/chains/new/events".into(),
                 format!("/v1/chains/{old}/final/1"),
-                format!("/v1/chains/{old}?current=true"),
+                format!("/v1/chains/{old}"),
                 format!("/v1/blocks/{block}/proof"),
                 format!("/v1/relay/{next}"),
                 format!("/v1/relay/headers?from={next}"),
@@ -79,17 +77,64 @@ fn a_validator_that_was_just_cut_off_denies_nothing_that_exists() {
     }
 }
 
-#[test]
-#[should_panic(expected = "an old tip")] // Open bug 62.
-fn a_validator_that_was_just_cut_off_gives_no_old_tip() {
-    let mut answer = String::new();
+/// It gives `path` only as a hint.
+fn gives_no_old(path: &str) {
     simulate(&Setup::new(1, 4), async |world| {
-        let (server, old, _) = just_cut_off(world).await;
-        answer = get(world, &server, &format!("/v1/chains/{old}")).await;
+        let (server, old, block) = just_cut_off(world).await;
+        let path = path.replace("NAME", &old).replace("ID", &block.to_string());
+        let hinted = format!("{path}{}hint=true", if path.contains('?') { '&' } else { '?' });
+        assert_eq!(status(world, &server, &hinted).await, 200, "{hinted}");
+        assert_eq!(status(world, &server, &path).await, 503, "an old answer to {path}");
         world.net().heal();
     })
     .unwrap();
-    assert!(answer.starts_with("HTTP/1.1 503"), "an old tip: {answer}");
+}
+
+#[test]
+fn a_validator_that_was_just_cut_off_gives_no_old_tip() {
+    for path in ["/v1/chains/NAME", "/v1/chains/NAME/events", "/v1/relay/headers?from=1"] {
+        gives_no_old(path);
+    }
+}
+
+#[test]
+fn a_validator_that_was_just_cut_off_gives_no_old_stage_or_rules() {
+    for path in ["/v1/blocks/ID", "/v1/chains/NAME/rules"] {
+        gives_no_old(path);
+    }
+}
+
+#[test]
+fn a_validator_that_was_just_cut_off_gives_no_old_list() {
+    for path in ["/v1/chains", "/v1/validators", "/v1/disputes", "/v1/offences"] {
+        gives_no_old(path);
+    }
+}
+
+#[test]
+fn a_validator_that_was_just_cut_off_rejects_nothing_by_old_terms() {
+    for is_order in [true, false] {
+        simulate(&Setup::new(1, 4), async |world| {
+            let (server, ..) = just_cut_off(world).await;
+            let (key, chain) = (SigningKey::new(&world.registrar), "new".parse().unwrap());
+            let request = if is_order {
+                let update = ChainUpdate::SetSuspended { chain, sequence: 0, suspended: true };
+                let signed = SignedChainUpdate::new(world.validator_set(), &key, update);
+                let json = serde_json::to_string(&signed).unwrap();
+                format!("POST /v1/orders HTTP/1.1\r\nContent-Length: {}\r\n\r\n{json}", json.len())
+            } else {
+                let any = world.producers[0].make(world.producers[0].tip(), None);
+                let header = Header { chain, ..any.header.body.clone() };
+                let bytes = encode(&SignedHeader::new(world.validator_set(), &key, header));
+                let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+                format!("GET /v1/admission HTTP/1.1\r\nlattice-header: {hex}\r\n\r\n")
+            };
+            let answer = server.ask(world, request.into(), 12).await.unwrap();
+            assert_eq!(answer, "HTTP/1.1 503", "an order: {is_order}");
+            world.net().heal();
+        })
+        .unwrap();
+    }
 }
 
 #[test]
@@ -105,7 +150,15 @@ fn a_true_no_is_given_and_a_hint_troubles_no_peer() {
         });
         let far = format!("/v1/chains/{}/final/9", world.producers[0].chain.name);
         assert_eq!(status(world, &server, &format!("{far}?hint=true")).await, 404);
+        let chain = format!("/v1/chains/{}", world.producers[0].chain.name);
+        let reads = [&chain, "/v1/chains", "/v1/disputes"];
+        for path in reads {
+            assert_eq!(status(world, &server, &format!("{path}?hint=true")).await, 200, "{path}");
+        }
         assert_eq!(asks.load(Relaxed), 0);
+        for path in reads {
+            assert_eq!(lasting_status(world, &server, path).await, 200, "{path}");
+        }
         for path in [&far, "/v1/chains/new", "/v1/relay/99999"] {
             assert_eq!(lasting_status(world, &server, path).await, 404, "{path}");
         }

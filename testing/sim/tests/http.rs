@@ -183,7 +183,7 @@ fn a_header_that_is_replayed_with_other_bytes_soon_stops_reaching_its_chains_wor
 /// The stage and `saved_ms` that validator 0 gives.
 async fn saving(world: &mut World, truth: &Truth) -> (String, Option<u64>) {
     let server = Server::new(world).unwrap();
-    let answer = get(world, &server, &format!("/v1/blocks/{}", truth.id())).await;
+    let answer = get(world, &server, &format!("/v1/blocks/{}?hint=true", truth.id())).await;
     let status: serde_json::Value =
         serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
     (status["stage"].as_str().unwrap().into(), status["saved_ms"].as_u64())

@@ -326,7 +326,7 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
         restart_all(world).await;
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
-        assert_eq!(get(world, "/v1/chains/chain-0/events").await, Some(200));
+        assert_eq!(get(world, "/v1/chains/chain-0/events?hint=true").await, Some(200));
     })
     .unwrap();
 }

@@ -4,8 +4,13 @@ use crate::{
     devnet::{Devnet, Running, free_port, signal, text, until},
     web::{Events, attempt, ended, get, http, patiently, post, posting},
 };
+use axum::{
+    Router,
+    http::{StatusCode, Uri},
+};
 use serde_json::Value;
 use std::process::Command;
+use tokio::{net::TcpListener, runtime::Runtime};
 
 pub fn a_gateway_guards_its_key_and_its_data(net: &Devnet, chain: &str) {
     let (port, token) = (free_port(), net.file("token", b"sesame\n"));
@@ -30,6 +35,27 @@ pub fn a_gateway_guards_its_key_and_its_data(net: &Devnet, chain: &str) {
     refuses("events", "guarded", &other, "another chain");
 }
 
+/// A proxy that passes on only reads, and a copy of the genesis that names it for every validator.
+fn reads_only(net: &Devnet) -> (Runtime, String) {
+    let file = std::fs::read(text(&net.notice["genesis"])).unwrap();
+    let mut genesis: lattice_protocol::Genesis = serde_json::from_slice(&file).unwrap();
+    let runtime = Runtime::new().unwrap();
+    for member in &mut genesis.validators {
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let proxy = format!("http://{}", listener.local_addr().unwrap());
+        let api = std::mem::replace(&mut member.api, proxy);
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let pass_on = async move |uri: Uri| {
+            let down = |_| StatusCode::BAD_GATEWAY;
+            let answer = http.get(format!("{api}{uri}")).send().await.map_err(down)?;
+            Ok::<_, StatusCode>((answer.status(), answer.bytes().await.map_err(down)?))
+        };
+        let router = Router::new().route("/{*path}", axum::routing::get(pass_on));
+        runtime.spawn(lattice_http::server::serve(listener, router));
+    }
+    (runtime, net.file("reads-only.json", genesis.to_json().as_ref()))
+}
+
 pub fn nothing_accepted_is_lost(net: &Devnet, chain: &str) {
     let port = free_port();
     let gateway = &format!("http://127.0.0.1:{port}");
@@ -52,9 +78,13 @@ pub fn nothing_accepted_is_lost(net: &Devnet, chain: &str) {
     let refused = refused.problem(422, "wrong head");
     extend("wait=final");
 
-    // With two, nothing becomes final, so these blocks exist only on the gateway's disk.
-    signal("KILL", &validators[1]["pid"]);
+    // No hand-in gets through, so these blocks exist only on the gateway's disk. With two validators
+    // down it would not take them.
+    running.crash();
+    let (_proxy, genesis) = reads_only(net);
+    let running = net.start_gateway(chain, "data", port, &["--genesis", &genesis]);
     let stranded = [extend(""), extend(""), extend("")];
+    signal("KILL", &validators[1]["pid"]);
     running.crash();
     let copy = Command::new("cp").arg("-r").args([net.path("data"), net.path("old")]).status();
     assert!(copy.unwrap().success());

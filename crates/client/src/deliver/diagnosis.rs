@@ -44,7 +44,7 @@ impl Client {
             Ok(proof) => (proof.header.head != header.parent_head)
                 .then(|| Undelivered::Refused("it does not start from its parent's head".into())),
             Err(error) if error.code() == Some(Code::Expired) => {
-                let tip = self.certain_chain(&header.chain).await.ok()?.finalized;
+                let tip = self.polling().certain_chain(&header.chain).await.ok()?.finalized;
                 let why = "the chain's final tip is not its parent, and that proof has expired";
                 (tip.number == number && !header.extends(&tip))
                     .then(|| Undelivered::Undetermined(why.into()))
@@ -60,12 +60,13 @@ impl Client {
 
     async fn by_terms(&self, draft: &Draft) -> Option<Undelivered> {
         // A few are asked first, so that two lying backers cannot make us ask hundreds.
-        let refusal = |count| async move {
-            let refusal = self.agreed(count, |at| self.current_admission(at, draft)).await.err()?;
+        let refusal = |client: Self, count| async move {
+            let ask = |at| client.current_admission(at, draft);
+            let refusal = client.agreed(count, ask).await.err()?;
             Some((refusal.code().filter(|code| BY_TERMS.contains(code))?, refusal.to_string()))
         };
-        refusal(self.witnesses()).await?;
-        Some(match (refusal(self.certain()).await?, draft.chain_updates) {
+        refusal(self.polling(), self.witnesses()).await?;
+        Some(match (refusal(self.clone(), self.certain()).await?, draft.chain_updates) {
             ((_, why), None) => Undelivered::Undetermined(why),
             ((Code::UnknownProducer, why), _) => Undelivered::UnknownSigner(why),
             ((_, why), _) => Undelivered::RefusedByTerms(why),

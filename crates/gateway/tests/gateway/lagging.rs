@@ -1,12 +1,13 @@
 //! A third and one give an old state, unless they are asked to consult a quorum first. That takes
 //! liars and one honest validator that was just cut off.
 
-use crate::stand_in::{Gateway, Validators, no, until};
+use crate::stand_in::{Gateway, Validators, ZEROS, no, until};
+use axum::{Json, response::IntoResponse};
 use lattice_client::{
     Code,
-    wire::{ChainInfo, RulesInfo},
+    wire::{BlockStatus, ChainInfo, RulesInfo, Stage},
 };
-use lattice_protocol::{BlockId, Digest, Head, Tip};
+use lattice_protocol::{BlockId, Digest, Head, Header, Tip};
 use serde_json::Value;
 
 const FIRST: Tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
@@ -67,4 +68,39 @@ async fn old_terms_refuse_no_post() {
     change_unseen(&validators, |chain| (chain.suspended, chain.registrar_sequence) = (false, 1));
     let (status, body) = gateway.patiently("", "one").await;
     assert_eq!(status, 200, "{body}");
+}
+
+#[tokio::test]
+async fn an_old_tip_takes_no_post() {
+    for count in [4, 13] {
+        let validators = Validators::start(count).await;
+        let gateway = validators.gateway().await;
+        until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+        change_unseen(&validators, |chain| chain.included = FIRST);
+        let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
+        assert_ne!(status, 200, "{body}");
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], FIRST.id.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_stage_that_nobody_confirms_is_given_only_as_a_hint() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let block = gateway.patiently("", "one").await.1;
+    let header: Header = serde_json::from_value(block["header"].clone()).unwrap();
+    let path = format!("/v1/blocks/{}", header.id());
+    let stage = async || until(async || gateway.get(&path).await.1.get("stage").cloned()).await;
+    assert_eq!(stage().await, "received");
+
+    validators.script(|_, _| no(Code::NotSynced));
+    let (status, body) = gateway.get(&path).await;
+    assert_eq!(status, 503, "{body}");
+    assert_eq!(gateway.get(&format!("{path}?hint=true")).await.1["stage"], "received");
+
+    let included = BlockStatus::new(&header, Stage::Included);
+    validators.script(move |_, path| {
+        matches!(path, ["blocks", _]).then(|| Json(&included).into_response())
+    });
+    assert_eq!(stage().await, "included");
 }

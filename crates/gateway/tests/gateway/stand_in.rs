@@ -27,7 +27,7 @@ pub struct Validators {
     pub set: Arc<ValidatorSet>,
     /// The chain as they all have it. They hold no blocks, and take none.
     pub chain: Mutex<ChainInfo>,
-    /// What they say of the chain instead, unless they are asked to consult a quorum first.
+    /// What they say of the chain instead, if they are asked only for a hint.
     pub stale: Mutex<Option<ChainInfo>>,
     script: Mutex<Script>,
 }
@@ -75,8 +75,9 @@ impl Validators {
         let server = this.clone();
         let answer = async move |uri: Uri| {
             let path: Vec<_> = uri.path().split('/').collect();
-            if let (Some(["chains", _]), None, Some(stale)) =
-                (path.get(3..), uri.query(), &*server.stale.lock())
+            let is_hint = uri.query().is_some_and(|query| query.contains("hint=true"));
+            if let (Some(["chains", _]), true, Some(stale)) =
+                (path.get(3..), is_hint, &*server.stale.lock())
             {
                 return Json(stale).into_response();
             }

@@ -4,7 +4,7 @@
 //! The stream reads final blocks one by one as the client takes them, so it misses none, and a
 //! slow client costs no memory.
 
-use super::{Path, Permit, Query, Site};
+use super::{Hint, Path, Permit, Query, Site};
 use crate::{Code, Problem, wire::BlockStatus};
 use axum::{
     extract::State,
@@ -41,13 +41,14 @@ pub(super) struct Options {
 
 /// A chain's final blocks, in order. Each event's data is a block's status.
 #[utoipa::path(get, path = "/v1/chains/{name}/events",
-    params(("name" = ChainName, Path), Options, ("Last-Event-ID" = Option<u64>, Header)),
+    params(("name" = ChainName, Path), Options, Hint, ("Last-Event-ID" = Option<u64>, Header)),
     responses((status = 200, description = "Server-sent events", body = String,
         content_type = "text/event-stream")))]
 pub(super) async fn chain_events(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
     Query(options): Query<Options>,
+    Query(Hint { hint }): Query<Hint>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let last = headers.get("last-event-id").filter(|id| !id.is_empty()).map(|id| {
@@ -56,8 +57,9 @@ pub(super) async fn chain_events(
     });
     let after = last.transpose()?.or(options.after);
     let permit = site.limits.streams.take(1)?;
-    let newest =
-        site.denying(Default::default(), |_| site.reads.chain(&name)).await?.finalized.number;
+    // Where the caller names the start, an old tip changes nothing that it is sent.
+    let hint = Hint { hint: hint || after.is_some() };
+    let newest = site.current(hint, || site.reads.chain(&name)).await?.finalized.number;
     let mut next = after.map_or(newest.max(1), |after| after.saturating_add(1));
     if next <= newest
         && let Err(problem) = site.reads.final_block(&name, next, Duration::ZERO).await

@@ -28,12 +28,14 @@ const LONGEST_WAIT_MS: u64 = 60_000;
 /// Where the answers come from. After `wait`, each gives the answer that it has then.
 #[async_trait]
 pub trait Reads: Send + Sync + 'static {
-    /// Waits until the block has reached `until`.
+    /// Waits until the block has reached `until`. Unless a hint will do, a stage before an end
+    /// misses nothing that was on the relay chain at this call.
     async fn block(
         &self,
         id: BlockId,
         until: Stage,
         wait: Duration,
+        hint: Hint,
     ) -> Result<BlockStatus, Problem>;
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem>;
     /// The proof that the block is final, invalid or orphaned.
@@ -115,6 +117,22 @@ impl Site {
         self.limits.waits.take(1)?.hold(read).await?
     }
 
+    /// Runs a read of the state, which unless a hint will do has all that is final now.
+    pub(super) async fn current<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        hint: Hint,
+        read: impl Fn() -> F,
+    ) -> Result<T, Problem> {
+        if hint.hint {
+            return self.denying((Duration::ZERO, hint), |_| read()).await;
+        }
+        self.admitted(async {
+            self.reads.refresh().await?;
+            read().await
+        })
+        .await
+    }
+
     /// Runs a read whose "no" may only show that this server is behind, and makes sure of that.
     pub(super) async fn denying<T, F: Future<Output = Result<T, Problem>>>(
         &self,
@@ -186,29 +204,18 @@ impl Wait {
     }
 }
 
-#[derive(Default, Deserialize, IntoParams)]
+/// The query of every read whose answer can go stale.
+#[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Hint {
-    /// The caller takes `not-final` only for "ask again", so a validator need not consult a quorum.
-    // It saves a tick of 100 ms and a round trip for each "no", and up to 2.4 s more among 600. That
+pub struct Hint {
+    /// The caller only polls, or wants this server's own view. No quorum need be consulted, so
+    /// tips, terms, lists, stages and `not-final` may be old.
+    // It saves a tick of 100 ms and a round trip for each answer, and up to 2.4 s more among 600. That
     // last figure is computed, and was not measured. It is off because a validator that was just cut
-    // off then says `not-final` of a final block. Turn it on in a poll that only asks again, as the
-    // library does. See `journal/bug-62-stale-no.md`.
+    // off then gives old tips for 12 s, and says `not-final` of a final block. Turn it on in a poll
+    // that only asks again, as the library does. See `journal/bug-62-stale-no.md`.
     #[serde(default)]
-    hint: bool,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct Current {
-    /// A validator consults a quorum first, so that its answer misses nothing that was final.
-    // Without it, tips and terms can be 12 s old. It is off because every gateway reads its chain
-    // twice a second: among 600 that would be 300,000 messages a second, and up to 2.4 s for each
-    // read. Those costs are computed, and were not measured. Turn it on for a single read that must
-    // not be old, as a gateway does for its answers. See `journal/bug-62-stale-no.md` and
-    // `journal/bug-74-gateway-tip-after-restart.md`.
-    #[serde(default)]
-    current: bool,
+    pub hint: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -226,16 +233,17 @@ struct At {
 }
 
 /// A block's status.
-#[utoipa::path(get, path = "/v1/blocks/{id}", params(("id" = BlockId, Path), Until, Wait),
+#[utoipa::path(get, path = "/v1/blocks/{id}", params(("id" = BlockId, Path), Until, Wait, Hint),
     responses((status = 200, description = "Its status", body = BlockStatus)))]
 async fn block(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(Until { until }): Query<Until>,
     Query(wait): Query<Wait>,
+    Query(hint): Query<Hint>,
 ) -> Result<Json<BlockStatus>, Problem> {
     let until = until.unwrap_or(Stage::Final).min(Stage::Final);
-    site.admitted(site.reads.block(id, until, wait.time())).await.map(Json)
+    site.admitted(site.reads.block(id, until, wait.time(), hint)).await.map(Json)
 }
 
 /// The bundle of any saved block, rebuilt if need be.
@@ -277,28 +285,26 @@ async fn ruling(
 }
 
 /// A chain's tips, backers and terms.
-#[utoipa::path(get, path = "/v1/chains/{name}", params(("name" = ChainName, Path), Current),
+#[utoipa::path(get, path = "/v1/chains/{name}", params(("name" = ChainName, Path), Hint),
     responses((status = 200, description = "The chain", body = ChainInfo)))]
 async fn chain(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
-    Query(Current { current }): Query<Current>,
+    Query(hint): Query<Hint>,
 ) -> Result<Json<ChainInfo>, Problem> {
-    if current {
-        site.admitted(site.reads.refresh()).await?;
-    }
-    site.denying(Default::default(), |_| site.reads.chain(&name)).await.map(Json)
+    site.current(hint, || site.reads.chain(&name)).await.map(Json)
 }
 
 /// A chain's module and limits.
-#[utoipa::path(get, path = "/v1/chains/{name}/rules", params(("name" = ChainName, Path), At),
+#[utoipa::path(get, path = "/v1/chains/{name}/rules", params(("name" = ChainName, Path), At, Hint),
     responses((status = 200, description = "Its rules", body = Rules)))]
 async fn rules(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
     Query(At { number }): Query<At>,
+    Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
-    let rules = site.denying(Default::default(), |_| site.reads.rules(&name, number)).await?;
+    let rules = site.current(hint, || site.reads.rules(&name, number)).await?;
     let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
         .into_response())

@@ -14,7 +14,9 @@ use lattice_client::is_saved;
 use lattice_http::{
     Code, Problem,
     pass::{PASS_HEADER, Pass, SignedPass},
-    server::{Binary, Caller, Connection, Query, declared_length, receive, receive_on},
+    server::{
+        Binary, Caller, Connection, Hint, Query, Reads, declared_length, receive, receive_on,
+    },
     wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
 };
 use lattice_protocol::{
@@ -231,39 +233,51 @@ async fn next_line(work: Option<Work>) -> Option<(Result<Bytes, Infallible>, Opt
 /// Whether the relay chain has room for a block. Any validator answers, not only the chain's
 /// backers.
 #[utoipa::path(get, path = "/v1/admission",
-    params(("lattice-header" = String, Header, description = "Hex of the signed header")),
+    params(("lattice-header" = String, Header, description = "Hex of the signed header"), Hint),
     responses((status = 204, description = "It has")))]
 pub async fn admission(
     State(api): State<Arc<Api>>,
+    Query(hint): Query<Hint>,
     headers: HeaderMap,
 ) -> Result<StatusCode, Problem> {
     let header = signed_header(&headers)?;
     let turn = api.header_checks.wait(Caller::current()).await;
     header.check(api.validator.validator_set()).map_err(|bad| Code::BadSignature.because(bad))?;
     drop(turn);
-    let state = api.state()?;
+    let state = api.current_state(hint).await?;
     let Err(refusal) = state.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
     let chain = state.chain(&header.body.chain);
     let chain_updates = chain.map(|chain| chain.sequence.saturating_add(chain.registrar_sequence));
     Err(Problem { chain_updates, ..problems::refusal(&refusal) })
 }
 
-/// Reads a JSON body, and gives it to `check` off the async threads.
+/// Reads a JSON body, and gives it to `check` off the async threads. A failure that `is_doubtful`
+/// may only show that this validator is behind, so the check is repeated once a quorum has spoken.
 async fn checked<T: DeserializeOwned + 'static>(
     api: Arc<Api>,
-    body: Body,
-    limit: usize,
+    (body, limit): (Body, usize),
+    is_doubtful: fn(Code) -> bool,
     check: fn(&Api, T) -> Result<(), Problem>,
 ) -> Result<StatusCode, Problem> {
     api.state()?;
     let waiting = api.limits.waits.take(1)?;
     let (json, upload) = receive(&api.limits, body, limit).await?;
-    let turn = waiting.hold(upload.hold(api.checking.wait(Caller::current()))).await??;
-    let work = tokio::task::spawn_blocking(move || {
-        let _turn = turn;
-        check(&api, serde_json::from_slice(&json).map_err(|why| Code::BadRequest.because(why))?)
-    });
-    work.await.map_err(|error| Code::Internal.because(error))?.map(|()| StatusCode::ACCEPTED)
+    let run = || async {
+        let turn = waiting.hold(upload.hold(api.checking.wait(Caller::current()))).await??;
+        let (api, json) = (api.clone(), json.clone());
+        let work = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            check(&api, serde_json::from_slice(&json).map_err(|why| Code::BadRequest.because(why))?)
+        });
+        work.await.map_err(|error| Code::Internal.because(error))?.map(|()| StatusCode::ACCEPTED)
+    };
+    match run().await {
+        Err(no) if is_doubtful(no.code) => {
+            waiting.hold(upload.hold(api.refresh())).await???;
+            run().await
+        }
+        answer => answer,
+    }
 }
 
 /// Asks this validator to see a saved block onto the relay chain, in case its backers do not.
@@ -271,7 +285,9 @@ async fn checked<T: DeserializeOwned + 'static>(
     request_body(description = "What a hand-in ended with", content = Object),
     responses((status = 202, description = "It will")))]
 pub async fn candidate(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
-    checked(api, body, MAX_CANDIDATE_BYTES, |api, candidate: Candidate| {
+    // Deliveries take these refusals only as signs.
+    let is_doubtful = |_| false;
+    checked(api, (body, MAX_CANDIDATE_BYTES), is_doubtful, |api, candidate: Candidate| {
         let validator_set = api.validator.validator_set();
         let entry = Entry::Candidate(Box::new(candidate.clone()));
         match api.state()?.standing(validator_set, &entry) {
@@ -304,16 +320,17 @@ struct ChainUpdateSchema {
 #[utoipa::path(post, path = "/v1/orders", request_body = ChainUpdateSchema,
     responses((status = 202, description = "It is on its way to the log")))]
 pub async fn order(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
-    checked(api, body, MAX_CHAIN_UPDATE_BYTES, |api, chain_update: SignedChainUpdate| {
+    let is_doubtful = |code| code == Code::OrderRejected;
+    checked(api, (body, MAX_CHAIN_UPDATE_BYTES), is_doubtful, |api, order: SignedChainUpdate| {
         let state = api.state()?;
         let validator_set = api.validator.validator_set();
-        state.check_chain_update(validator_set, &chain_update).map_err(|why| {
-            if state.blocks_may_lift(validator_set, &chain_update) {
+        state.check_chain_update(validator_set, &order).map_err(|why| {
+            if state.blocks_may_lift(validator_set, &order) {
                 return Code::Busy.because(format!("{why}, which final blocks may change"));
             }
-            problems::rejected_chain_update(&state, &chain_update.body, why)
+            problems::rejected_chain_update(&state, &order.body, why)
         })?;
-        api.validator.consensus().forward(Entry::ChainUpdate(Box::new(chain_update)));
+        api.validator.consensus().forward(Entry::ChainUpdate(Box::new(order)));
         Ok(())
     })
     .await

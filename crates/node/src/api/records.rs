@@ -10,7 +10,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Path, Query, Reads, event_stream, send},
+    server::{Binary, Hint, Path, Query, Reads, event_stream, send},
     wire::{ChainInfo, RelayEntry, ValidatorInfo},
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorIndex, Verdict, encode};
@@ -31,10 +31,13 @@ fn json(value: &impl Serialize) -> bytes::Bytes {
 }
 
 /// Every chain.
-#[utoipa::path(get, path = "/v1/chains",
+#[utoipa::path(get, path = "/v1/chains", params(Hint),
     responses((status = 200, description = "By name", body = Vec<ChainInfo>)))]
-pub async fn chains(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let (validator_set, state) = (api.validator.validator_set(), api.state()?);
+pub async fn chains(
+    State(api): State<Arc<Api>>,
+    Query(hint): Query<Hint>,
+) -> Result<Response, Problem> {
+    let (validator_set, state) = (api.validator.validator_set(), api.current_state(hint).await?);
     let all: Vec<_> =
         state.chains().map(|chain| chain_info(validator_set, &state, chain)).collect();
     large(&api, json(&all))
@@ -73,10 +76,13 @@ pub async fn block_header(
 }
 
 /// Every validator, as this one sees it.
-#[utoipa::path(get, path = "/v1/validators",
+#[utoipa::path(get, path = "/v1/validators", params(Hint),
     responses((status = 200, description = "By index", body = Vec<ValidatorInfo>)))]
-pub async fn validators(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let (validator, state) = (&api.validator, api.state()?);
+pub async fn validators(
+    State(api): State<Arc<Api>>,
+    Query(hint): Query<Hint>,
+) -> Result<Response, Problem> {
+    let (validator, state) = (&api.validator, api.current_state(hint).await?);
     let members = (0..).zip(&validator.validator_set().genesis().validators);
     let all = members.map(|(index, member)| ValidatorInfo {
         index,
@@ -133,10 +139,13 @@ impl DisputeInfo {
 }
 
 /// The disputes that ended last, then the open ones.
-#[utoipa::path(get, path = "/v1/disputes",
+#[utoipa::path(get, path = "/v1/disputes", params(Hint),
     responses((status = 200, description = "Oldest first", body = Vec<DisputeInfo>)))]
-pub async fn disputes(State(api): State<Arc<Api>>) -> Result<Json<Vec<DisputeInfo>>, Problem> {
-    let state = api.state()?;
+pub async fn disputes(
+    State(api): State<Arc<Api>>,
+    Query(hint): Query<Hint>,
+) -> Result<Json<Vec<DisputeInfo>>, Problem> {
+    let state = api.current_state(hint).await?;
     let ended = state.recent_disputes().map(|ended| {
         let block = (ended.id, &ended.chain, ended.number);
         DisputeInfo::new(block, &ended.dispute, Some(ended.ended_ms))
@@ -162,10 +171,13 @@ pub struct ProvenOffence {
 }
 
 /// The evidence against each disabled validator: all of it, or 503.
-#[utoipa::path(get, path = "/v1/offences",
+#[utoipa::path(get, path = "/v1/offences", params(Hint),
     responses((status = 200, description = "Oldest first", body = Vec<ProvenOffence>)))]
-pub async fn offences(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
-    let (state, permit) = (api.state()?, api.limits.streams.take(1)?);
+pub async fn offences(
+    State(api): State<Arc<Api>>,
+    Query(hint): Query<Hint>,
+) -> Result<Response, Problem> {
+    let (state, permit) = (api.current_state(hint).await?, api.limits.streams.take(1)?);
     let mut all: Vec<ProvenOffence> = Vec::new();
     for offence in state.offences().cloned().collect::<Vec<_>>() {
         let proof = match all.last().filter(|last| last.offence.serial == offence.serial) {
@@ -240,15 +252,22 @@ async fn newest_height(api: &Api, wanted: u64) -> Result<u64, Problem> {
 }
 
 /// The final relay headers that this validator has, among up to 1,000 heights.
-#[utoipa::path(get, path = "/v1/relay/headers", params(Heights),
+#[utoipa::path(get, path = "/v1/relay/headers", params(Heights, Hint),
     responses((status = 200, description = "In order", body = Vec<RelayEntry>)))]
 pub async fn relay_headers(
     State(api): State<Arc<Api>>,
     Query(Heights { from, to }): Query<Heights>,
+    Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
     let most = from.saturating_add(MAX_HEADERS - 1);
     let readiness = api.readiness();
-    let newest = newest_height(&api, to.unwrap_or(from).min(most)).await?;
+    // A list without an end names the newest height, unless it is full.
+    let newest = match to {
+        None if !hint.hint && api.validator.state().height() < most => {
+            api.current_state(hint).await?.height()
+        }
+        _ => newest_height(&api, to.unwrap_or(from).min(most)).await?,
+    };
     let last = to.unwrap_or(newest).min(newest).min(most);
     let permit = api.limits.streams.take(1)?;
     let mut all = Vec::new();

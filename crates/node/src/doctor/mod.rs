@@ -60,7 +60,7 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let http = Http(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?);
     let own = own_url(config.api);
-    let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains"));
+    let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains?hint=true"));
     let identity = Identity::load(config);
     let me = identity.as_ref().ok().map(|identity| identity.me);
     let mut findings = vec![keys(identity)];

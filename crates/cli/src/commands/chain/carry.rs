@@ -51,6 +51,7 @@ pub async fn carry_out(
 ) -> anyhow::Result<ChainInfo> {
     let signed = SignedChainUpdate::new(client.validator_set(), key, chain_update);
     let (mut basis, mut delay) = (Basis::new(version), None);
+    let polling = client.polling();
     let effort = async {
         loop {
             match client.chain_update(&signed, basis).await {
@@ -61,7 +62,8 @@ pub async fn carry_out(
             }
             for _ in 0..LOOKS {
                 tokio::time::sleep(LOOK_EVERY).await;
-                let Ok(chain) = client.certain_chain(signed.body.chain()).await else { continue };
+                // Any state in which the update's place is taken is newer than the command's start.
+                let Ok(chain) = polling.certain_chain(signed.body.chain()).await else { continue };
                 if let ChainUpdate::Register(new) = &signed.body {
                     match with_origin(client, chain.clone()).await {
                         Some(first) if is_registered(new, &first) => return Ok(chain),

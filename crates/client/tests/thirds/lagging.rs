@@ -1,0 +1,82 @@
+//! The liars and two validators that were just cut off are a third and one, and answer first.
+
+use crate::{LIARS, NETWORK, after, among_liars, network::ROUND_TRIP};
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use futures::FutureExt;
+use lattice_client::{
+    Carrier, Client, Code,
+    wire::{BlockStatus, ChainInfo, Stage},
+};
+use lattice_relay::testing::chain;
+use std::{sync::Arc, time::Duration};
+
+const CERTAIN: u16 = LIARS + 2;
+/// As long as a validator may hold a read while it consults a quorum among 600.
+const QUORUM_TIME: Duration = Duration::from_millis(2500);
+
+fn new_info() -> ChainInfo {
+    let included = NETWORK.draft(NETWORK.info.included, 8).tip();
+    ChainInfo { included, suspended: true, registrar_sequence: 1, ..NETWORK.info.clone() }
+}
+
+/// The honest who are up to date answer only if `are_heard`.
+fn client(are_heard: bool) -> Client {
+    let header = NETWORK.draft(NETWORK.info.included, 8).header.body;
+    let old = (NETWORK.info.clone(), BlockStatus::new(&header, Stage::Saved));
+    let new = (new_info(), BlockStatus::new(&header, Stage::Included));
+    let carrier: Carrier = Arc::new(move |sent| {
+        let path: Vec<_> = sent.url().path().split('/').collect();
+        let is_hint = sent.url().query().is_some_and(|query| query.contains("hint=true"));
+        let say = |(info, status): &(ChainInfo, BlockStatus)| match path[3..] {
+            ["chains"] => Json([info]).into_response(),
+            ["chains", _] => Json(info).into_response(),
+            _ => Json(status).into_response(),
+        };
+        let answer = match path[1].parse().unwrap() {
+            ..LIARS => after(ROUND_TRIP / 10, say(&old)),
+            LIARS..CERTAIN if is_hint => after(ROUND_TRIP / 10, say(&old)),
+            CERTAIN.. if are_heard => after(QUORUM_TIME, say(&new)),
+            _ => after(ROUND_TRIP, Code::NotSynced.because("no quorum confirms it")),
+        };
+        let passed_on = |response: Response| {
+            Ok(response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into())
+        };
+        answer.map(passed_on).boxed()
+    });
+    Client::over(NETWORK.validator_set.clone(), || carrier.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_tips_terms_and_stages_are_given_only_to_a_poll() {
+    let id = new_info().included.id;
+    assert!(client(false).certain_chain(&chain(0)).await.is_err());
+    assert!(client(false).certain_chains().await.is_err());
+    assert!(client(false).block(id).await.is_err());
+    assert_eq!(client(false).polling().certain_chain(&chain(0)).await, Ok(NETWORK.info.clone()));
+    assert_eq!(client(false).polling().block(id).await.unwrap().stage, Stage::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_new_ones_are_given_although_each_takes_a_quorums_time() {
+    let new = new_info();
+    assert_eq!(client(true).block(new.included.id).await.unwrap().stage, Stage::Included);
+    assert_eq!(client(true).certain_chain(&chain(0)).await, Ok(new));
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_alone_do_not_hold_a_stage_back_when_few_others_answer() {
+    let header = NETWORK.draft(NETWORK.info.included, 8).header.body;
+    let [old, new] = [Stage::Received, Stage::Included].map(|it| BlockStatus::new(&header, it));
+    let client = among_liars(
+        move |_, _| Json(&old).into_response(),
+        move |at, _| match at {
+            ..CERTAIN => Json(&new).into_response(),
+            _ => Code::Busy.because("later").into_response(),
+        },
+    );
+    let stage = client.block(header.id()).await.map(|status| status.stage);
+    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::Unavailable)));
+}
