@@ -5,6 +5,7 @@
 
 use crate::{Client, Code, Error, Problem};
 use lattice_protocol::SignedChainUpdate;
+use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -47,8 +48,13 @@ impl Client {
         basis: Basis,
     ) -> Result<(), Error> {
         let longest_lag = Duration::from_millis(self.validator_set().params().stall_ms());
+        let obstacle = &Mutex::new(None);
         let post = |at| async move {
             match self.post(at, "/v1/orders", signed).await {
+                Err(busy) if busy.code() == Some(Code::Busy) => {
+                    *obstacle.lock() = Some(format!("a validator says: {busy}"));
+                    Err(busy)
+                }
                 Err(Error::Problem(no))
                     if !no.code.is_passing() && !basis.is_current(&no, longest_lag) =>
                 {
@@ -60,11 +66,16 @@ impl Client {
             }
         };
         let enough = self.certain().min(FORWARDERS);
-        match self.agreed(enough, post).await {
+        let answer = match self.agreed(enough, post).await {
             Err(denial) if self.is_doubtful(&denial, enough) => {
                 self.agreed(self.certain(), post).await
             }
             answer => answer,
-        }
+        };
+        // Validators that all put it off have not failed to agree, and their reason is what helps.
+        answer.map_err(|error| match obstacle.lock().take() {
+            Some(why) if !error.is_lasting() => Code::Unavailable.because(why).into(),
+            _ => error,
+        })
     }
 }

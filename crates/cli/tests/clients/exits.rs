@@ -1,7 +1,7 @@
 //! A command's exit code says no more than is true.
 
 use crate::{
-    devnet::{Devnet, free_port, text, until},
+    devnet::{Devnet, Running, free_port, text, until},
     web,
 };
 use lattice_executor::toy;
@@ -106,5 +106,22 @@ pub fn another_networks_validators_are_not_believed(net: &Devnet, chain: &str) {
         let answer = web::attempt(web::http().get(format!("http://127.0.0.1:{port}/readyz")))?;
         assert_eq!(answer.status, 503);
         String::from_utf8_lossy(&answer.body).contains("another genesis").then_some(())
+    });
+}
+
+/// On an idle chain no block ever frees a place, and the registrar must learn what holds it up.
+pub fn an_order_that_waits_for_blocks_says_why(net: &Devnet, chain: &str) {
+    let limits = |bytes: u32, from: u64| {
+        let (bytes, from) = (format!("--bundle-bytes={bytes}"), format!("--from={from}"));
+        net.command(&["chain", "limits", chain, "--key", net.key(chain), &bytes, &from])
+    };
+    assert!(limits(900, 2).output().unwrap().status.success());
+    assert!(limits(800, 3).output().unwrap().status.success());
+    let log = net.path("held-up.log");
+    let _waiting = Running::start(&mut limits(700, 4), &log);
+    until("it says why while it waits", || {
+        let said = std::fs::read_to_string(&log).unwrap();
+        assert!(!said.contains("error"), "{said}");
+        said.contains("which final blocks may change").then_some(())
     });
 }

@@ -6,7 +6,7 @@ use lattice_client::{Basis, Client, wire::ChainInfo};
 use lattice_protocol::{
     ChainUpdate, Digest, PART_BYTES, Part, Registration, Rules, SignedChainUpdate, SigningKey, Tip,
 };
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Looks between two sendings of the chain update.
@@ -50,7 +50,7 @@ pub async fn carry_out(
     version: u64,
 ) -> anyhow::Result<ChainInfo> {
     let signed = SignedChainUpdate::new(client.validator_set(), key, chain_update);
-    let (mut basis, mut delay) = (Basis::new(version), None);
+    let (mut basis, delay) = (Basis::new(version), RefCell::new(None));
     let polling = client.polling();
     let effort = async {
         loop {
@@ -58,7 +58,7 @@ pub async fn carry_out(
                 Err(error) if error.is_lasting() => {
                     return Err(error).context("the order is rejected");
                 }
-                sent => delay = sent.err().map(|error| error.to_string()),
+                sent => *delay.borrow_mut() = sent.err().map(|error| error.to_string()),
             }
             for _ in 0..LOOKS {
                 tokio::time::sleep(LOOK_EVERY).await;
@@ -78,15 +78,17 @@ pub async fn carry_out(
             }
         }
     };
-    let doing = || match &signed.body {
+    let step = match &signed.body {
         ChainUpdate::Upload { part, .. } => {
             format!("uploaded {} of {} bytes", part.offset, part.module_bytes)
         }
         _ => "waiting for the log to take the order".into(),
     };
+    // What holds it up may never pass by itself, as on an idle chain.
+    let doing = || delay.borrow().as_ref().map_or(step.clone(), |why| format!("{step}; {why}"));
     let ended = waiting(doing, tokio::time::timeout(GIVE_UP_AFTER, effort)).await;
     ended
-        .map_err(|elapsed| anyhow!(delay.unwrap_or(elapsed.to_string())))
+        .map_err(|elapsed| anyhow!(delay.take().unwrap_or(elapsed.to_string())))
         .context("the log has not taken the order yet; `lattice chain show` tells if it does")?
 }
 
