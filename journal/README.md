@@ -148,6 +148,9 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | **fixed in part** |
 | [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
 | [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
+| [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
+| [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **open** |
 | [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
@@ -198,7 +201,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [59](bug-59-another-registration.md) | `chain register` exited with 0 though the chain had other terms. | fixed |
 | [60](bug-60-limits-from.md) | `chain limits --from N` exited with 0 though block N kept a lower limit. | fixed |
 | [61](bug-61-ceremony-strangers.md) | A stranger who only added files stalled the ceremony. | fixed |
-| [62](bug-62-stale-no.md) | A validator that was just cut off, or on an empty disk, denied what exists. | **fixed in part** |
+| [62](bug-62-stale-no.md) | A validator that was just cut off, or on an empty disk, denied what exists, and gave old tips. | fixed |
 | [63](bug-63-gateway-flipped-bit.md) | One flipped bit on a gateway's disk gave a false final tip. | fixed |
 | [64](bug-64-not-saved.md) | `submit --backers` said "was not saved" of a final block. | fixed |
 | [65](bug-65-suspended-saved-blocks.md) | A suspended chain's saved blocks did not become final. | fixed |

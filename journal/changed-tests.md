@@ -310,3 +310,13 @@ It now demands 503 until the bundle is posted again, and then that block as the 
 | `so_does_one_that_nobody_notices` | It is no longer expected to fail. |
 | Those that forge an inventory, or call `Chunks::hold` | They fill in a new field, with nothing or a fixed period. No assertion has changed. |
 | The simulator's check that no validator stops | In seed 159 a liar approved an invalid block blindly, just as it adopted the true verdict from the dispute, and its signer stopped it. A liar that stops for two verdicts is now started again. Any other stop, and any of an honest validator, still fails. No second reader has checked this yet. |
+## With the rest of bug 62
+
+| test | the change | why |
+|---|---|---|
+| `a_validator_that_was_just_cut_off_gives_no_old_tip` | It is no longer expected to fail, and has more routes. | The bug is fixed. |
+| `…denies_nothing_that_exists`, `a_true_no_is_given…` | The first reads the chain without `current=true`. The second also reads tips and lists. | That is now the default. |
+| the stand-in of the gateway's tests | It gives its old state to `hint=true`, and no longer to a plain read. | Validators do the same. |
+| `a_block_has_no_time_of_saving…`, and one read of events in `sim/retention` | They add `hint=true`. | They are not about freshness, and would else depend on a quorum's answer within 4 s of real time. |
+| `a_network_that_fails` | Its three stranded blocks are posted through a proxy that passes only reads, just before the second validator is killed and not just after. That takes one more restart of the gateway. | A gateway now takes no post without a quorum. The blocks are still only on its disk, and every assertion is kept. |
+| `a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage` | It demands `expired` in place of "try again". | [Bug 122](bug-122-invalid-after-its-ruling.md). It still gives no stage. |

@@ -50,7 +50,10 @@ impl Client {
             Ok((at, status.map_err(without_not_final)?.header))
         };
         match self.first(ask).await {
-            Err(error) if !error.is_lasting() => self.ask_a_holder(id).await.or(Err(error)),
+            // An invalid block's chunks can outlast its ruling.
+            Err(error) if !error.is_lasting() || error.code() == Some(Code::Expired) => {
+                self.ask_a_holder(id).await.or(Err(error))
+            }
             found => found,
         }
     }

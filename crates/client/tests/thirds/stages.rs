@@ -135,3 +135,16 @@ async fn a_bundle_is_fetched_although_nobody_gives_its_blocks_stage() {
     let client = among_liars(holding(other), holding(draft));
     assert_eq!(client.bundle(id).await, Ok(bundle));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_that_outlasts_its_blocks_ruling_is_fetched() {
+    let holding = || {
+        let draft = draft();
+        move |_, path: &[&str]| match path.last() {
+            Some(&"header") => Json(&draft.header.body).into_response(),
+            Some(&"bundle") => draft.bundle.clone().into_response(),
+            _ => Code::Expired.because("its ruling is over").into_response(),
+        }
+    };
+    assert_eq!(among_liars(holding(), holding()).bundle(draft().id()).await, Ok(draft().bundle));
+}

@@ -33,15 +33,32 @@ impl Handle {
         proof.is_none_or(|proof| proof.ruling.dropped < forgotten)
     }
 
-    /// The answer for such a block. Unless a peer still has its ruling, that is "try again" for as
-    /// long as the block may be owed.
+    /// The answer for such a block. Unless a peer still has its ruling, or it is known to have had
+    /// one, that is "try again" for as long as the block may be owed.
     pub(super) async fn ruling_or_absence(
         &self,
-        block: BlockId,
+        header: &Header,
         search: &Search<'_>,
     ) -> Result<Known, Missing> {
+        let block = header.id();
         let answer = self.ask(|reply| Request::LookupRuling(block, reply)).await;
         let found = answer.unwrap_or(Err(Failure::Busy)).map(|record| record.known(None));
-        found.map_err(|failure| search.failed(failure, &self.state()))
+        match found.map_err(|failure| search.failed(failure, &self.state())) {
+            Err(Missing::Unavailable) if self.has_outlived_its_ruling(header).await => {
+                Err(Missing::Expired)
+            }
+            answer => answer,
+        }
+    }
+
+    /// Whether the state names the block invalid, and no ruling that is still kept is its own.
+    async fn has_outlived_its_ruling(&self, header: &Header) -> bool {
+        // The state first: every ruling up to it has been filed by then.
+        let (state, archive) = (self.state(), &self.0.archive);
+        state.chain(&header.chain).is_some_and(|chain| chain.has_found_invalid(header))
+            && archive.coverage.has_every_drop()
+            && archive.get(&Query::Block(header.id())).await.is_none()
+            // That very read may have found the ruling damaged.
+            && archive.coverage.has_every_drop()
     }
 }

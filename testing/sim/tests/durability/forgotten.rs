@@ -101,7 +101,7 @@ fn a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage() {
         world.run_for(120_000).await;
         for validator in 2..7 {
             assert!(world.holds(validator, &truth));
-            assert_eq!(stage(world, validator, &truth).await, Err(Missing::Unavailable));
+            assert_eq!(stage(world, validator, &truth).await, Err(Missing::Expired));
             let known = world.handle(validator).unwrap().block(truth.id()).await;
             assert_eq!(known.err(), Some(Missing::Unavailable));
         }
@@ -127,4 +127,23 @@ fn a_block_that_cannot_have_had_a_forgotten_ruling_is_still_received() {
         assert_eq!(stage(world, 6, &early).await, Ok(Stage::Received));
     })
     .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the loser has no stage")] // Open bug 123.
+fn a_block_that_lost_to_its_sibling_keeps_its_stage() {
+    let mut answer = None;
+    simulate(&setup(85, 7, PERIOD), async |world| {
+        forget_a_ruling(world, &invalid(world)).await;
+        world.finalize_one(0).await;
+        let loser = world.producers[0].make(world.producers[0].tip(), None);
+        world.producers[0].hand_in_to(&loser, vec![2]);
+        world.expect("it has its chunk", 30_000, |world| world.holds(6, &loser)).await;
+        world.run_for(40_000).await;
+        world.finalize_one(0).await;
+        world.run_heights(2).await;
+        answer = Some(stage(world, 6, &loser).await);
+    })
+    .unwrap();
+    assert_eq!(answer, Some(Ok(Stage::Received)), "the loser has no stage");
 }
