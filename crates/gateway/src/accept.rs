@@ -11,7 +11,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{BlockId, Head, Header, Tip};
+use lattice_protocol::{BlockId, Head, Header, SignedHeader, Tip};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -129,13 +129,14 @@ impl Gateway {
         post: Post,
     ) -> Result<BlockStatus, Problem> {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
+        let bundle = post.bundle.clone();
         let same = move |header: &Header| {
             header.parent == parent.id
                 && post.head.is_none_or(|head| head == header.head)
                 && describes(&validator_set, header, &post.bundle)
         };
         if blocking(move || same(&header)).await {
-            return Ok(child);
+            return self.keep(terms, &child.header, bundle).await.map(|()| child);
         }
         let BlockStatus { number, id, stage, .. } = child;
         // The post may repeat the rival.
@@ -144,6 +145,29 @@ impl Gateway {
         }
         let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
         Err(Code::WrongParent.because(taken))
+    }
+
+    /// A repeat's 200 says as much as the first: the block is on disk. Its file may have been lost or
+    /// damaged since, and the poster may be about to throw away the only other copy.
+    async fn keep(&self, terms: &ChainInfo, header: &Header, bundle: Bytes) -> Result<(), Problem> {
+        let (id, own) = (header.id(), header.clone());
+        let is_alive = || self.ledger.borrow().alive(id).is_some();
+        // It may become final, and lose its file for that reason, while the file is read.
+        if !is_alive() || self.on_disk(move |disk| disk.load(&own)).await.is_ok() || !is_alive() {
+            return Ok(());
+        }
+        tracing::warn!(block = %id, "a queued block's file is lost or damaged, and is written again");
+        let signed = SignedHeader::new(self.client.validator_set(), &self.key, header.clone());
+        let draft = Draft { header: signed, bundle, chain_updates: None, key: None };
+        let draft = draft.built_from(terms);
+        self.on_disk(move |disk| disk.restore(&draft)).await.map_err(|error| {
+            tracing::error!(%error, "a block cannot be written");
+            // A 503 would promise that it is not taken.
+            Code::Internal.because(format!(
+                "the disk failed, and block {id} may be kept or not: post it again with parent={}",
+                header.parent
+            ))
+        })
     }
 
     fn has_room(

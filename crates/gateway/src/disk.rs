@@ -101,14 +101,19 @@ impl Disk {
         self.forget(header)?;
         sync(&self.root.join("dead"))?;
         let path = self.path("queue", header);
-        let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
-        write(&path, &bytes).map_err(|error| {
+        self.restore(draft).map_err(|error| {
             *self.unwanted.lock() = Some(path);
             match self.remove_unwanted() {
                 Ok(()) => error,
                 Err(_) => DiskError::NotUndone(Box::new(error)),
             }
         })
+    }
+
+    /// Writes the file of a block that is taken already, so a failure undoes nothing.
+    pub fn restore(&self, draft: &Draft) -> Result<(), DiskError> {
+        let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
+        write(&self.path("queue", &draft.header.body), &bytes)
     }
 
     /// No block is taken until this works, or a restart could find two with one number.

@@ -25,7 +25,7 @@ pub(super) fn terms_are_old() -> Problem {
 }
 
 pub(super) fn disk_fails() -> Problem {
-    Code::Unavailable.because("the gateway cannot use its disk, which may be full")
+    Code::Unavailable.because("the gateway cannot use its disk, which may be full or damaged")
 }
 
 /// Why block `number` may not be signed yet, and the operator's way out.

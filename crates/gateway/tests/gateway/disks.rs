@@ -49,3 +49,23 @@ async fn a_block_that_a_restart_may_find_is_not_called_untaken() {
     set_fault(&queue, None);
     assert_eq!(gateway.patiently(&query, "one").await.0, 200);
 }
+
+#[tokio::test]
+async fn a_repeat_writes_a_lost_or_damaged_file_again() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let block = gateway.patiently(&query, "one").await.1;
+    let queue = gateway.data.path().join("queue");
+    let file = queue.join(format!("{:020}-{}", 1, block["id"].as_str().unwrap()));
+    let whole = std::fs::read(&file).unwrap();
+    for is_removed in [true, false] {
+        if is_removed { std::fs::remove_file(&file) } else { std::fs::write(&file, "junk") }
+            .unwrap();
+        assert_eq!(gateway.patiently(&query, "one").await.1["id"], block["id"]);
+        assert_eq!(std::fs::read(&file).ok().as_ref(), Some(&whole), "removed: {is_removed}");
+    }
+    std::fs::remove_dir_all(&queue).unwrap();
+    std::fs::write(&queue, "no folder").unwrap();
+    let (status, body) = gateway.patiently(&query, "one").await;
+    assert_eq!(status, 500, "{body}");
+}
