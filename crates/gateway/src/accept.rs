@@ -58,7 +58,10 @@ impl Gateway {
             (ledger.terms.clone()?, ledger.is_fresh_for(post.arrived))
         };
         let parent = self.parent(&terms, post.parent).await?;
-        if let Some(child) = self.child_of(parent).await? {
+        // A rival's child may have the next number. Until that is final, the parent may still win.
+        let is_in_the_way =
+            |next: &BlockStatus| next.parent == parent.id || next.stage == Stage::Final;
+        if let Some(child) = self.child_of(parent).await?.filter(is_in_the_way) {
             return self.again(&terms, child, parent, post).await;
         }
         if let Err(problem) = self.may_build_on(&terms, parent) {

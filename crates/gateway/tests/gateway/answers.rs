@@ -231,3 +231,22 @@ async fn calls_losers_wrong(have_stages: bool) {
         assert_eq!((status, &body["code"]), (409, &json!("wrong-parent")), "{body}");
     }
 }
+
+/// The gateway's own block 1 and its child are queued, and the parent is a saved sibling of the first.
+#[tokio::test]
+async fn a_parent_that_may_still_win_is_not_called_wrong() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    for bundle in ["one", "two"] {
+        assert_eq!(gateway.patiently("", bundle).await.0, 200);
+    }
+    let rival = draft(&validators, validators.chain.lock().included, 8);
+    let query = format!("parent={}", rival.id());
+    validators.script(holding(vec![rival], u16::MAX, None));
+    until(async || {
+        let (status, body) = gateway.post(&query, "on the rival").await;
+        assert_eq!(status, 503, "{body}");
+        body["detail"].to_string().contains("not seen on the relay chain").then_some(())
+    })
+    .await;
+}
