@@ -6,6 +6,7 @@
 use crate::{
     Client, Error,
     quorum_query::Denials,
+    sizes::Size,
     wire::{ChainInfo, MAX_TEAM, Stage},
 };
 use futures::{StreamExt, stream};
@@ -102,7 +103,8 @@ fn with_tips(terms: &ChainInfo, finalized: Tip, included: Tip) -> ChainInfo {
 impl Client {
     /// One validator's word on a chain.
     pub async fn chain_at(&self, at: ValidatorIndex, name: &ChainName) -> Result<ChainInfo, Error> {
-        let info: ChainInfo = self.get_state(at, &format!("/v1/chains/{name}?")).await?;
+        let info: ChainInfo =
+            self.get_state(Size::Short, at, &format!("/v1/chains/{name}?")).await?;
         let thresholds = self.validator_set().thresholds();
         let is_group = |group: &[ValidatorIndex]| {
             group.len() <= MAX_TEAM && group.iter().all(|&backer| thresholds.contains(backer))
@@ -130,7 +132,7 @@ impl Client {
     /// Every chain by name, each as [`Self::certain_chain`] gives it, or `None` if too few agree.
     pub async fn certain_chains(&self) -> Result<Vec<(ChainName, Option<ChainInfo>)>, Error> {
         let ask = |at| async move {
-            let all: Vec<ChainInfo> = self.get_state(at, "/v1/chains?").await?;
+            let all: Vec<ChainInfo> = self.get_state(Size::Long, at, "/v1/chains?").await?;
             // A chain that was listed twice would be counted twice.
             let is_list = all.is_sorted_by(|one, next| one.name < next.name);
             let is_sound = is_list && all.len() <= self.0.config.most_chains;

@@ -18,6 +18,7 @@ mod recency;
 mod remote;
 mod resolver;
 mod rules;
+mod sizes;
 mod stages;
 mod status;
 mod survey;
@@ -66,6 +67,7 @@ struct Shared {
     overdue: Semaphore,
     /// Sockets for surveys' other requests. A survey takes all that it may need before it begins.
     surveying: Semaphore,
+    turns: sizes::Turns,
     /// A period whose certificates were recent, and when that was asked.
     recent_period: Mutex<Option<(u64, Instant)>>,
     peers: Mutex<peers::Peers>,
@@ -91,6 +93,7 @@ impl Client {
             peers: Mutex::new(peers::Peers::new(validator_set.thresholds(), config.avoid_time)),
             overdue: Semaphore::new(validator_set.thresholds().faulty()),
             surveying: Semaphore::new(config.survey_sockets),
+            turns: sizes::Turns::new(validator_set.thresholds().size()),
             recent_period: Mutex::default(),
             validator_set,
             http: http(),

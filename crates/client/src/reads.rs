@@ -1,6 +1,6 @@
 //! Reads whose answers a hash or a proof verifies.
 
-use crate::{Client, Code, Error, blocking, draft::describes};
+use crate::{Client, Code, Error, blocking, draft::describes, sizes::Size};
 use bytes::Bytes;
 use lattice_http::only_final;
 use lattice_protocol::{
@@ -36,7 +36,8 @@ impl Client {
         }
         let path = &format!("/v1/chains/{chain}/rules?number={number}&");
         self.first(|at| async move {
-            let rules: Rules = self.get_state(at, path).await.map_err(without_not_final)?;
+            let rules: Rules =
+                self.get_state(Size::Long, at, path).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
         })
@@ -66,7 +67,8 @@ impl Client {
 
     async fn ask_a_holder(&self, id: BlockId) -> Result<(ValidatorIndex, Header), Error> {
         let ask = |at| async move {
-            let header = self.get::<Header>(at, &format!("/v1/blocks/{id}/header")).await.ok();
+            let path = format!("/v1/blocks/{id}/header");
+            let header = self.get_sized::<Header>(Size::Short, at, &path).await.ok();
             let absent = || Code::Unavailable.because("it lacks the block's header").into();
             header.filter(|header| header.id() == id).map(|it| (at, it)).ok_or_else(absent)
         };
@@ -113,7 +115,7 @@ impl Client {
         wait: Duration,
     ) -> Result<Proof, Error> {
         let path = format!("/v1/blocks/{id}/ruling?{}", self.hint(wait));
-        let proof: Proof = self.poll(at, &path, wait).await?;
+        let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
         if proof.ruling.block != id || proof.ruling.kind == RulingKind::Upheld {
             return Err(Error::lie("that is not the block's end"));
         }
@@ -143,7 +145,7 @@ impl Client {
         wait: Duration,
     ) -> Result<Proof, Error> {
         let path = format!("/v1/chains/{chain}/final/{number}?{}", self.hint(wait));
-        let proof: Proof = self.poll(at, &path, wait).await?;
+        let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
         let Header { chain: named, number: numbered, .. } = &proof.header;
         if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {
             return Err(Error::lie("that is not the final block"));

@@ -4,7 +4,7 @@
 use crate::{
     Client, Code, Error,
     quorum_query::Denials,
-    remote::MAX_LINE_BYTES,
+    sizes::Size,
     wire::{BlockStatus, Stage},
 };
 use lattice_policy::Backoff;
@@ -78,7 +78,7 @@ impl Client {
     ) -> Result<BlockStatus, Error> {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
         let path = format!("/v1/blocks/{id}?until={until}&{}", self.hint(wait));
-        let said: BlockStatus = self.poll_within(MAX_LINE_BYTES, at, &path, wait).await?;
+        let said: BlockStatus = self.poll(Size::Short, at, &path, wait).await?;
         let is_ruled = matches!(said.stage, Stage::Final | Stage::Invalid | Stage::Orphaned);
         if said.header.id() != id || !(is_ruled || OPEN.contains(&said.stage)) {
             return Err(Error::lie("that is not the block's status"));
