@@ -93,9 +93,13 @@ impl Gateway {
             missing.push(bundle);
             id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
         };
-        let own = (ledger != *store.ledger()).then(|| ledger.clone());
+        let mut own = (ledger != *store.ledger()).then(|| ledger.clone());
+        let damaged = store.damaged()?;
         for bundle in missing.iter().rev() {
             ledger = ledger.after(bundle)?;
+            if damaged.iter().any(|(_, head)| *head == hex::encode(ledger.head())) {
+                own = Some(ledger.clone());
+            }
         }
         Ok(News { tip, ledger, own })
     }

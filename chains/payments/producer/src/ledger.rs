@@ -80,6 +80,13 @@ impl Ledger {
         Ok(next)
     }
 
+    /// The head that a valid bundle leads to. Its own witness is enough to tell.
+    pub(crate) fn head_after(bundle: &[u8]) -> Option<[u8; 32]> {
+        let Bundle { mut witness, transfers } = borsh::from_slice(bundle).ok()?;
+        transfers.iter().try_for_each(|transfer| witness.apply(transfer)).ok()?;
+        Some(witness.head())
+    }
+
     /// Reads a ledger's file.
     ///
     /// # Errors

@@ -137,12 +137,27 @@ async fn run(path: &Path, command: Command) -> Result<Report> {
     }
 }
 
+/// A damaged block is named first, since catching up may fail for the lack of it.
+fn open(path: &Path) -> Result<Store> {
+    let store = Store::open(path)?;
+    for (file, _) in store.damaged()? {
+        eprintln!(
+            "{} is damaged, and its transfer may be final or become so. Validators keep a copy for \
+             only a day. The same transfer with --out writes it again and hands nothing in",
+            file.display()
+        );
+    }
+    Ok(store)
+}
+
 /// The balance alone cannot show that a transfer has failed, so those in doubt are named.
 async fn sync(path: &Path, connection: Connection) -> Result<Report> {
-    let mut store = Store::open(path)?;
+    let mut store = open(path)?;
     let News { ledger, own, .. } = connection.open()?.news(&store).await?;
     if let Some(own) = own {
         eprintln!("{} is final", last_transfer(&own));
+        // A damaged file goes only at its own head.
+        store.advance(own)?;
     }
     store.advance(ledger)?;
     let mut undecided = store.possible_ledgers()?;
@@ -150,8 +165,9 @@ async fn sync(path: &Path, connection: Connection) -> Result<Report> {
     for ledger in &undecided {
         eprintln!("{} may still become final, if it was handed in", last_transfer(ledger));
     }
-    let head = hex::encode(store.ledger().head());
-    Ok((head.clone(), json!({ "head": head, "undecided": undecided.len() })))
+    let (head, count) =
+        (hex::encode(store.ledger().head()), undecided.len() + store.damaged()?.len());
+    Ok((head.clone(), json!({ "head": head, "undecided": count })))
 }
 
 fn last_transfer(ledger: &Ledger) -> String {
@@ -165,7 +181,7 @@ async fn produce(
     destination: Destination,
     transfer: impl Fn(&Ledger) -> Result<Transfer>,
 ) -> Result<Report> {
-    let mut store = Store::open(path)?;
+    let mut store = open(path)?;
     let make_block = |store: &Store| -> Result<_> {
         let bundle = store.ledger().bundle(vec![transfer(store.ledger())?]);
         Ok((store.write_down(&bundle)?, bundle))

@@ -3,6 +3,8 @@
 //! Validators keep no state, and forget a bundle after a day. A block that became final while its
 //! producer was away for longer would leave a head that no ledger can reach. So a bundle is synced
 //! to `LEDGER.HEAD.block` before anybody sees it, and stays until a synced ledger has passed it.
+//! A file that does not lead to the head in its name is damaged. The name still shows whether its
+//! block has become final, so it stays until that is seen.
 
 use std::fs::{self, File};
 use std::io;
@@ -22,6 +24,14 @@ pub struct Store {
 
 fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::File { path: path.into(), cause }
+}
+
+fn named_head(path: &Path) -> String {
+    path.with_extension("").extension().unwrap_or_default().to_string_lossy().into()
+}
+
+fn is_sound(path: &Path, bundle: &[u8]) -> bool {
+    Ledger::head_after(bundle).is_some_and(|head| hex::encode(head) == named_head(path))
 }
 
 impl Store {
@@ -64,6 +74,15 @@ impl Store {
         Ok(next.chain([self.ledger.clone()]).collect())
     }
 
+    /// The files of blocks that are damaged, each with the head in its name, in hex.
+    ///
+    /// # Errors
+    /// If the blocks cannot be read.
+    pub fn damaged(&self) -> Result<Vec<(PathBuf, String)>, Error> {
+        let damaged = self.blocks()?.into_iter().filter(|(path, bundle)| !is_sound(path, bundle));
+        Ok(damaged.map(|(path, _)| (path.clone(), named_head(&path))).collect())
+    }
+
     /// Saves the ledger after a final block, and only then removes the blocks that cannot follow it.
     /// It saves an unchanged one too, since a command may have been killed before its sync.
     ///
@@ -73,7 +92,8 @@ impl Store {
         ledger.save(&self.path)?;
         self.ledger = ledger;
         for (path, bundle) in self.blocks()? {
-            if self.ledger.after(&bundle).is_err() {
+            let is_passed = is_sound(&path, &bundle) && self.ledger.after(&bundle).is_err();
+            if is_passed || named_head(&path) == hex::encode(self.ledger.head()) {
                 // One that stays does no harm, and is tried again next time.
                 let _ = fs::remove_file(path);
             }

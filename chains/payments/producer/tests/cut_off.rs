@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -11,9 +12,12 @@ use lattice_files::testing::{Fault, cut_power, follow, set_fault};
 use lattice_payments::{Ledger, Store, wallet};
 use serde_json::json;
 
-/// A gateway that makes each posted block final, never says so, and has no bundles. Gives its URL,
-/// and the head of each post.
-fn forgetful_gateway(mut head: String) -> (String, mpsc::Receiver<(String, TcpStream)>) {
+/// A gateway that makes each posted block final, never says so, and has no bundles but a file
+/// `served`. Gives its URL, and the head of each post.
+fn forgetful_gateway(
+    mut head: String,
+    served: PathBuf,
+) -> (String, mpsc::Receiver<(String, TcpStream)>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (url, (posted, posts)) =
         (format!("http://{}", listener.local_addr().unwrap()), mpsc::channel());
@@ -28,11 +32,18 @@ fn forgetful_gateway(mut head: String) -> (String, mpsc::Receiver<(String, TcpSt
                 posted.send((head.clone(), stream)).unwrap();
                 continue;
             }
-            let (status, body) = match request.contains("/chains/") {
-                true => (200, json!({"final": {"number": number, "id": head, "head": head}})),
-                false => (410, json!({"detail": "the block is older than the network keeps"})),
+            let tip =
+                json!({"number": number, "id": head, "head": head, "parent": "", "stage": "final"});
+            let (status, body) = match std::fs::read(&served) {
+                _ if request.contains("/chains/") => {
+                    (200, json!({"final": tip}).to_string().into())
+                }
+                Ok(bundle) if request.contains("/bundle") => (200, bundle),
+                Ok(_) => (200, tip.to_string().into()),
+                Err(_) => (410, r#"{"detail":"the block is older than the network keeps"}"#.into()),
             };
-            write!(stream, "HTTP/1.1 {status} So\r\nconnection: close\r\n\r\n{body}").unwrap();
+            write!(stream, "HTTP/1.1 {status} So\r\nconnection: close\r\n\r\n").unwrap();
+            stream.write_all(&body).unwrap();
         }
     });
     (url, posts)
@@ -53,7 +64,8 @@ impl Team {
         let team = Self { folder, url: String::new(), posts };
         team.run("keygen alice.key");
         team.run("keygen bob.key");
-        let (url, posts) = forgetful_gateway(team.run("init --fund alice.key=100").0);
+        let served = team.folder.path().join("served");
+        let (url, posts) = forgetful_gateway(team.run("init --fund alice.key=100").0, served);
         Self { url, posts, ..team }
     }
 
@@ -70,6 +82,16 @@ impl Team {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
         (text(output.stdout), text(output.stderr))
+    }
+
+    /// Flips a bit of the one block that is written down, and gives its file.
+    fn damage_the_block(&self) -> PathBuf {
+        let mut paths = std::fs::read_dir(&self.folder).unwrap().map(|it| it.unwrap().path());
+        let path = paths.find(|path| path.extension().is_some_and(|it| it == "block")).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        path
     }
 
     /// Kills a transfer once it has posted, and gives its head. `None` if it fails before that.
@@ -121,6 +143,43 @@ fn sync_names_a_transfer_that_may_still_become_final() {
     let (json, said) = team.run("sync --json");
     assert!(said.contains("30 to") && said.contains("may still become final"), "{said}");
     assert!(json.contains(r#""undecided":1"#), "{json}");
+}
+
+#[test]
+fn a_final_transfer_whose_file_is_damaged_is_not_paid_again() {
+    let team = Team::new();
+    team.run(&format!("{PAY} --out served"));
+    let head = team.cut_off().expect("it hands a block in");
+    let file = team.damage_the_block();
+    for _ in 0..2 {
+        assert_eq!(team.cut_off(), None, "it paid twice");
+    }
+    let (synced, said) = team.run("sync");
+    assert!(synced == head && said.contains("30 to"), "{said}");
+    assert!(!file.exists());
+    assert_eq!(team.run("sync").1, "");
+}
+
+#[test]
+fn a_damaged_block_that_may_still_become_final_is_named_and_kept() {
+    let team = Team::new();
+    team.run(&format!("{PAY} --out block"));
+    let file = team.damage_the_block();
+    let (json, said) = team.run("sync --json");
+    assert!(file.exists(), "it was deleted");
+    assert!(said.contains(".block is damaged") && json.contains(r#""undecided":1"#), "{said}");
+}
+
+#[test]
+fn a_damaged_block_whose_bundle_has_expired_is_named_and_can_be_made_again() {
+    let team = Team::new();
+    let head = team.cut_off().expect("it hands a block in");
+    team.damage_the_block();
+    let failed = team.command("sync").output().unwrap();
+    let said = String::from_utf8_lossy(&failed.stderr);
+    assert!(!failed.status.success() && said.contains(".block is damaged"), "{said}");
+    team.run(&format!("{PAY} --out block"));
+    assert_eq!(team.run("sync").0, head);
 }
 
 /// Each round stands for one command. It learns that the last block is final, and hands in another.
