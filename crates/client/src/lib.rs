@@ -74,6 +74,7 @@ struct Shared {
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
     runner: Runner,
+    fetched_rules: rules::Fetched,
 }
 
 impl Client {
@@ -103,6 +104,7 @@ impl Client {
             groups: Mutex::default(),
             lineage: Mutex::default(),
             runner: Runner::default(),
+            fetched_rules: rules::Fetched::default(),
         };
         Self(Arc::new(shared), quorum_query::Care::Thorough)
     }

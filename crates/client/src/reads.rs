@@ -11,6 +11,8 @@ use std::time::Duration;
 /// A second validator is asked for a bundle after this long, and its transfer at this speed.
 const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
+/// The size of rules is not known before they come. This is the usual cap of a module, in hex.
+const RULES_BYTES: u64 = 8 << 20;
 
 /// "Not final" is taken from a few validators, unconfirmed. So where no honest one says it, it
 /// must not count as a denial.
@@ -34,14 +36,17 @@ impl Client {
         if let Some(rules) = known.map(|known| &known.rules).find(|rules| rules.hash() == hash) {
             return Ok(rules.clone());
         }
-        let path = &format!("/v1/chains/{chain}/rules?number={number}&");
-        self.first(|at| async move {
-            let rules: Rules =
-                self.get_state(Size::Long, at, path).await.map_err(without_not_final)?;
+        let hint = self.hint(Duration::ZERO);
+        let path = &format!("/v1/chains/{chain}/rules?{hint}number={number}");
+        let ask = |at| async move {
+            let rules: Rules = self.get_large(at, path).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             (rules.hash() == hash).then_some(rules).ok_or_else(other)
-        })
-        .await
+        };
+        // Copies would share our link, so callers take turns, and validators are added slowly.
+        let timeout = BUNDLE_TIMEOUT + Duration::from_millis(RULES_BYTES / BUNDLE_BYTES_PER_MS);
+        let fetch = || self.first_among(self.some(self.0.config.most_asked), timeout, ask);
+        self.0.fetched_rules.place(hash).get_or_try_init(fetch).await.cloned()
     }
 
     /// A block's header, and the validator that gave it.

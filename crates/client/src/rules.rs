@@ -4,10 +4,26 @@ use bytes::Bytes;
 use lattice_executor::{Limits, Outcome, Program, Refused};
 use lattice_protocol::{Digest, Head, Rules};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
+use tokio::sync::OnceCell;
 
 /// Prepared rules that are kept. The oldest make room.
 const PROGRAMS: usize = 8;
+
+/// Rules that were fetched or are on their way, by hash. Those unused for longest make room.
+#[derive(Default)]
+pub(crate) struct Fetched(Mutex<VecDeque<(Digest, Arc<OnceCell<Rules>>)>>);
+
+impl Fetched {
+    pub fn place(&self, hash: Digest) -> Arc<OnceCell<Rules>> {
+        let mut all = self.0.lock();
+        let known = all.iter().position(|kept| kept.0 == hash).and_then(|at| all.remove(at));
+        let place = known.map(|kept| kept.1).unwrap_or_default();
+        all.push_front((hash, place.clone()));
+        all.truncate(PROGRAMS);
+        place
+    }
+}
 
 /// The end of a valid run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ mod lagging;
 #[path = "../deliveries/network.rs"]
 mod network;
 mod recency;
+mod rules;
 mod sizes;
 mod stages;
 mod words;
