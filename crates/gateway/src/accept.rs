@@ -1,7 +1,7 @@
 //! Taking a bundle: choosing its parent, signing it, and writing it down before the answer.
 
 use super::{
-    DiskError, Gateway,
+    Disk, DiskError, Gateway,
     ledger::{QUEUE, disk_fails, lacks, terms_are_old},
     parents::{doubt, leads_elsewhere},
 };
@@ -98,8 +98,7 @@ impl Gateway {
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
     pub(super) async fn enqueue(self: &Arc<Self>, draft: Draft) -> Result<BlockStatus, Problem> {
-        let written = draft.clone();
-        self.on_disk(move |disk| disk.accept(&written)).await.map_err(|error| {
+        self.write_block(draft.clone(), Disk::accept).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
             match error {
                 // A 503 would promise that it is not taken.
@@ -163,7 +162,7 @@ impl Gateway {
         let signed = SignedHeader::new(self.client.validator_set(), &self.key, header.clone());
         let draft = Draft { header: signed, bundle, chain_updates: None, key: None };
         let draft = draft.built_from(terms);
-        self.on_disk(move |disk| disk.restore(&draft)).await.map_err(|error| {
+        self.write_block(draft, Disk::restore).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
             // A 503 would promise that it is not taken.
             Code::Internal.because(format!(

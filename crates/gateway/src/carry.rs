@@ -1,10 +1,10 @@
 //! Seeing accepted blocks to their ends.
 
 use super::{DiskError, Gateway};
-use lattice_client::{Draft, Progress, Undelivered};
+use lattice_client::{Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, Proof, WINDOW};
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The pause before something that must not be given up is tried again.
 const RETRY: Duration = Duration::from_secs(2);
@@ -116,6 +116,36 @@ impl Gateway {
         self.insist(forgotten, |disk, all| all.iter().try_for_each(|old| disk.forget(&old.header)))
             .await;
         self.start_deliveries(None);
+    }
+
+    /// A gateway that is not ready may get no more posts, so it tries its disk by itself.
+    pub(super) async fn probe_disk(&self) -> Infallible {
+        loop {
+            self.until(Duration::MAX, |ledger| ledger.unwritten.is_some()).await;
+            tokio::time::sleep(RETRY).await;
+            let _writing = self.writing.lock().await;
+            let Some(bytes) = self.ledger.borrow().unwritten else { continue };
+            if self.on_disk(move |disk| disk.probe(bytes)).await.is_ok() {
+                self.change(|ledger| ledger.unwritten = None);
+            }
+        }
+    }
+
+    /// Writes a block. If that fails, the gateway is not ready until as much has been written.
+    pub(super) async fn write_block(
+        &self,
+        draft: Draft,
+        write: fn(&super::Disk, &Draft) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let bytes = draft.bundle.len();
+        let written = self.on_disk(move |disk| write(disk, &draft)).await;
+        self.change(|ledger| {
+            ledger.unwritten = match written {
+                Ok(()) => ledger.unwritten.filter(|&failed| failed > bytes),
+                Err(_) => ledger.unwritten.max(Some(bytes)),
+            }
+        });
+        written
     }
 
     /// Disk work that nothing can go on without. A full disk may be freed, so it is tried again.

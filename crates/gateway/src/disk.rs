@@ -116,6 +116,18 @@ impl Disk {
         write(&self.path("queue", &draft.header.body), &bytes)
     }
 
+    /// Does what taking a block of this size needs, and leaves nothing that a start would keep.
+    pub fn probe(&self, bundle_bytes: usize) -> Result<(), DiskError> {
+        self.remove_unwanted()?;
+        sync(&self.root.join("dead"))?;
+        let path = self.root.join("queue/probe").with_extension(lattice_files::UNFINISHED);
+        // Zeros might take no room, and a block's file also has its header.
+        let mut bytes = vec![0; bundle_bytes + 1024];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        let written = write(&path, &bytes);
+        remove(&path).and(written)
+    }
+
     /// No block is taken until this works, or a restart could find two with one number.
     fn remove_unwanted(&self) -> Result<(), DiskError> {
         let mut unwanted = self.unwanted.lock();

@@ -81,6 +81,8 @@ pub(super) struct Ledger {
     pub resumed: u64,
     /// Pieces of disk work that have failed, and are being tried again.
     pub disk_faults: usize,
+    /// The size of a bundle that could not be written. Posts are still tried, since less may fit.
+    pub unwritten: Option<usize>,
     pub counts: Counts,
 }
 
@@ -98,6 +100,7 @@ impl Ledger {
             moving_until: None,
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
+            unwritten: None,
             counts: Counts::default(),
         };
         found.queue.into_iter().for_each(|header| ledger.add(header));
@@ -149,6 +152,9 @@ impl Ledger {
     /// Why no new block can be taken now, if none can.
     pub fn readiness(&self) -> Result<(), Problem> {
         self.may_sign()?;
+        if self.unwritten.is_some() {
+            return Err(disk_fails());
+        }
         self.missing().map_or(Ok(()), |missing| Err(lacks(missing)))
     }
 

@@ -30,6 +30,24 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
     assert_eq!(gateway.patiently(&query, "another").await.0, 200);
 }
 
+/// A balancer sends no more posts once it is not ready, so it must find out by itself.
+#[tokio::test]
+async fn it_is_not_ready_from_a_failed_write_until_its_disk_works_again() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let is_ready = async || (gateway.get("/readyz").await.0 == 200).then_some(());
+    until(is_ready).await;
+    let dead = gateway.data.path().join("dead");
+    follow(&dead);
+    set_fault(&dead, Some(Fault::Full));
+    until(async || gateway.post("", "one").await.1["detail"].as_str()?.find("disk")).await;
+    assert_eq!(gateway.get("/readyz").await.0, 503);
+    assert_eq!(gateway.get("/v1/status").await.1["synced"], false);
+    set_fault(&dead, None);
+    until(is_ready).await;
+    assert_eq!(std::fs::read_dir(gateway.data.path().join("queue")).unwrap().count(), 0);
+}
+
 /// The block's file has its name when the folder's sync fails, and so does the sync of its removal.
 #[tokio::test]
 async fn a_block_that_a_restart_may_find_is_not_called_untaken() {
