@@ -27,7 +27,7 @@ mod watch;
 
 pub use chain_updates::Basis;
 pub use config::Config;
-pub use deliver::{Progress, Undelivered, is_saved, machine};
+pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
 pub use draft::{Draft, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use remote::{Error, printable};

@@ -43,8 +43,8 @@ impl Gateway {
         }
     }
 
-    /// An ending that claims nothing stands only once the chain has moved past the block. Until
-    /// then it may still become final, and its number is not free.
+    /// An ending that claims nothing stands only once the chain has moved past the block, and the
+    /// proof of that is gone. Until then it may still become final, and its number is not free.
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
@@ -78,7 +78,13 @@ impl Gateway {
                 self.change(|ledger| ledger.raise(info.finalized));
             }
             if self.ledger.borrow().has_passed(header) {
-                return ending;
+                let number = header.number.min(self.ledger.borrow().final_number());
+                match self.due_proof(&self.chain, number).await {
+                    Ok(proof) => return against_final(header, proof).unwrap_or(ending),
+                    // A chain's origin has no proof.
+                    Err(problem) if number == 0 || !problem.code.is_passing() => return ending,
+                    Err(_) => {}
+                }
             }
             tokio::time::sleep(RETRY).await;
         }

@@ -24,7 +24,7 @@ impl Client {
     pub(super) async fn diagnosis(&self, draft: &Draft, with_parent: bool) -> Option<Ending> {
         let header = &draft.header.body;
         match self.polling().final_block(&header.chain, header.number).await {
-            Ok(proof) => return Some(against_final(header, proof)),
+            Ok(proof) => return against_final(header, proof),
             // This claims nothing, but it takes `faulty + 1`, or liars could stop the work.
             Err(error) if matches!(error.code(), Some(Code::Expired | Code::UnknownChain)) => {
                 return Some(Err(Undelivered::Undetermined(error.to_string())));
@@ -40,9 +40,7 @@ impl Client {
     async fn by_parent(&self, header: &Header) -> Option<Undelivered> {
         let number = header.number.checked_sub(1).filter(|&number| number > 0)?;
         match self.hasty().final_block(&header.chain, number).await {
-            Ok(proof) if proof.ruling.block != header.parent => Some(Undelivered::Orphaned),
-            Ok(proof) => (proof.header.head != header.parent_head)
-                .then(|| Undelivered::Refused("it does not start from its parent's head".into())),
+            Ok(proof) => against_final(header, proof)?.err(),
             Err(error) if error.code() == Some(Code::Expired) => {
                 let tip = self.polling().certain_chain(&header.chain).await.ok()?.finalized;
                 let why = "the chain's final tip is not its parent, and that proof has expired";
@@ -117,13 +115,20 @@ pub(super) fn by_proof(proof: Proof) -> Ending {
     }
 }
 
-/// The end of `header`, given the proof of the final block with its number.
-fn against_final(header: &Header, proof: Proof) -> Ending {
-    if proof.header == *header {
-        Ok(proof)
-    } else if proof.header.parent == header.parent {
-        Err(Undelivered::Refused(format!("it lost to its sibling {}", proof.ruling.block)))
+/// The end of `header`, if it has one, given the verified proof of its chain's final block with its
+/// number or with its parent's.
+pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Undelivered>> {
+    let (winner, id) = (&proof.header, proof.ruling.block);
+    let why = if winner == header {
+        return Some(Ok(proof));
+    } else if header.extends(&winner.tip()) {
+        return None;
+    } else if id == header.parent {
+        Undelivered::Refused("it does not start from its parent's head".into())
+    } else if (winner.number, winner.parent) == (header.number, header.parent) {
+        Undelivered::Refused(format!("it lost to its sibling {id}"))
     } else {
-        Err(Undelivered::Orphaned)
-    }
+        Undelivered::Orphaned
+    };
+    Some(Err(why))
 }

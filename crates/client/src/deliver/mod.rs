@@ -10,6 +10,7 @@ pub mod machine;
 #[cfg(test)]
 mod tests;
 
+pub use diagnosis::against_final;
 pub(crate) use lineage::Lineage;
 
 use crate::{Client, Draft};

@@ -2,6 +2,7 @@
 
 mod answers;
 mod disks;
+mod endings;
 mod gaps;
 mod lagging;
 mod lost_disks;

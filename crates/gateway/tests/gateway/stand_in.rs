@@ -9,8 +9,13 @@ use lattice_client::{
     Code, Problem,
     wire::{ChainInfo, NodeStatus},
 };
-use lattice_protocol::{Params, Registration, Seed, SigningKey, ValidatorSet, deal};
-use lattice_relay::testing::{chain, rules};
+use lattice_protocol::{
+    Params, Registration, Seed, SigningKey, Tickets, ValidatorKeys, ValidatorSet, deal,
+};
+use lattice_relay::{
+    State,
+    testing::{Net, chain, rules},
+};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::Value;
@@ -25,6 +30,7 @@ type Script = Box<dyn Fn(u16, &[&str]) -> Option<Response> + Send>;
 
 pub struct Validators {
     pub set: Arc<ValidatorSet>,
+    keys: Arc<[ValidatorKeys]>,
     /// The chain as they all have it. They hold no blocks, and take none.
     pub chain: Mutex<ChainInfo>,
     /// What they say of the chain instead, if they are asked only for a hint.
@@ -44,7 +50,8 @@ impl Validators {
         let own = Registration::new(chain(0), SigningKey::new(&PRODUCER).public(), rules(0));
         let place = |index| (String::new(), format!("http://{host}/{index}"));
         let rng = &mut StdRng::seed_from_u64(0);
-        let genesis = deal(rng, count, Params::default(), vec![own.clone()], place).genesis;
+        let founded = deal(rng, count, Params::default(), vec![own.clone()], place);
+        let (genesis, keys) = (founded.genesis, founded.validators.into());
         let info = ChainInfo {
             name: own.name.clone(),
             finalized: own.origin(),
@@ -68,6 +75,7 @@ impl Validators {
         let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
         let this = Arc::new(Self {
             set,
+            keys,
             chain: Mutex::new(info),
             stale: Mutex::default(),
             script: Mutex::new(script),
@@ -85,6 +93,19 @@ impl Validators {
         };
         tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
         this
+    }
+
+    /// A relay chain at its genesis, on which a test can make proofs. It has no registrar.
+    pub fn net(&self) -> Net {
+        let tickets = |(at, keys)| Tickets::new(self.set.clone(), keys, at);
+        Net {
+            tickets: (0..).zip(&*self.keys).map(tickets).collect(),
+            state: State::genesis(&self.set).unwrap(),
+            keys: self.keys.clone(),
+            registrar: SigningKey::new(&PRODUCER),
+            producer: SigningKey::new(&PRODUCER),
+            validator_set: self.set.clone(),
+        }
     }
 
     pub fn script(&self, script: impl Fn(u16, &[&str]) -> Option<Response> + Send + 'static) {

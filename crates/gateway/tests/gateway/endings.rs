@@ -1,0 +1,55 @@
+//! A gateway gives the end that it can show, and not a vaguer one.
+
+use crate::stand_in::{Validators, no, until};
+use axum::{Json, response::IntoResponse};
+use lattice_client::Code;
+use lattice_protocol::{Entry, Head, Header};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+/// Every backer is too slow for the gateway's block, and that block or its sibling becomes final.
+/// The proof is given only to a gateway whose deliveries keep ending so, or that has given up.
+async fn end_of_a_slow_block(wins: bool) -> String {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let block = gateway.patiently("", "slow").await.1;
+    let own: Header = serde_json::from_value(block["header"].clone()).unwrap();
+    let winner = if wins { own } else { Header { head: Head([1; 32]), ..own } };
+    let mut net = validators.net();
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(winner.clone())))]);
+    let ruled = net.approve(0);
+    let proof = net.proof(&ruled, 0);
+
+    let refusals = Arc::new(AtomicUsize::new(0));
+    let counted = refusals.clone();
+    validators.script(move |_, path| {
+        (path == ["hand-in"]).then(|| counted.fetch_add(1, Relaxed)).and(no(Code::TooSlow))
+    });
+    {
+        let mut chain = validators.chain.lock();
+        (chain.finalized, chain.included) = (winner.tip(), winner.tip());
+    }
+    let path = format!("/v1/blocks/{}", block["id"].as_str().unwrap());
+    let stage = async || gateway.get(&path).await.1["stage"].as_str().map(String::from);
+    let end = async || stage().await.filter(|stage| stage != "received");
+    until(async || (end().await.is_some() || refusals.load(Relaxed) > 8).then_some(())).await;
+    validators.script(move |_, path| match path {
+        ["hand-in"] => no(Code::TooSlow),
+        ["chains", _, "final", "1"] => Some(Json(&proof).into_response()),
+        _ => None,
+    });
+    until(end).await
+}
+
+#[tokio::test]
+async fn a_slow_block_that_has_lost_is_refused_while_the_proof_exists() {
+    assert_eq!(end_of_a_slow_block(false).await, "refused");
+}
+
+#[tokio::test]
+async fn a_slow_block_that_has_won_is_final_while_the_proof_exists() {
+    assert_eq!(end_of_a_slow_block(true).await, "final");
+}
