@@ -159,6 +159,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [135](bug-135-large-rules.md) | A gateway on a modest link never got rules with a large module. | fixed |
 | [136](bug-136-ready-without-a-disk.md) | A gateway whose disk was full or gone said that it was ready. | fixed |
 | [138](bug-138-expired-with-a-proof.md) | A gateway called a block "expired" although a proof showed its end. | fixed |
+| [139](bug-139-invalid-held-parent.md) | After a lost disk, a post on an invalid parent was told to try again. | fixed |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
 | [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |

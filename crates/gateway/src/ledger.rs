@@ -7,7 +7,7 @@ use lattice_http::{
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 use tokio::task::AbortHandle;
@@ -65,6 +65,8 @@ pub(super) struct Ledger {
     pub alive: BTreeMap<u64, Alive>,
     /// Blocks whose chunks validators held at the start, and that are not alive here.
     pub held: Vec<SignedHeader>,
+    /// Those of them that were found invalid. They get no ruling unless they are included.
+    pub flawed: BTreeSet<BlockId>,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
     finalized: Option<Tip>,
@@ -91,6 +93,7 @@ impl Ledger {
         let mut ledger = Self {
             alive: BTreeMap::new(),
             held: Vec::new(),
+            flawed: BTreeSet::new(),
             dead: found.dead.into(),
             proofs: VecDeque::new(),
             finalized: found.finalized,

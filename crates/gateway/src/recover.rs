@@ -192,8 +192,13 @@ impl Gateway {
 
     async fn try_rebuild(&self, signed: &SignedHeader) -> Result<Option<Draft>, Error> {
         let header = &signed.body;
+        let flawed = || {
+            self.change(|ledger| ledger.flawed.insert(header.id()));
+            Ok(None)
+        };
         let bundle = match self.client.bundle(header.id()).await {
             // A denial is the word of a third and one.
+            Err(error) if error.code() == Some(Code::InvalidBlock) => return flawed(),
             Err(error) if error.is_lasting() => return Ok(None),
             bundle => bundle?,
         };
@@ -204,7 +209,7 @@ impl Gateway {
                 let chain_updates = Some(self.ledger.borrow().terms.clone()?.chain_updates());
                 Ok(Some(Draft { header: signed.clone(), bundle, chain_updates, key: None }))
             }
-            Ok(_) | Err(RunError::Invalid(_)) => Ok(None),
+            Ok(_) | Err(RunError::Invalid(_)) => flawed(),
             Err(fault @ RunError::Fault(_)) => Err(Code::Unavailable.because(fault).into()),
         }
     }

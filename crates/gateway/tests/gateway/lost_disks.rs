@@ -80,6 +80,25 @@ async fn a_block_that_was_never_saved_does_not_hold_a_gateway_up() {
     assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
 }
 
+/// Lying backers have had it stored. No ruling ends it unless it is included.
+#[tokio::test]
+async fn a_held_parent_that_is_invalid_is_called_wrong() {
+    for failure in [None, Some(Code::InvalidBlock)] {
+        let validators = Validators::start(4).await;
+        let (origin, key) = (validators.chain.lock().included, SigningKey::new(&PRODUCER));
+        let (set, hash, bundle) = (&validators.set, rules(0).hash(), vec![0; 8].into());
+        let invalid = Draft::new(set, &key, chain(0), origin, hash, Head([1; 32]), bundle);
+        let line = vec![invalid.clone(), draft(&validators, invalid.tip(), 8)];
+        let gateway = wiped(&validators, line.clone(), 0, failure).await;
+        for parent in line {
+            let (status, body) =
+                gateway.patiently(&format!("parent={}", parent.id()), "next").await;
+            assert_eq!((status, body["code"].as_str()), (409, Some("wrong-parent")), "{body}");
+        }
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
+    }
+}
+
 /// Nobody lies. The network stalls as the rebuild begins, and stays so for 35 s.
 #[tokio::test]
 async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
