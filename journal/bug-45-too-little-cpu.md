@@ -1,6 +1,6 @@
 # Bug 45: with too little CPU, accepted blocks wait for minutes
 
-**Fixed in part.** In the simulator they now end within 60 s, but not within the scenario's 30. Neither drill has been played since.
+**Fixed in part.** In a small simulated network they now end within 60 s, but not within the scenario's 30. On real processes `six-hundred-overloaded` [still broke the 60 s](#six-hundred-overloaded), and `second-crash` [has not met its limit](#second-crash).
 
 **How it showed.** At 5a09828 `second-crash` recovered in 12.5 s against its 10, and `six-hundred-overloaded` took 37.3 s from acceptance against 30. Beside other work, accepted blocks waited 167 s.
 
@@ -44,6 +44,62 @@ A chain may be refused for up to 60 s after a late approval, and for up to 15 s 
 - `accepted_blocks_end_in_time_with_too_little_cpu` asks for 30 s, and is still expected to fail. All sixty chains' first blocks are accepted within 0.1 s, before anything shows the shortage, and they take about 50 s.
   Checks get 0.84 of the 1.5 cores, and those blocks need about 25 s of them with no waste. So 30 s would need a cold network to refuse a burst that a healthy one must take, or a cheaper relay chain.
   With less CPU still, that first burst breaks the 60 s too.
-- `second-crash` has no fix. We did not find why [the old cure for thin links](../experiments/thin-links-and-layout/README.md) slowed it. We simulated it with 25 validators and no liars, with a machine each and on three shared cores.
-  Neither the cure's changes to producers nor its rule for restarted validators moved the recovery by more than 0.3 s, of 20 and 25 s, and on shared cores its allowance for slow start did not either.
-  With a machine each, the rule for restarted validators changed nothing at all; a block's age leaves out outages. The slower figures were never timed in turn with the others, so the machine may be the reason. Most of that cure has now landed, so play the drill.
+- Both drills, as follows.
+
+## `six-hundred-overloaded`
+
+We played it once, at d751eaf, on 12 cores of a virtual machine whose other 20 were busy, with the disks in memory. Accepted blocks waited up to **182 s**, and two chains or more got under half the mean service.
+The drill also ran out of open files, so its verdict was "not played".
+
+The relay chain itself was starved. It made 26 blocks in the 120 s, mostly 2 to 5 s apart and up to 14 s, and the median block waited 15 s for its beacon and 3 s for its approval.
+Only 16 hand-ins were refused for a rest. A rest goes by the time since the beacon, without the relay chain's gaps, so it hardly sees this kind of delay. The small simulated run does not have it.
+We tried no fix. The next try is to let rests go by the admission clock, which counts a slow relay chain.
+
+## `second-crash`
+
+The scenario needs 32 cores and we had 12, so **it has not been played as it stands.** We played [a copy with a third of the chains](../experiments/second-crash/README.md), with the disks in memory.
+The cost of 200 validators does not shrink with the chains, so the copy is harder than the original. Every run missed the 10 s, and broke nothing else. These are all the runs, in order.
+
+| variant | recovery (s) | first relay block after the crash ends at 56 s | chunks restored by 80 s |
+|---|---|---|---|
+| d751eaf, under a profiler | 20.2 | 57.7 | 965 |
+| **repair waits** | 14.7 | 59.7 | 349 |
+| d751eaf | 20.9 | 65.1 | 427 |
+| repair waits, without two rules of the old cure for thin links | 20.8 | 66.4 | 8 |
+| **repair waits** | 18.9 | 63.8 | 30 |
+| **repair waits** | 21.5 | 64.9 | 14 |
+| **repair waits,** with a log of certificates | 16.3 | 58.0 | 610 |
+| the same, and skipping at once | 17.8 | 57.1 | 829 |
+
+### Causes
+
+The simulator starts a validator in no time. With the scenario's faults on 32 shared cores it recovers in about 3 s, since it clears most of the backlog between the two crashes. Real processes start slowly, and three things follow.
+
+1. **The time between the crashes is lost.** The drill starts processes one after another, and each start takes about a quarter of a second of CPU. A quorum could first vote at 44 s, and the second crash came at 45.
+   The last 75 were then up between 56 and 62 s or later. In the simulator, losing that time alone takes the recovery from 3 to 7 s on 32 cores.
+2. **Views are lost after the quorum is back.** In four runs the first relay block came 8 to 10 s late, and the cores were nearly idle for the last 3 to 5 s of that. In two more, a view was lost just after the first blocks.
+   The one such view that we have a log of took a whole deadline, which the outage had stretched from 2.8 to 4.2 s. Some validators were still starting then, and 42 could only vote to skip it (R11). The ten liars lead some views too, and we did not find out who led this one.
+3. **Those who come back last rebuild the whole backlog.** It is saved by the first two thirds, so the others lack their chunks. Their repair began 5 s after each inclusion, in the middle of the checks, and on the same workers.
+   In the simulator, a return that is spread over 3 s makes 3,030 such rebuilds and nearly four times the requests for chunks.
+
+Once the relay chain ran steadily, the backlog took another 9 s or more, with the cores almost full.
+
+### The fix for the third cause
+
+A validator that is overloaded, and whose workers get under half a core, puts off restoring a newly included block that it did not sign for. It waits for at most two spans from the inclusion, so no overload stops repair.
+In the simulator on 16 cores, the recovery falls from 20.7 to 16.7 s, although rebuilds for repair cost no coding time there. The real runs are too few and too uneven to show a gain.
+
+`a_block_that_was_saved_without_this_validator_waits_while_cpu_is_short_but_not_for_ever` tests it. **The cost:** such a block has only its certificate's holders for up to 15 s longer, and `chunks_missing` stays above 0 meanwhile.
+
+### What failed
+
+- **Repair that waits under any overload,** and not only for want of CPU, also changed `thin-links`. Over four seeds its p99 fell by 3 to 5 s. But the longest wait from acceptance was 35.1, 24.8, 29.1 and 29.1 s, against 26.8, 35.2, 25.6 and 33.3.
+  The first is the scenario's own seed, and its limit is 35. We kept the narrower rule, which leaves that run as it was. These figures also show that `thin-links` has no margin on other seeds.
+- **Skipping at once** the views in which a validator may only skip is aimed at the second cause. Its one run had the earliest relay block, and was no quicker in the end. It is kept as a patch.
+- **Switching off admission's window and the rests,** or waiting longer for whole bundles, moved the simulated 20.7 s to 20.9 and 20.1. Without the rests alone it was 17.3.
+
+### Why the old cure for thin links seemed to slow it
+
+We found no sign that it did. [Its figures](../experiments/thin-links-and-layout/README.md), 16 to 21 s against 8 to 13, were not timed in turn, nor all on one machine. Commits from before it had taken 15.0, 17.9 and 19.8 s [elsewhere](slowest-blocks.md#why-second-crash-misses).
+Above, one program took from 14.7 to 21.5 s, mostly by how many views were lost. Its two suspected rules are that a restarted validator counts as overloaded, and that a child waits for its refused parent.
+Without them, one real run took 20.8 s, and the simulated one 18.5 for 20.7. Earlier simulations of 25 validators moved by 0.3 s at most. We did not build the old patch itself, so this is not a proof.
