@@ -38,8 +38,8 @@ Saving a chunk takes two syncs in a row instead of one. Beginning or retiring a 
 
 ## Damage that nobody reads
 
-Each pruning now starts a turn of `scrub.rs`, which reads a 24th of the records, newest first, through the same function as any other read. A validator prunes 48 times
-in a retention time, so a pass takes at most half of one. The reads go one at a time beside the writer, in its task, so neither pruning nor a put waits, and there is no new task or timer.
+Each pruning now starts a turn of `scrub.rs`, which reads a 24th of the records, newest first, through the same function as any other read. A validator prunes in every period,
+and at least 48 times in a retention time, so a pass takes about 24 minutes, and at most half of one. The reads go one at a time beside the writer, in its task, so neither pruning nor a put waits, and there is no new task or timer.
 Records without a value are skipped: the index has all of them, and forgetting a verdict would be worse than the damage.
 
 The tests are `damage_is_found_although_nobody_asks_for_the_record`, `each_pruning_checks_a_share_and_24_check_everything` and `neither_pruning_nor_a_put_waits_for_the_checking`.

@@ -8,7 +8,8 @@ Each stayed ready. After a restart they were fenced, and the network had stopped
 **The cause.** An open file can be written and synced after it has been removed. The segment stores look for that since [bug 110](bug-110-removed-files.md), but the record did not. It came back only when its generation was full,
 which under load takes seconds, and so an earlier trial had held.
 
-**The fix.** Every second the process has the record list its folders and read its two files. Unless an opening would find the newest value in both, it begins a new generation. That also covers an older copy that is written over the files.
+**The fix.** Every second the process has the record list its folders and read its two files. Unless an opening would find the newest value in both, it begins a new generation. That also covers an older copy that is written over the files,
+though one that brings back a generation which has just ended counts as a replacement, and stops the validator.
 
 **The tests.** `a_validator_writes_its_record_of_votes_again_if_that_is_removed_under_it` in `cli/tests/watching.rs` fails without the fix. `store/tests/register.rs` shows that the last value is kept, and that sound files are left alone.
 

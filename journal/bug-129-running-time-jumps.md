@@ -17,3 +17,8 @@ where a jump ages nothing, do the other stores count, and now their bounds too. 
 stay longer by that backup's age. Both only take space, as in [bug 85](bug-85-kept-too-long.md).
 
 **What was not enough.** Counting the bounds at every start cures the tester's case, but still jumps when old files come back beside young milestones.
+
+## Through the archive's own bounds
+
+A second tester broke the fix on real processes, and again got 410 for bundles that were seconds old. The archive's bounds had outlasted its records, and at the next hole they gave the record of the milestones a deadline in the old running time.
+The running time is now in that record's value, which changes its format. Beside an empty archive, the archive's bounds count like the others'. `a_deadline_that_damage_made_up_is_not_taken_for_the_present` in `validator/src/start.rs` has both.

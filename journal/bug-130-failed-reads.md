@@ -28,3 +28,9 @@ If records come back that an opening could not read, they and the older ones may
 **What is left.** An outage that outlasts the hold loses the records, as a dead disk would. Both counts begin anew at a start, so a validator that never
 runs for three prunings (90 minutes) keeps a segment whose first header is unreadable, and the later ones.
 While a stretch is unread, pruning may copy forward an older value of a key that was put again in it, and the older value then stays.
+
+## The hold was too short
+
+A second tester broke the fix on real processes. A validator prunes in every period, about once a minute, and not 48 times in a retention time. So the hold ended after 48 minutes, and all five bundles were lost.
+Now only the first pruning in each 48th of a retention time counts, by the running time. `prunings_within_one_step_of_time_count_as_one` shows it.
+The same mistake was in the documents on the scrub, which in truth reads the whole store about twice an hour.

@@ -13,3 +13,8 @@ If the write fails too, the answer is 500, since the block may still become fina
 **The test.** `a_repeat_writes_a_lost_or_damaged_file_again`, in `gateway/tests/gateway/disks.rs`.
 
 **The cost.** A repeat reads and checks up to 5 MB more. The new file has the gateway's present key, so the block is `dropped` if that key is no producer's.
+
+## A name that was not synced
+
+A tester broke the fix on real processes. If the folder's sync failed while the file was written again, the next repeat could read the file, and got 200. A power cut then lost the block.
+Now a repeat also syncs the folder. `a_repeat_does_not_confirm_a_file_whose_name_is_not_synced` in `gateway/tests/gateway/disks.rs` fails without that. It costs one sync for each repeat.

@@ -13,4 +13,9 @@ It then panicked at the other's votes, or said `chunks_missing` 0 while it held 
 
 **What it cost.** Nothing.
 
-**A lead, from reading.** Nothing looks at a stored chunk's index. So the same harm would follow if only the folder `chunks` were copied from a peer, without that file.
+## Only the chunks
+
+A second tester got round that fix on real processes, by copying only a peer's folder of chunks. Nothing looked at a stored chunk's index, and again the final bundles were lost.
+
+Now each start reads 64 chunks, spread evenly over the store, and refuses to go on if one is another validator's. `a_validator_does_not_start_on_a_peers_chunks` in `cli/tests/mixed_disks.rs` fails without that.
+It costs those reads. A peer's single segment among more than 64 of one's own can still be missed.

@@ -166,7 +166,7 @@ fn a_strangers_file_in_a_stores_folder_does_not_stop_a_validator() {
     for folder in std::fs::read_dir(&network.configs[0].data).unwrap().flatten() {
         if folder.path().is_dir() {
             std::fs::write(folder.path().join(".0000000000.AbCdEf"), "half a copy").unwrap();
-            std::fs::create_dir(folder.path().join("aa")).unwrap();
+            std::fs::create_dir(folder.path().join("old")).unwrap();
         }
     }
     running[0] = network.start(0);

@@ -155,7 +155,8 @@ impl Gateway {
         let (id, own) = (header.id(), header.clone());
         let is_alive = || self.ledger.borrow().alive(id).is_some();
         // It may become final, and lose its file for that reason, while the file is read.
-        if !is_alive() || self.on_disk(move |disk| disk.load(&own)).await.is_ok() || !is_alive() {
+        if !is_alive() || self.on_disk(move |disk| disk.confirm(&own)).await.is_ok() || !is_alive()
+        {
             return Ok(());
         }
         tracing::warn!(block = %id, "a queued block's file is lost or damaged, and is written again");

@@ -116,6 +116,13 @@ impl Disk {
         write(&self.path("queue", &draft.header.body), &bytes)
     }
 
+    /// Fails unless the block would survive a power cut. A failed [`restore`](Self::restore) can
+    /// leave a file that reads well, under a name that is not synced.
+    pub fn confirm(&self, header: &Header) -> Result<(), DiskError> {
+        self.load(header)?;
+        sync(&self.root.join("queue"))
+    }
+
     /// Does what taking a block of this size needs, and leaves nothing that a start would keep.
     pub fn probe(&self, bundle_bytes: usize) -> Result<(), DiskError> {
         self.remove_unwanted()?;

@@ -83,9 +83,12 @@ pub fn stored_names(folder: &Path) -> std::io::Result<Vec<Vec<u8>>> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let text = entry.file_name().to_string_lossy().into_owned();
-        if let Some(name) = hex::decode(&text).ok().filter(|name| hex::encode(name) == text)
-            && entry.file_type()?.is_file()
-        {
+        if let Some(name) = hex::decode(&text).ok().filter(|name| hex::encode(name) == text) {
+            // To pass over a link would be to count its records as lost.
+            if !entry.file_type()?.is_file() {
+                tracing::error!(path = %entry.path().display(), "this must be a plain file");
+                return Err(std::io::ErrorKind::InvalidData.into());
+            }
             names.push(name);
         }
     }
@@ -108,6 +111,16 @@ pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
 mod tests {
     use super::*;
     use lattice_protocol::{Seed, SigningKey};
+
+    #[test]
+    fn a_link_in_the_place_of_a_stores_file_is_an_error_and_no_loss() {
+        let folder = tempfile::tempdir().unwrap();
+        File::create(folder.path().join(".stray")).unwrap();
+        File::create(folder.path().join("01")).unwrap();
+        assert_eq!(stored_names(folder.path()).unwrap(), [[1]]);
+        std::os::unix::fs::symlink("01", folder.path().join("02")).unwrap();
+        assert!(stored_names(folder.path()).is_err());
+    }
 
     /// Bug 134. Whichever mark is listed first, its owner must be refused too.
     #[test]

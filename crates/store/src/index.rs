@@ -93,8 +93,10 @@ pub struct Index {
     pub losses: u64,
     /// How many have come back because they could be read after all.
     pub revivals: u64,
-    /// How many prunings there have been since the opening.
+    /// How many prunings have counted since the opening.
     prunings: u64,
+    /// Tells the step of time, and has that of the last pruning. Only one pruning counts in each.
+    pub steps: Option<(Box<dyn Fn() -> u64 + Send + Sync>, u64)>,
     pub extensions: Extensions,
 }
 
@@ -259,7 +261,11 @@ impl Index {
         self.lost.retain(|_, deadline_ms| *deadline_ms >= now_ms);
         self.unread.retain(|_, record| record.deadline_ms >= now_ms);
         self.unread_tails.retain(|_, tail| tail.deadline_ms >= now_ms);
-        self.prunings += 1;
+        let is_new_step = self.steps.as_mut().is_none_or(|(step, last)| {
+            let step = step();
+            std::mem::replace(last, step) != step
+        });
+        self.prunings += u64::from(is_new_step);
     }
 
     /// The last of the oldest segments that are worth retiring. Their live records will be copied,

@@ -149,7 +149,10 @@ impl<E: Storage + Clock> Writer<E> {
                 };
                 if is_replaced || self.is_out_of_place(pair, &value).await {
                     let name = &self.folders[0].partition;
-                    tracing::warn!(name, "files were changed from outside, and are written anew");
+                    tracing::warn!(
+                        name,
+                        "files were changed or cannot be read, and are written anew"
+                    );
                     self.renew(&value).await?;
                 }
             }

@@ -23,7 +23,7 @@ use std::{
 };
 use tokio::sync::mpsc::WeakSender;
 
-/// This many turns read every record. A validator prunes 48 times in a retention time.
+/// This many turns read every record. A validator prunes in each period, about once a minute.
 const TURNS: usize = 24;
 /// The keys that are taken from the index at once, and the least that a turn reads.
 const PAGE: usize = 16;

@@ -284,6 +284,13 @@ impl SegmentStore {
         self.shared.index.lock().losses
     }
 
+    /// What cannot be read is kept for a number of prunings. For that to be a time, only the first
+    /// pruning counts after `step` has changed.
+    pub fn count_prunings_by(&self, step: impl Fn() -> u64 + Send + Sync + 'static) {
+        let first = step();
+        self.shared.index.lock().steps = Some((Box::new(step), first));
+    }
+
     /// A number that rises with each record that comes back because it can be read after all.
     pub fn revivals(&self) -> u64 {
         self.shared.index.lock().revivals

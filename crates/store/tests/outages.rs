@@ -6,7 +6,14 @@ mod common;
 use common::{key, open, simulate, value};
 use commonware_runtime::{Clock, deterministic::Context};
 use lattice_store::{Error, SegmentStore, disk::SimDisk};
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 const VALUE_BYTES: usize = 3000;
 const RECORD_BYTES: u64 = 57 + VALUE_BYTES as u64;
@@ -171,5 +178,25 @@ fn an_idle_store_gives_up_a_bad_sector_after_48_prunings() {
             assert_eq!(store.bytes() == 0, pruning == 48);
         }
         assert_eq!(store.lost(9).0, [key(0)]);
+    });
+}
+
+/// A validator prunes once a minute, and the hold is meant to last a day.
+#[test]
+fn prunings_within_one_step_of_time_count_as_one() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        let step = Arc::new(AtomicU64::new(0));
+        let clock = step.clone();
+        store.count_prunings_by(move || clock.load(Relaxed));
+        store.keep_until(key(0), u64::MAX).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 1500));
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        for pruning in 1..=48 * 3 {
+            step.store(pruning / 3, Relaxed);
+            store.prune(200).await.unwrap();
+            assert_eq!(store.bytes() == 0, pruning == 48 * 3);
+        }
     });
 }

@@ -31,6 +31,10 @@ pub fn slack_ms(params: &Params) -> u64 {
     params.retention_ms / 24
 }
 
+fn step_ms(params: &Params) -> u64 {
+    (slack_ms(params) / 2).max(1)
+}
+
 /// Far more than a quartz clock gains in two retention times.
 fn margin_ms(params: &Params) -> u64 {
     slack_ms(params) / 4
@@ -89,8 +93,12 @@ impl Ages {
         let mut milestones = self.0.milestones.lock();
         let now_ms = self.now_ms();
         milestones.forget_before(now_ms.saturating_sub(proof_life_ms(params)));
-        let step_ms = (slack_ms(params) / 2).max(1);
-        milestones.note(now_ms, step_ms, state.height(), state.period())
+        milestones.note(now_ms, step_ms(params), state.height(), state.period())
+    }
+
+    /// Counts the steps of running time. A retention time has 48.
+    pub fn step(&self) -> u64 {
+        self.now_ms() / step_ms(&self.0.params)
     }
 
     pub fn has_noted(&self, height: u64) -> bool {

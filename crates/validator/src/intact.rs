@@ -35,7 +35,30 @@ impl Intact {
     }
 }
 
+/// How many chunks are read at a start to see whose they are.
+const SAMPLES: usize = 64;
+
 impl Handle {
+    /// Whether a chunk here is not this validator's. An operator may have copied a peer's
+    /// folder, whose chunks would pass for ours, and add nothing to what the network holds.
+    pub async fn has_foreign_chunks(&self) -> bool {
+        let (chunks, thresholds) = (&self.0.chunks, self.0.validator_set.thresholds());
+        let (step, mut before) = (chunks.index.count() / SAMPLES + 1, None);
+        loop {
+            let (page, next) = chunks.inventory(before, step).await;
+            if let Some(block) = page.first()
+                && let Some(stored) = chunks.read(block).await
+                && usize::from(stored.chunk.index) != thresholds.chunk_of(block, self.0.me)
+            {
+                return true;
+            }
+            if next.is_none() {
+                return false;
+            }
+            before = next;
+        }
+    }
+
     /// Says that a segment in this folder of the data directory was replaced by another file.
     pub fn note_replaced(&self, folder: &str, segment: u32) {
         let stores = self.all_stores().filter(|(name, _)| *name == folder);

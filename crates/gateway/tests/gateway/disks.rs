@@ -87,3 +87,21 @@ async fn a_repeat_writes_a_lost_or_damaged_file_again() {
     let (status, body) = gateway.patiently(&query, "one").await;
     assert_eq!(status, 500, "{body}");
 }
+
+#[tokio::test]
+async fn a_repeat_does_not_confirm_a_file_whose_name_is_not_synced() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let block = gateway.patiently(&query, "one").await.1;
+    let queue = gateway.data.path().join("queue");
+    let file = queue.join(format!("{:020}-{}", 1, block["id"].as_str().unwrap()));
+    std::fs::remove_file(file).unwrap();
+    follow(&queue);
+    set_fault(&queue, Some(Fault::Full));
+    for _ in 0..2 {
+        let (status, body) = gateway.patiently(&query, "one").await;
+        assert_eq!(status, 500, "{body}");
+    }
+    set_fault(&queue, None);
+    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
+}

@@ -56,8 +56,8 @@ impl<E: Storage> Storage for WithRoom<E> {
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         match (self.inner.scan(partition).await, &self.room.0.list) {
-            (Err(Error::PartitionCorrupt(_)), Some(list)) => {
-                list(partition).map_err(|_| Error::ReadFailed)
+            (Err(cause @ Error::PartitionCorrupt(_)), Some(list)) => {
+                list(partition).map_err(|_| cause)
             }
             (names, _) => names,
         }
