@@ -1,6 +1,6 @@
 # Bug 13: a wiped or rolled-back gateway signed a sibling of its own saved block
 
-**Fixed in part.** What is left takes [dozens of replayed siblings](#failed-blocks-pushed-a-saved-one-out-of-the-lists) as well.
+**Fixed in part.** What is left takes [dozens of replayed siblings](#failed-blocks-pushed-a-saved-one-out-of-the-lists) as well, or [a change of key and a disk from just after it](#the-wait-stopped-a-gateway-with-an-intact-disk).
 
 **How it showed.** By reading, and then in the tests below. A gateway that had reported a block as saved lost its disk before the
 block was included. It started from the included tip, and signed another child of it. Only one of the two can be final.
@@ -86,12 +86,34 @@ A saved block has at least `data_chunks` honest holders, and each lists it. So t
 Posting the same bundle ends the wait. The gateway then makes the block anew under its own key, and takes it only if the id is the same.
 
 **Tests.** `a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first` and `one_list_with_a_retired_keys_block_makes_a_gateway_wait_for_more` failed before. Two more show that inventions and invalid blocks hold nobody up.
-Their validators are scripted. The case was not played on real processes.
+Their validators are scripted. A tester then played the case on real processes. Commit d751eaf signed a sibling. With the fix the answer was 503, and posting the bundle again gave the same id.
 
 **Cost.** Retiring a key no longer always frees a chain by itself. If that key left a valid child of the tip saved and not included, a gateway that starts without a record of that block waits.
-It needs the same bundle or `--force-block`, once, or the expiry of the chunks. If there are two such children, only the last two help. A liar who lists an invention makes a start wait for two thirds of the validators to omit it, as its silence would.
+It needs the same bundle or `--force-block`, once, or the expiry of the chunks. If there are two such valid children, only the last two help. A liar who lists an invention makes a start wait for two thirds of the validators to omit it, as its silence would.
 A block that the retired key left half spread can make it wait for validators that are down.
 
 The cure without a wait is to have the block's id, or the availability vote, name the signer. That changes the protocol, and the rule that one bundle on one parent is one block.
 
-**Who found it.** The review of commit 5a09828.
+## The wait stopped a gateway with an intact disk
+
+The same tester found this new bug. After an ordinary change of key, a gateway with an intact disk was not ready for 25 s and more. It had ended a block of the old key as `dropped`, and so told its client that the parent was free.
+But a dropped block may still become final, so it does not count as dead, and the next start waited for it like any other.
+
+Now a block that the gateway's own disk records as dropped is not waited for, unless it is listed under a producer's key. In that case somebody has posted it again, and it is taken up as before.
+
+The tester had three more leads from reading:
+
+| lead | what was found |
+|---|---|
+| A valid block of a retired key cannot be posted again if an invalid sibling is held too. | True. The invalid one was forgotten only when all rebuilds had ended, and the valid one's never does. Each is now forgotten at once. |
+| Such a post skips the checks for suspension and size. | True. What the gateway signs anew now passes the same checks as any post. A held block that is larger than its rules allow can never be final, and is not waited for. A repeat of a block that has a producer's signature is still taken on a suspended chain, since the gateway would take that block up unasked. |
+| An old disk that remembers a block as `refused` ignores it, although it was posted again and saved. | By reading, that does no harm. Such a block breaks the rules that its header names, or has lost to a final block, so it can never be final. But the same is now true of `dropped`, and does harm: see below. |
+
+**Tests.** `gateway/tests/gateway/key_changes.rs`, with scripted validators. Before the fix one failed, and two got no answer but 503 until they were stopped after five minutes. One guards the block that is listed under a producer's key. This fix was not played on real processes.
+
+**What it cost, and what is left.** One case is back as it was before the wait. A block is dropped with its key, and the disk is backed up. The block is posted again and saved under the new key, and that backup is restored before the block is included.
+The disk is then the same as an intact one. So are the lists, since a holder keeps the first signature. The gateway can sign a sibling, and only one of the two becomes final.
+No rule at the gateway can both go on with the intact disk and wait with the old one. Holders could list later signatures too, which would help if the backers are honest. That was not built.
+`an_old_disk_signs_no_sibling_of_a_dropped_block_that_was_posted_again` shows it, and is expected to fail.
+
+**Who found the bug.** The review of commit 5a09828.

@@ -301,7 +301,7 @@ All are in `cli/tests/ceremony.rs`. No second reader has checked these yet.
 ## With the wait for a retired key's block
 
 `a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first` was expected to fail. It demanded that the gateway build on the block unasked, which [it must not do](bug-13-gateway-lost-disk.md#the-retired-key-once-more), since the block may be a thief's.
-It now demands 503 until the bundle is posted again, and then that block as the parent. Two validators list the block, where all four did. No second reader has checked this yet.
+It now demands 503 until the bundle is posted again, and then that block as the parent. Two validators list the block, where all four did. A second reader found it stricter.
 
 ## With the rest of the fix of bug 120
 

@@ -71,10 +71,12 @@ impl Gateway {
             }
             return Err(problem);
         }
-        if let Some(draft) = self.repeated(&terms, parent, &post).await {
+        if let Some(draft) = self.repeated(&terms, is_fresh, parent, &post).await? {
             return self.enqueue(draft).await;
         }
-        self.has_room(&terms, is_fresh, parent, &post)?;
+        let may_sign = self.ledger.borrow().may_sign();
+        may_sign.map_err(|problem| self.turn_away(problem))?;
+        self.may_take(&terms, is_fresh, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
@@ -173,7 +175,13 @@ impl Gateway {
         })
     }
 
-    fn has_room(
+    fn turn_away(&self, problem: Problem) -> Problem {
+        self.change(|ledger| ledger.counts.turned_away += 1);
+        problem
+    }
+
+    /// Whether the chain's terms allow the gateway to sign `post`, and its queue has room.
+    pub(super) fn may_take(
         &self,
         terms: &ChainInfo,
         is_fresh: bool,
@@ -181,17 +189,10 @@ impl Gateway {
         post: &Post,
     ) -> Result<(), Problem> {
         // The terms of a gateway that was cut off or paused are old, so nothing is decided by them.
-        let turn_away = |problem| {
-            self.change(|ledger| ledger.counts.turned_away += 1);
-            problem
-        };
-        let waiting = {
-            let ledger = self.ledger.borrow();
-            ledger
-                .may_sign()
-                .and_then(|_| is_fresh.then(|| ledger.alive.len()).ok_or_else(terms_are_old))
-        };
-        let (waiting, producer) = (waiting.map_err(turn_away)?, self.key.public());
+        if !is_fresh {
+            return Err(self.turn_away(terms_are_old()));
+        }
+        let (waiting, producer) = (self.ledger.borrow().alive.len(), self.key.public());
         if !terms.producers.contains(&producer) {
             let why = format!("the gateway's key {producer} is not a producer of {}", self.chain);
             return Err(Code::UnknownProducer.because(why));
@@ -207,7 +208,7 @@ impl Gateway {
         }
         if waiting >= QUEUE {
             let full = Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
-            return Err(turn_away(full.retry_in(terms.interval_ms.into())));
+            return Err(self.turn_away(full.retry_in(terms.interval_ms.into())));
         }
         Ok(())
     }

@@ -8,7 +8,8 @@
 //! are out of reach looks the same. So no timer ends the wait. Only an operator may take the risk.
 //!
 //! A block that is listed only under a retired key may be this gateway's own, or that of the key's
-//! thief. So it is waited for, and signed only if it is posted again.
+//! thief. So it is waited for, and signed only if it is posted again. One that this gateway has
+//! ended as `dropped` is not waited for, or an ordinary change of key would stop the chain.
 
 mod retired;
 
@@ -19,6 +20,7 @@ use super::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Code, Draft, Error, RunError, blocking, describes, wire::ChainInfo};
+use lattice_http::Problem;
 use lattice_protocol::{Header, SignedHeader, Tip, ValidatorIndex};
 use retired::Retired;
 use std::{
@@ -74,7 +76,11 @@ impl Gateway {
             heard += 1;
             if heard >= thresholds.quorum() {
                 let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
-                let matters = |body: &&Header| body.number >= next && !ids.contains(&body.id());
+                let matters = |body: &&Header| {
+                    body.number >= next
+                        && !ids.contains(&body.id())
+                        && !self.ledger.borrow().has_dropped(body)
+                };
                 let Some(id) = doubtful.find(matters).map(Header::id) else { break };
                 let what = format!("more validators to say whether they hold block {id}");
                 self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
@@ -108,22 +114,12 @@ impl Gateway {
     pub(super) async fn recover(self: &Arc<Self>) -> Infallible {
         loop {
             self.until(Duration::MAX, |ledger| !ledger.held_children().is_empty()).await;
-            let children = self.ledger.borrow().held_children();
-            let rebuilds: FuturesUnordered<_> = children.iter().map(|c| self.rebuild(c)).collect();
-            let mut rebuilt = rebuilds.filter_map(std::future::ready);
-            let draft = tokio::select! {
-                draft = rebuilt.next() => draft,
-                _ = self.until(Duration::MAX, |ledger| ledger.held_children() != children) => continue,
-            };
-            drop(rebuilt);
+            let mut children = self.ledger.borrow().held_children();
+            let Some(draft) = self.rebuild_one(&mut children).await else { continue };
             let writing = self.writing.lock().await;
             if self.ledger.borrow().held_children() != children {
                 continue;
             }
-            let Some(draft) = draft else {
-                self.change(|ledger| ledger.held.retain(|one| !children.contains(one)));
-                continue;
-            };
             if !self.may_adopt_now(&self.ledger.borrow(), &draft.header) {
                 continue;
             }
@@ -134,6 +130,24 @@ impl Gateway {
                 drop(writing);
                 sleep(RETRY * 4).await;
             }
+        }
+    }
+
+    /// The first of `children` that can be taken up, unless the ledger gets other children first.
+    /// Each that is unsaved or invalid is forgotten at once, since another may be waited for long.
+    async fn rebuild_one(&self, children: &mut Vec<SignedHeader>) -> Option<Draft> {
+        let rebuild = async |child| (self.rebuild(&child).await, child);
+        let mut rebuilds: FuturesUnordered<_> = children.clone().into_iter().map(rebuild).collect();
+        loop {
+            let (draft, child) = tokio::select! {
+                rebuilt = rebuilds.next() => rebuilt?,
+                _ = self.until(Duration::MAX, |ledger| ledger.held_children() != *children) => return None,
+            };
+            if draft.is_some() {
+                return draft;
+            }
+            children.retain(|one| *one != child);
+            self.change(|ledger| ledger.held.retain(|one| *one != child));
         }
     }
 
@@ -164,13 +178,14 @@ impl Gateway {
     pub(super) async fn repeated(
         &self,
         terms: &ChainInfo,
+        is_fresh: bool,
         parent: Tip,
         post: &Post,
-    ) -> Option<Draft> {
+    ) -> Result<Option<Draft>, Problem> {
         // Of two, the other may be the one that is saved.
         let mut children = self.ledger.borrow().held_children();
         children.dedup_by(|a, b| a.body == b.body);
-        let [header] = children.try_into().ok()?;
+        let Ok([header]) = <[_; 1]>::try_from(children) else { return Ok(None) };
         let draft = Draft { header, bundle: post.bundle.clone(), chain_updates: None, key: None };
         let (validator_set, head) = (self.client.validator_set().clone(), post.head);
         let same = move |Draft { header: SignedHeader { body, .. }, bundle, .. }: &Draft| {
@@ -178,16 +193,20 @@ impl Gateway {
                 && head.is_none_or(|head| head == body.head)
                 && describes(&validator_set, body, bundle)
         };
-        let mut draft = blocking(move || Some(draft).filter(same)).await?;
+        let Some(mut draft) = blocking(move || Some(draft).filter(same)).await else {
+            return Ok(None);
+        };
         if !self.may_adopt(terms, &draft.header) {
-            terms.producers.contains(&self.key.public()).then_some(())?;
+            self.may_take(terms, is_fresh, parent, post)?;
             // Made anew, since the head under a retired key may be a thief's false one.
             let post = Post { bundle: post.bundle.clone(), ..*post };
-            draft =
-                self.draft(terms, parent, post).await.ok().filter(|own| own.id() == draft.id())?;
+            match self.draft(terms, parent, post).await {
+                Ok(own) if own.id() == draft.id() => draft = own,
+                _ => return Ok(None),
+            }
         }
         self.change(|ledger| ledger.resumed = ledger.resumed.max(draft.header.body.number));
-        Some(draft.built_from(terms))
+        Ok(Some(draft.built_from(terms)))
     }
 
     async fn try_rebuild(&self, signed: &SignedHeader) -> Result<Option<Draft>, Error> {

@@ -118,7 +118,7 @@ async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
 }
 
 /// Returns once the gateway says that it waits for `block`.
-async fn waiting_for(gateway: &Gateway, block: &Draft) {
+pub async fn waiting_for(gateway: &Gateway, block: &Draft) {
     until(async || {
         let (status, body) = gateway.post("", "next").await;
         assert_eq!(status, 503, "it signed a sibling: {body}");
@@ -170,7 +170,7 @@ async fn an_operator_can_force_the_next_block_and_no_other() {
     assert_eq!(forced.patiently("", "next").await.1["parent"], ZEROS);
 }
 
-fn by_another_key(validators: &Validators, mut block: Draft) -> Draft {
+pub fn by_another_key(validators: &Validators, mut block: Draft) -> Draft {
     let key = SigningKey::new(&Seed([2; 32]));
     block.header = SignedHeader::new(&validators.set, &key, block.header.body);
     block

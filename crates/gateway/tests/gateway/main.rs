@@ -4,6 +4,7 @@ mod answers;
 mod disks;
 mod endings;
 mod gaps;
+mod key_changes;
 mod lagging;
 mod lost_disks;
 mod old_terms;
