@@ -39,6 +39,9 @@ So a cure needs votes that can be superseded. These cheaper ways were worked thr
 In `node/src/ceremony`, `agreement_tests.rs` plays 450 seeded games with restarts against cheaters who sign anything and choose who sees it, and `cheater_tests.rs` has whole founders and a leader who deletes its files.
 Ten rules were switched off in turn, and a test failed for each. The games missed two of them, which therefore have tests of their own.
 
+A tester then attacked 107 ceremonies of 4 to 10 founders, and in each the founders agreed. The tester also found that the test on real processes still wrote files under the old names, which nobody reads any more.
+It and two others [were mended](changed-tests.md#with-the-fix-of-bug-87).
+
 ## The cost
 
 The ceremony's format has version 2, so cards and plans must be made anew. Otherwise a founder could overlook the endorsement in an older notebook. The commands are as they were.

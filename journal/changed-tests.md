@@ -290,13 +290,21 @@ Somebody who did not write each change has read it.
 
 ## With the fix of bug 87
 
-All are in `cli/tests/ceremony.rs`. No second reader has checked these yet.
+All are in `cli/tests/ceremony.rs`. A second reader found `a_folder_that_swaps…` as strict as before, and the node's `rogue_tests` unchanged in substance. The other three had become weaker, and were mended as the second table says.
 
 | test | the change |
 |---|---|
 | `a_choice_that_is_written_slowly_is_the_same_for_all` | It was expected to fail, and read numbered choices, which are gone. `a_stranger_who_writes_a_choice_slowly_does_not_split_the_founders` plays the same attack on whole founders. |
 | `a_folder_that_swaps_the_choice_cannot_make_a_second_genesis` | Swapping a file no longer gets a choice endorsed, so it forges a quorum's votes to finalize each of the two. The assertions are the same. |
 | `a_file_of_holes_is_not_read`, and the cheater of `five_of_seven…` | They use the new functions and letters. |
+
+| test | what the reader found | the mend, which no second reader has checked yet |
+|---|---|---|
+| `a_stranger_who_writes_a_choice_slowly…` | The attack wrote `choice-0` and `choice-1`, which nobody reads any more. | The first leader proposes the choice, and its only file, `choice-ROOT.x`, is written slowly. Nobody may vote for it while it is short, and the two who find it whole must. It is then cut short again. |
+| `five_of_seven…` | The cheater's rubbish and its directory were never read, and no test showed all founders an unsound proposal. | The first leader proposes the rubbish to all, and the directory has its name. Nobody may vote for it. |
+| `a_file_of_holes_is_not_read` | It also passed if nothing was listed. | A real file lies beside the holes, and exactly that must be read. |
+
+The first two fail if founders vote for a proposal without checking it.
 
 ## With the wait for a retired key's block
 

@@ -100,9 +100,35 @@ impl Room {
         let files = fs::read_dir(self.file("")).unwrap().map(|entry| entry.unwrap().path());
         files.filter(|path| path.is_file()).flat_map(|path| fs::read(path).unwrap()).collect()
     }
+
+    /// Has the first leader propose `choice`, which founders look for only then. Gives its only file,
+    /// beside which lies a directory of the same name. It must be the folder's first choice.
+    fn propose(&self, choice: &[u8]) -> PathBuf {
+        let id = ChoiceId::offer(&self.plan, &self.folder(), choice).unwrap();
+        // The plan draws the leader, and the others' proposals count for nothing.
+        for seed in (0..self.plan.cards().len()).map(|n| self.seed(n)) {
+            let author = self.plan.index_of(&seed.identity().public()).unwrap();
+            let proposal = Letter::new(&self.plan, &seed, author, Body::Proposal(0, id));
+            self.folder().post(&proposal).unwrap();
+        }
+        let mut files = fs::read_dir(self.file("")).unwrap().map(|entry| entry.unwrap().path());
+        let offered = files.find(|path| path.to_string_lossy().contains("/choice-")).unwrap();
+        let file = offered.with_extension("x");
+        fs::rename(offered, &file).unwrap();
+        fs::create_dir(file.with_extension("directory")).unwrap();
+        file
+    }
+
+    /// How many founders have voted for the first leader's proposal.
+    fn first_votes(&self) -> usize {
+        let letters = self.folder().new_letters(&self.plan).unwrap();
+        let is_for = |letter: &&Letter| matches!(letter.body(), Body::Vote(Vote::Notarize(0, _)));
+        letters.iter().filter(is_for).count()
+    }
 }
 
-/// Deals false shares to half, publishes a false log, squats, and speaks in others' names.
+/// Deals false shares to half, publishes a false log, squats, speaks in others' names, and has an
+/// unsound choice proposed to all.
 fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
     let (plan, folder) = (&room.plan, room.folder());
     let me = plan.index_of(&seed.identity().public()).unwrap();
@@ -124,8 +150,7 @@ fn cheat(room: &Room, seed: &Seed) -> ValidatorIndex {
         say(author, Body::Vote(Vote::Endorse(Digest([9; 32]))));
         say(author, Body::Log(Vec::new()));
     }
-    fs::write(room.file("choice-0"), b"rubbish").unwrap();
-    fs::create_dir(room.file("choice-1")).unwrap();
+    room.propose(b"rubbish");
     assert!(Command::new("mkfifo").arg(room.file("letter-pipe")).status().unwrap().success());
     me
 }
@@ -138,6 +163,7 @@ fn five_of_seven_found_a_network_despite_an_absentee_and_a_cheater() {
     let mut hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
     // The absentee comes when all is over, and still gets its share.
     hashes.push(printed(room.attend(6, 1, 120).wait_with_output()));
+    assert_eq!(room.first_votes(), 0, "a founder voted for rubbish");
 
     let observed = printed(room.ceremony("verify", "").output());
     let validator_set = ValidatorSet::from_json(observed.as_bytes()).unwrap();
@@ -245,16 +271,19 @@ fn a_folder_that_swaps_the_choice_cannot_make_a_second_genesis() {
     }
 }
 
-/// Bug 87. Two founders find one choice whole, and the other two find another.
+/// Bug 87. Two founders find the proposed choice whole, and the other two find only another.
 #[test]
 fn a_stranger_who_writes_a_choice_slowly_does_not_split_the_founders() {
     let room = Room::new(4);
     let [first, second] = two_choices(&room);
-    fs::write(room.file("choice-1"), second).unwrap();
-    for (written, founders) in [(first.len() - 1, [0, 1]), (first.len(), [2, 3])] {
-        fs::write(room.file("choice-0"), &first[..written]).unwrap();
-        founders.into_iter().for_each(|n| _ = room.attend(n, 0, 0).wait_with_output());
+    let (file, cut) = (room.propose(&first), &first[..first.len() - 1]);
+    ChoiceId::offer(&room.plan, &room.folder(), &second).unwrap();
+    for (written, founders, votes) in [(cut, [0, 1], 0), (&first, [2, 3], 2)] {
+        fs::write(&file, written).unwrap();
+        founders.into_iter().for_each(|n| _ = refusal(room.attend(n, 0, 0).wait_with_output()));
+        assert_eq!(room.first_votes(), votes);
     }
+    fs::write(&file, cut).unwrap();
     let running: Vec<_> = (0..4).map(|n| room.attend(n, 0, 120)).collect();
     let hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
     assert!(hashes.iter().all(|hash| *hash == hashes[0]));
@@ -293,6 +322,8 @@ fn a_letter_arrives_although_a_stranger_has_taken_its_name() {
 #[test]
 fn a_file_of_holes_is_not_read() {
     let room = Room::new(4);
-    fs::File::create(room.file("choice-0")).unwrap().set_len(160 << 20).unwrap();
-    assert_eq!(room.folder().named("choice-0").unwrap().count(), 0);
+    fs::File::create(room.file("choice-0.holes")).unwrap().set_len(160 << 20).unwrap();
+    fs::write(room.file("choice-0.real"), b"real").unwrap();
+    let read = room.folder().named("choice-0").unwrap().map(|(_, bytes)| bytes.len());
+    assert_eq!(Vec::from_iter(read), [4]);
 }
