@@ -327,11 +327,11 @@ def fresh(h):
 
 @rule
 def vouched(h):
-    """A gateway's tip and its `not-final` miss nothing that was final before the request. `fresh` allows 13 s."""
+    """A server's tip and its `not-final` miss nothing that was final before the request. `fresh` allows 13 s."""
     for e in h.reads:
         got = e["got"] or {}
         block = h.by_number.get((got["name"], got["final"]["number"] + 1)) if "schedule" in got else e["block"] if got.get("code") == "not-final" else None
-        if e["at"].startswith("g") and h.final.get(block, math.inf) < e["t0"]:
+        if "hint=true" not in e.get("path", "") and h.final.get(block, math.inf) < e["t0"]:
             yield f"{show(e)} misses a block, {e['t0'] - h.final[block]:.3f} s after it was final"
 
 

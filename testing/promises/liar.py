@@ -53,7 +53,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if not echo and turn % 7 < 3 and self.path.startswith(("/v1/blocks/", "/v1/chains/")):
             return self.answer(*problem(*DENIALS[turn % len(DENIALS)]))
         connection = http.client.HTTPConnection(host, true_port, timeout=5)
-        connection.request("GET", self.path if "admission" in self.path else self.path.split("?")[0])
+        connection.request("GET", self.path if "admission" in self.path else self.path.split("?")[0] + "?hint=true")
         true = connection.getresponse()
         kind, body = true.getheader("Content-Type", ""), true.read()
         if true.status == 200 and not echo:

@@ -22,7 +22,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// Older questions could no longer show that the state is current.
 const OPEN_QUESTIONS: usize = 4;
@@ -167,14 +167,19 @@ impl Evidence {
         self.last_asked.0 + 1
     }
 
+    /// How long a reader's question must still wait.
+    fn rest_ms(&self, now: Moment) -> u64 {
+        (self.last_asked.1 + self.quorum as u64 * PAUSE_PER_MEMBER_MS)
+            .saturating_sub(now.monotonic_ms)
+    }
+
     /// It asks well before the limit, and not while the relay chain's own stall explains the doubt.
     fn ask(&mut self, nonce: u64, now: Moment) -> bool {
         let (doubt_ms, still_ms, pause_ms) =
             (self.doubt_ms(now), self.still_ms(now), self.stall_ms / 4);
         let is_recent = |last: &Question| now.monotonic_ms < last.asked.monotonic_ms + pause_ms;
         let is_doubtful = doubt_ms > (self.stall_ms / 2).max(still_ms.saturating_add(pause_ms));
-        let is_rested =
-            now.monotonic_ms >= self.last_asked.1 + self.quorum as u64 * PAUSE_PER_MEMBER_MS;
+        let is_rested = self.rest_ms(now) == 0;
         let is_due = (is_doubtful || self.is_wanted && is_rested)
             && still_ms <= self.stall_ms
             && !self.questions.back().is_some_and(is_recent);
@@ -198,6 +203,8 @@ impl Evidence {
 pub struct Freshness {
     evidence: Mutex<Evidence>,
     consensus: Consensus,
+    /// A producer's posts each wait for a question, one after another, so none may wait for a tick.
+    reader: Notify,
     clocks: Box<dyn Fn() -> Moment + Send + Sync>,
 }
 
@@ -210,12 +217,19 @@ impl Freshness {
     ) -> Arc<Self> {
         let evidence =
             Evidence::new(thresholds.quorum(), stall_ms, state.height(), state.time_ms(), clocks());
-        Arc::new(Self { evidence: evidence.into(), consensus, clocks: Box::new(clocks) })
+        Arc::new(Self {
+            evidence: evidence.into(),
+            consensus,
+            reader: Notify::new(),
+            clocks: Box::new(clocks),
+        })
     }
 
     /// Call it only once clients are answered from `state`.
     pub fn on_state(&self, state: &State) {
-        self.evidence.lock().on_state(state.height(), state.time_ms(), (self.clocks)());
+        let mut evidence = self.evidence.lock();
+        evidence.on_state(state.height(), state.time_ms(), (self.clocks)());
+        self.note_readers(&evidence);
     }
 
     pub fn on_caught_up(&self) {
@@ -238,8 +252,15 @@ impl Freshness {
             let mut evidence = self.evidence.lock();
             (evidence.want(), evidence.settled.subscribe())
         };
+        self.reader.notify_one();
         // The sender lives as long as `self`.
         let _ = settled.wait_for(|&settled| settled >= serial).await;
+    }
+
+    /// Resolves once a reader waits, with the time after which its question may be asked.
+    pub async fn until_wanted(&self) -> u64 {
+        self.reader.notified().await;
+        self.evidence.lock().rest_ms((self.clocks)())
     }
 
     /// Like `until_current`, for a stage, whose state may be older than the clients'.
@@ -272,7 +293,16 @@ impl Freshness {
     }
 
     pub fn on_height(&self, from: ValidatorIndex, nonce: u64, height: u64) {
-        self.evidence.lock().on_answer(from, nonce, height);
+        let mut evidence = self.evidence.lock();
+        evidence.on_answer(from, nonce, height);
+        self.note_readers(&evidence);
+    }
+
+    /// A reader may have come while the last question was open.
+    fn note_readers(&self, evidence: &Evidence) {
+        if evidence.is_wanted && evidence.questions.is_empty() && !evidence.settled.is_closed() {
+            self.reader.notify_one();
+        }
     }
 
     /// Our final height would not do: we may have helped to finalize a block, and not been told.

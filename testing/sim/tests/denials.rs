@@ -183,3 +183,21 @@ fn a_validator_on_an_empty_disk_denies_no_relay_block() {
     })
     .unwrap();
 }
+
+/// Each post to a gateway waits for one such question, and needs the one before it.
+#[test]
+fn questions_in_a_row_do_not_each_wait_for_a_tick() {
+    simulate(&Setup::new(1, 4), async |world| {
+        world.run_heights(5).await;
+        let (handle, count) = (world.handle(0).unwrap(), std::cell::Cell::new(0));
+        let reader = async {
+            loop {
+                handle.until_current().await;
+                count.set(count.get() + 1);
+            }
+        };
+        futures::future::select(std::pin::pin!(reader), std::pin::pin!(world.run_for(3000))).await;
+        assert!(count.get() > 40, "{} answers in 30 ticks", count.get());
+    })
+    .unwrap();
+}

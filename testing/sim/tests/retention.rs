@@ -327,6 +327,14 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?hint=true").await, Some(200));
+        // Without the hint it waits for a quorum, in real time, which a busy machine can use up.
+        let mut plain = Some(503);
+        for _ in 0..30 {
+            if plain == Some(503) {
+                plain = get(world, "/v1/chains/chain-0/events").await;
+            }
+        }
+        assert_eq!(plain, Some(200));
     })
     .unwrap();
 }
