@@ -34,3 +34,6 @@ While a stretch is unread, pruning may copy forward an older value of a key that
 A second tester broke the fix on real processes. A validator prunes in every period, about once a minute, and not 48 times in a retention time. So the hold ended after 48 minutes, and all five bundles were lost.
 Now only the first pruning in each 48th of a retention time counts, by the running time. `prunings_within_one_step_of_time_count_as_one` shows it.
 The same mistake was in the documents on the scrub, which in truth reads the whole store about twice an hour.
+
+That tester also counted 5,653 segments after one outage, since each failed read made the store give up its open segment. With the longer hold they would have used up the open files.
+Now that happens at most eight times between two prunings, unless the file was removed or replaced (`a_long_outage_does_not_begin_a_segment_for_each_failed_read`). Until the next pruning the store is then not whole.

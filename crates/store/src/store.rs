@@ -109,8 +109,16 @@ impl SegmentStore {
             is_reread_due,
         });
         let (requests, queue) = mpsc::channel(QUEUE);
-        let mut writer =
-            Writer { files, config, shared: shared.clone(), open, indexed, bounds, failure: None };
+        let mut writer = Writer {
+            files,
+            config,
+            shared: shared.clone(),
+            open,
+            indexed,
+            bounds,
+            failure: None,
+            rescues: 0,
+        };
         writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
         let scrub = scrub(shared.clone(), requests.downgrade(), context.current());
         context.spawn(|_| async move {

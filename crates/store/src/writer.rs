@@ -214,6 +214,8 @@ pub struct Writer<E: Storage> {
     pub bounds: BoundsFile,
     /// The first failure. Nothing is written after it.
     pub failure: Option<Error>,
+    /// How often the open segment was given up for damage since the last pruning.
+    pub rescues: u32,
 }
 
 impl<E: Storage + Clock> Writer<E> {
@@ -266,6 +268,7 @@ impl<E: Storage + Clock> Writer<E> {
                 _ = reply.send(self.attempt(async |writer| writer.settle().await).await);
             }
             Request::Expire { now_ms, reply } => {
+                self.rescues = 0;
                 self.commit(batch).await;
                 let mut index = self.shared.index.lock();
                 index.expire(now_ms);

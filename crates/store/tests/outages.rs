@@ -200,3 +200,21 @@ fn prunings_within_one_step_of_time_count_as_one() {
         }
     });
 }
+
+#[test]
+fn a_long_outage_does_not_begin_a_segment_for_each_failed_read() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 30).await.unwrap();
+        disk.fail_reads(u64::MAX);
+        for n in 0..100 {
+            fill(&store, n..n + 1, 100).await;
+            _ = store.get(key(n)).await;
+            context.sleep(Duration::from_millis(100)).await;
+        }
+        let files = commonware_runtime::Storage::scan(&disk, "test").await.unwrap().len();
+        assert!(files < 10, "{files} files");
+        end_outage(&context, &disk).await;
+        expect_all(&store, 0..100).await;
+    });
+}

@@ -11,6 +11,9 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Error as DiskError, Storage};
 use std::collections::BTreeSet;
 
+/// While no read works, every new segment looks damaged, and each takes an open file until it is pruned.
+const MOST_RESCUES: u32 = 8;
+
 impl<E: Storage + Clock> Writer<E> {
     /// An open file can be read, written and synced after it has been removed, so no request would
     /// ever fail, and the next opening would find nothing. `known` are those noticed before.
@@ -91,6 +94,11 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(())
     }
 
+    async fn is_in_place(&self, number: u32) -> Result<bool, DiskError> {
+        let is_listed = self.files.list().await?.contains(&File::Segment(number));
+        Ok(is_listed && !self.shared.index.lock().replaced.contains(&number))
+    }
+
     /// Copies forward the live records of a segment that an opening could read only up to `end`, and
     /// writes no more to it. False if some are left.
     pub(super) async fn rescue(&mut self, number: u32, end: u32) -> Result<bool, DiskError> {
@@ -98,6 +106,12 @@ impl<E: Storage + Clock> Writer<E> {
         live.retain(|found| found.at.offset >= end);
         if live.is_empty() && number != self.open.number {
             return Ok(true);
+        }
+        if number == self.open.number && self.is_in_place(number).await? {
+            if self.rescues == MOST_RESCUES {
+                return Ok(false);
+            }
+            self.rescues += 1;
         }
         tracing::warn!(store = self.config.name, number, "moving records out of a damaged segment");
         self.shared.index.lock().suspects.insert(number, Suspicion::UnderWay);
