@@ -89,7 +89,8 @@ Once the relay chain ran steadily, the backlog took another 9 s or more, with th
 A validator that is overloaded, and whose workers get under half a core, puts off restoring a newly included block that it did not sign for. It waits for at most two spans from the inclusion, so no overload stops repair.
 In the simulator on 16 cores, the recovery falls from 20.7 to 16.7 s, although rebuilds for repair cost no coding time there. The real runs are too few and too uneven to show a gain.
 
-`a_block_that_was_saved_without_this_validator_waits_while_cpu_is_short_but_not_for_ever` tests it. **The cost:** such a block has only its certificate's holders for up to 15 s longer, and `chunks_missing` stays above 0 meanwhile.
+`a_block_that_was_saved_without_this_validator_waits_during_an_overload_but_not_for_ever` tests it. **The cost:** such a block has only its certificate's holders for up to 15 s longer, and `chunks_missing` stays above 0 meanwhile.
+[Bug 38](bug-38-thin-links.md#it-came-back) has since widened this to any overload, and to six spans.
 
 ### What failed
 

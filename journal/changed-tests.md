@@ -328,3 +328,4 @@ It now demands 503 until the bundle is posted again, and then that block as the 
 | `a_block_has_no_time_of_saving…`, and one read of events in `sim/retention` | They add `hint=true`. | They are not about freshness, and would else depend on a quorum's answer within 4 s of real time. |
 | `a_network_that_fails` | Its three stranded blocks are posted through a proxy that passes only reads, just before the second validator is killed and not just after. That takes one more restart of the gateway. | A gateway now takes no post without a quorum. The blocks are still only on its disk, and every assertion is kept. |
 | `a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage` | It demands `expired` in place of "try again". | [Bug 122](bug-122-invalid-after-its-ruling.md). It still gives no stage. |
+| `a_block_that_was_saved_without_this_validator_waits_while_cpu_is_short_but_not_for_ever` | It is now `…waits_during_an_overload_but_not_for_ever`. It expects 60 s for 20 s, and the case of an overload with enough CPU waits too. | [Bug 38](bug-38-thin-links.md#it-came-back) changed the rule. The cases of a signer and of no overload are as before. |

@@ -227,6 +227,21 @@ fn a_child_is_not_handed_in_until_two_backers_have_taken_a_parent_that_many_were
 }
 
 #[test]
+fn a_queued_block_whose_one_try_met_only_busy_backers_holds_its_child_back() {
+    let mut play = Play::new();
+    play.view.parent = State::HandingIn;
+    assert_eq!(play.until(10), [(0, vec![10, 11, 12])]);
+    let states = [10, 11, 12].map(|backer| {
+        play.note(refusal(backer, Code::Busy, 500));
+        play.machine.state()
+    });
+    assert_eq!(states, [State::HandingIn, State::HandingIn, State::Waiting]);
+    play.view.parent = State::Saved;
+    assert_eq!(play.until(30), [(10, vec![13, 14, 15])]);
+    assert_eq!(play.machine.state(), State::HandingIn);
+}
+
+#[test]
 fn a_saved_block_is_offered_to_others_again_and_again() {
     let mut play = Play::saved();
     assert_eq!(play.until(12_000), []);

@@ -62,12 +62,6 @@ impl Speed {
         work_ms.saturating_mul(self.real_ms) / self.cpu_ms
     }
 
-    /// Whether the workers get under half a core. It takes little evidence, so that it shows soon
-    /// after a start.
-    pub fn is_short(&self) -> bool {
-        self.real_ms > 2 * self.cpu_ms
-    }
-
     /// One pause of the machine is too little evidence.
     pub fn is_starved(&self) -> bool {
         self.real_ms >= (STARVED_FACTOR * self.cpu_ms).max(2 * MOST_SLICE_MS)
