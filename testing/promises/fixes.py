@@ -426,5 +426,186 @@ def vouching(net):
     finish(net, producers)
 
 
+def ask_for_proofs(net):
+    """Asks every validator for every proof that is owed. A 503 counts only at a server that has been up for 15 s."""
+    sleep(16)
+
+    def fetch(server):
+        for _, _, block in list(net.saved):
+            for again in range(3):
+                if net.now() > deadline or net.ask(server, f"/v1/blocks/{block}/proof", again=again)["status"] not in (0, 429, 503):
+                    break
+                sleep(3)
+
+    deadline = net.now() + 30
+    at_once(fetch, net.honest)
+
+
+def moves(net):
+    """Disks are moved in two passes, so stale files lie beside all the new ones. Nothing is lost, so any number may move at once (bug 125)."""
+    net.n, net.retention_s = 4, 60  # Segments are then pruned between the passes.
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(5)
+    for movers, for_s in ((v[:2], 25), (v[2:] + net.gateways, 3), (v + net.gateways, 70), (v[1:], 10)):
+        net.step(f"{[server.name for server in movers]} move, with {for_s} s between the passes")
+        producers[0].due(20), sleep(0.4), each(Server.copy_over, movers), sleep(for_s), producers[0].due(20), sleep(0.4)
+        each(Server.kill, movers, net.rng.choice([signal.SIGTERM, signal.SIGKILL]))
+        each(Server.copy_over, movers), each(Server.use_copy, movers), bring_back(movers), sleep(3)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def overlays(net):
+    """A backup is copied over each stopped validator's data in turn: all its files, and later half of another's (bug 128)."""
+    net.n, net.retention_s = 4, 480  # A segment then takes 20 s.
+    net.found(pace_ms=30)
+    producers, net.busy, v = load(net), Producer(net, "busy", 0, (10, 100), interval_ms=20), net.v
+    watch_everything(net)
+    for share in (1, 0.5):
+        sleep(25), each(Server.copy_disk, v), sleep(25), hurry(net, 330, 30)  # Fewer relay blocks would be replayed.
+        for victim in v:
+            net.step(f"{share} of a backup goes over {victim.name}")
+            victim.overlay(share), bring_back([victim]), sleep(1)
+    drain(net, producers + [net.busy]), ask_for_proofs(net), audit(net, v[2:])
+
+
+def deadlines(net):
+    """Each validator, older than its proofs, loses its stores but not their bounds, and later one segment (bug 129)."""
+    net.n, net.retention_s = 4, 40
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(85)
+    for victim in v:
+        victim.lose("chunks", "archive", "verdicts"), bring_back([victim]), sleep(4)
+    for victim in v:
+        victim.lose("chunks/??????????", which=slice(1, 2)), bring_back([victim]), sleep(2)
+        victim.kill(), bring_back([victim]), sleep(4)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def outages(net):
+    """Reads fail at most validators at once, or at all, while everything is asked for, and during a start. No byte is harmed (bug 130)."""
+    net.n, net.retention_s = 4, 480
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net)
+    producers[1].due(8, 3_000_000), sleep(25)  # Too large for the caches.
+
+    def ask_for_some(server):
+        for _, _, block in random.sample(list(net.saved), 20) + [piece for piece in net.saved if piece[0] == "mixed"][:8]:
+            for part in ("bundle", "proof"):
+                net.thread(lambda path: net.ask(server, path, timeout=3), f"/v1/blocks/{block}/{part}")
+            sleep(0.1)
+
+    for how, victims, restart in (("reads_fail", v[:3], False), ("bad_sectors", v, False), ("reads_fail", v, False), ("reads_fail", v[1:], True), ("bad_sectors", v[:1], True)):
+        net.step(f"{how} at {len(victims)}{', which restart' * restart}")
+        each(Server.disk, victims, how)
+        if restart:
+            each(Server.kill, victims), each(Server.start, victims)
+        each(ask_for_some, v), sleep(3)
+        each(Server.disk, victims, "sound"), bring_back(victims), sleep(12)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def unread_starts(net):
+    """One validator after another starts while its reads fail, and is not restarted when they work again (bugs 129 and 130)."""
+    net.n, net.retention_s = 4, 120
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(20)
+    for how in ("reads_fail", "bad_sectors"):
+        for victim in v:
+            net.step(f"{victim.name} starts with {how}")
+            victim.kill(), victim.fail("lost", how=how), victim.disk(how), victim.start(), sleep(4)
+            victim.disk("sound"), bring_back([victim]), sleep(3)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def swaps(net):
+    """Logs are replaced, removed and written over under running validators, and whole directories swapped. Then all restart (bugs 126, 127 and 140)."""
+    net.n = 4
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(5)
+
+    def litter(victim):
+        for folder in [path for path in victim.data.iterdir() if path.is_dir()]:
+            (folder / ".0000000100.a1B2c3").write_bytes(b"left by rsync")
+        victim.remove("log-record*/[!.]*", "log-blocks/[!.]*")
+
+    harms = dict(
+        replaced=lambda victim: victim.replace("log-blocks/*", "log-snapshots/*", "log-skipped/*", "verdicts/*"),
+        removed=lambda victim: victim.remove("log-record*/*"),
+        overwritten=lambda victim: victim.overlay(1, "log-record*/*", running=True),
+        swapped=Server.swap,
+        littered=litter,
+    )
+    for name, harm in harms.items():
+        each(Server.copy_disk, v), sleep(3)
+        for victim in v:
+            net.step(f"{name} under {victim.name}")
+            harm(victim), sleep(5), victim.start(), victim.whole()
+        net.step("all restart")
+        net.skip(0), bring_back(v + net.gateways)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def queues(net):
+    """Files of a running gateway's queue are damaged, and their blocks posted again. After those 200s a crash must lose nothing (bug 131)."""
+    net.n = 4
+    net.found()
+    quick, p = Producer(net, "quick", 0.8), Producer(net, "slow", 0, options=("--burst", 1), interval_ms=500)  # Its rate keeps blocks in the queue.
+    watch_everything(net)
+    for how, crash in [(how, crash) for crash in (True, False) for how in ("flip", "cut", "zero", "delete")]:
+        net.step(f"{how} in the queue{', and a crash' * crash}")
+        p.due(30), sleep(5)
+        pieces = list(p.taken)[-12:]
+        p.gateway.damage(how, "queue/*", only=[piece["id"] for piece in pieces]), p.gateway.mend("lost")  # The repeats must make up for it.
+        sleep(net.rng.choice([0, 6]))
+        for piece in pieces:
+            path, deadline = f"/v1/chains/slow/blocks?parent={piece['parent']}", net.now() + 20
+            while net.ask(p.gateway, path, rules.bundle(piece["recipe"]), chain="slow", recipe=piece["recipe"], parent=piece["parent"])["status"] != 200:
+                assert net.now() < deadline, "a repeat of a queued block is not taken"
+                sleep(0.3)
+        if crash:
+            p.gateway.kill(), bring_back([p.gateway])
+        drain(net, [p])
+    finish(net, [quick, p])
+
+
+def tips(net):
+    """Validators are asked for what has just become final, from the moment at which they are cut off, woken or restarted (bug 62)."""
+    net.found({6: ["no-show"]}, cuttable=[0, 1])
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(upgrade_often, net)
+
+    def compare(server):
+        while not net.over.wait(0.3):
+            info = net.ask(random.choice(v[2:6]), "/v1/chains/quick", timeout=3)
+            if info["status"] == 200 and (tip := info["got"]["final"])["number"]:
+                for path in ("/v1/chains/quick", f"/v1/chains/quick/final/{tip['number']}", f"/v1/blocks/{tip['id']}"):
+                    net.thread(net.ask, server, path)
+
+    for server in v[:2] + net.gateways[:1]:
+        net.thread(compare, server)
+    for turn in range(12):
+        producers[0].due(10), sleep(net.rng.uniform(0.2, 1))  # So that blocks are at every stage.
+        net.step("two are cut off")
+        if turn % 3 == 1:
+            each(Server.pause, v[:2]), sleep(2)
+        each(Server.cut, v[:2]), each(Server.resume, v[:2]), sleep(2)
+        if turn % 3 == 2:
+            each(Server.kill, v[:2]), each(Server.start, v[:2])
+        sleep(net.rng.choice([1, 4, 12])), each(Server.cut, v[:2], False), each(Server.whole, v[:2]), sleep(2)
+    finish(net, producers)
+
+
 # The flood gets the cores to itself.
-TURNS = [[ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [removals, replacements, starts, vouching], [flood]]
+TURNS = [
+    [ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [removals, replacements, starts, vouching],
+    [moves, overlays, deadlines, outages, unread_starts, swaps, queues, tips], [flood],
+]

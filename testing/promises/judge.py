@@ -335,6 +335,19 @@ def vouched(h):
             yield f"{show(e)} misses a block, {e['t0'] - h.final[block]:.3f} s after it was final"
 
 
+@rule
+def certain(h):
+    """As `vouched`, for validators, and for any server's stages. Only a hint may be old."""
+    for e in h.reads:
+        got = e["got"] or {}
+        if "schedule" in got:
+            block = h.by_number.get((got["name"], got["final"]["number"] + 1))
+        else:
+            block = e["block"] if got.get("code") == "not-final" or got.get("stage") in ("received", "backed", *SAVED[:-1]) else None
+        if "hint=true" not in e["path"] and h.final.get(block, math.inf) < e["t0"]:
+            yield f"{show(e)} misses a block, {e['t0'] - h.final[block]:.3f} s after it was final"
+
+
 def taken_blocks(h):
     return [e for e in h.posts if e["status"] in (200, 202) and "repeats" not in e]
 

@@ -155,12 +155,40 @@ class Server:
         shutil.rmtree(self.data)
         (self.home / "copy").rename(self.data)
 
-    def damage(self, how, pattern="*/*", flips=20):
-        """Flips bits in, cuts, zeroes a page of, or deletes each file that fits the pattern."""
+    def copy_over(self):
+        """One pass of `cp -a` into the copy, which keeps the files that are gone since the last."""
+        done = subprocess.run(["cp", "-a", f"{self.data}/.", self.home / "copy"], capture_output=True, text=True)
+        assert self.process or not done.returncode, done.stderr
+
+    def use_copy(self):
+        shutil.rmtree(self.data)
+        (self.home / "copy").rename(self.data)
+
+    def overlay(self, share, pattern="**/*", running=False):
+        """Writes this share of the copy's files over the data, and removes nothing."""
+        if not running:
+            self.kill()
+        self.fail("lost", how=f"overlay {share} {pattern}")
+        for path in sorted((copy := self.home / "copy").glob(pattern)):
+            if path.is_file() and self.net.rng.random() < share:
+                (target := self.data / path.relative_to(copy)).parent.mkdir(exist_ok=True)
+                shutil.copy(path, target)
+
+    def swap(self):
+        """Puts the copy in the place of a running validator's directory. It may then stop, as after any fault of its disk."""
+        self.fail("lost", how="swap"), self.fail("disk", how="swap")
+        self.data.rename(self.home / "swapped"), (self.home / "copy").rename(self.data)
+        deadline = time.monotonic() + 70
+        while self.process and time.monotonic() < deadline:
+            time.sleep(0.1)
+        self.mend("disk"), shutil.rmtree(self.home / "swapped")
+
+    def damage(self, how, pattern="*/*", flips=20, only=("",)):
+        """Flips bits in, cuts, zeroes a page of, or deletes each file that fits the pattern, and has one of these endings."""
         self.fail("lost", how=f"{how} {pattern}")
         rng = self.net.rng
         for path in sorted(self.data.glob(pattern)):
-            if not path.is_file() or not (size := path.stat().st_size):
+            if not path.name.endswith(tuple(only)) or not path.is_file() or not (size := path.stat().st_size):
                 continue
             if how == "delete":
                 path.unlink()
