@@ -537,10 +537,15 @@ def swaps(net):
             (folder / ".0000000100.a1B2c3").write_bytes(b"left by rsync")
         victim.remove("log-record*/[!.]*", "log-blocks/[!.]*")
 
+    def overwrite(victim):
+        """If the record has begun a generation since the copy, this replaces a file, after which operating.md lets it stop."""
+        victim.fail("disk", how="overlay"), victim.overlay(1, "log-record*/*", running=True), sleep(5), victim.note_exit(), victim.mend("disk")
+        assert victim.process or "its record of votes was replaced" in victim.last_words(), f"{victim.name} stopped for another reason"
+
     harms = dict(
         replaced=lambda victim: victim.replace("log-blocks/*", "log-snapshots/*", "log-skipped/*", "verdicts/*"),
         removed=lambda victim: victim.remove("log-record*/*"),
-        overwritten=lambda victim: victim.overlay(1, "log-record*/*", running=True),
+        overwritten=overwrite,
         swapped=Server.swap,
         littered=litter,
     )
