@@ -337,7 +337,7 @@ def vouched(h):
 
 @rule
 def certain(h):
-    """As `vouched`, for validators, and for any server's stages. Only a hint may be old."""
+    """As `vouched`, and also for a stage before an end. Only a hint may be old."""
     for e in h.reads:
         got = e["got"] or {}
         if "schedule" in got:
