@@ -19,3 +19,5 @@ A second tester got round that fix on real processes, by copying only a peer's f
 
 Now each start reads 64 chunks, spread evenly over the store, and refuses to go on if one is another validator's. `a_validator_does_not_start_on_a_peers_chunks` in `cli/tests/mixed_disks.rs` fails without that.
 It costs those reads. A peer's single segment among more than 64 of one's own can still be missed.
+
+At first the message advised emptying the directory. A third tester followed that at two validators of four, and so stopped the network. It now names the two folders to remove.

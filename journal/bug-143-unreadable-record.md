@@ -1,6 +1,6 @@
 # Bug 143: A start during a few seconds of failed reads destroyed an intact record of votes
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** The check of the promises found it, in the new act `outages`. Every read failed for 6 s at three validators of four, as when shared storage is out, and they restarted meanwhile.
 No byte was harmed, but all three were fenced, and the network had stopped for good, as in [bug 36](bug-36-a-third-fenced.md).
@@ -13,4 +13,7 @@ No byte was harmed, but all three were fenced, and the network had stopped for g
 
 **What it cost.** A validator with a bad sector in both copies no longer comes back by itself. Its operator must give it an empty directory. While it waits, its API does not answer.
 
-**Its limit.** If reads begin to fail in the milliseconds between that look and the opening, the validator is fenced as before.
+**What is left.** If reads begin to fail between that look and the record's opening, the validator is fenced as before. The other stores are opened in between, which took 13 to 39 ms with little data.
+A tester showed it on real processes, with a fault that was aimed at that gap and that ignores the page cache. `an_opening_does_not_take_a_disk_that_is_out_for_damage` in `store/tests/register.rs` is expected to fail.
+
+**What is left to try.** The opening itself could wait. It was not done, because the tests and the simulator rely on a validator with two bad sectors coming back by itself. They would need an operator who empties its disk.

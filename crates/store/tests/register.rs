@@ -422,3 +422,14 @@ fn files_that_are_removed_under_an_open_register_are_written_again() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "it is taken for damage")] // Open bug 143.
+fn an_opening_does_not_take_a_disk_that_is_out_for_damage() {
+    simulate(async |context| {
+        let disk = written(&context).await;
+        disk.fail_reads(10);
+        let opened = try_open(&context, &disk).await;
+        assert!(!opened.is_ok_and(|register| register.is_damaged()), "it is taken for damage");
+    });
+}
