@@ -14,3 +14,5 @@ The command still waits, because on a busy chain that succeeds. Limits that no b
 **The test.** `an_order_that_waits_for_blocks_says_why`, in `cli/tests/clients/exits.rs`. Its update waits for a place among the upgrades, which takes the same road.
 
 **The cost.** None.
+
+**Who found it.** A tester of the clients listed it as a lead, and a developer reproduced it.

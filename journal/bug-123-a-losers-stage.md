@@ -15,3 +15,5 @@ From then on a validator cannot tell a loser from an invalid block whose ruling 
 - `received` could be false, and `no-record` would deny a block that is saved.
 
 **The test.** `a_block_that_lost_to_its_sibling_keeps_its_stage`, in `sim/durability`, is expected to fail.
+
+**Who found it.** A tester of the clients listed it as a lead, and a developer reproduced it.

@@ -317,7 +317,12 @@ It now demands 503 until the bundle is posted again, and then that block as the 
 |---|---|
 | `so_does_one_that_nobody_notices` | It is no longer expected to fail. |
 | Those that forge an inventory, or call `Chunks::hold` | They fill in a new field, with nothing or a fixed period. No assertion has changed. |
-| The simulator's check that no validator stops | In seed 159 a liar approved an invalid block blindly, just as it adopted the true verdict from the dispute, and its signer stopped it. A liar that stops for two verdicts is now started again. Any other stop, and any of an honest validator, still fails. No second reader has checked this yet. |
+
+A second reader found these as strict, and also the move of `held/tests.rs` to a simulated disk for bug 130.
+
+One change was taken back. On a commit in between, seed 159 failed because a *liar* stopped itself over two verdicts: by its log, it approved an invalid block blindly just as it adopted the true verdict from the dispute.
+Excusing that stop in any liar was weaker than before, so the check is as it was. If a seed shows it again, the liar must be mended.
+
 ## With the rest of bug 62
 
 | test | the change | why |
@@ -329,3 +334,9 @@ It now demands 503 until the bundle is posted again, and then that block as the 
 | `a_network_that_fails` | Its three stranded blocks are posted through a proxy that passes only reads, just before the second validator is killed and not just after. That takes one more restart of the gateway. | A gateway now takes no post without a quorum. The blocks are still only on its disk, and every assertion is kept. |
 | `a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage` | It demands `expired` in place of "try again". | [Bug 122](bug-122-invalid-after-its-ruling.md). It still gives no stage. |
 | `a_block_that_was_saved_without_this_validator_waits_while_cpu_is_short_but_not_for_ever` | It is now `…waits_during_an_overload_but_not_for_ever`. It expects 60 s for 20 s, and the case of an overload with enough CPU waits too. | [Bug 38](bug-38-thin-links.md#it-came-back) changed the rule. The cases of a signer and of no overload are as before. |
+
+A second reader found the first seven rows as strict or stricter, but for the read of events in `sim/retention`. That now makes the plain request as well. The last row has been read only by a maintainer who did not write it.
+That reader also found that the new default had disarmed `testing/promises/liar.py`, which now asks for hints, and that no rule would notice an old tip from a validator. `vouched` now covers validators, and `certain` is new.
+
+The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
+before its first commit. The reader accepted that, since it still fails without the limit that it tests.
