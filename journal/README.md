@@ -130,36 +130,9 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
 | [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | **fixed in part** |
 | [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
-| [100](bug-100-four-confirm-old-terms.md) | Four validators could confirm a gateway's old terms and tip. | fixed |
-| [101](bug-101-parent-that-lost.md) | A post on a parent that had lost to a sibling was told to try again, for ever. | fixed |
 | [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
-| [110](bug-110-removed-files.md) | A running validator went on saving into files that had been removed. | fixed |
-| [111](bug-111-raised-rate.md) | Raising a chain's rate stopped the chain. | fixed |
-| [112](bug-112-doctor-passes.md) | `lattice doctor` passed a validator that saved nothing, or did not run. | fixed |
-| [113](bug-113-limits-start.md) | `chain limits` exited with 0, and the limits started at another block. | fixed |
-| [114](bug-114-lost-bounds.md) | A segment that was lost with its store's bounds went unnoticed. | fixed |
-| [115](bug-115-slow-snapshots.md) | A validator on a slow link could fetch snapshots for ever. | fixed |
-| [116](bug-116-uncancelled-upgrade.md) | `chain upgrade` could report success although it had cancelled nothing. | fixed |
-| [117](bug-117-debt-after-a-cut.md) | Cutting a quota could keep an owner from replacing a stolen key. | fixed |
-| [118](bug-118-synced-metric.md) | `lattice_synced` stayed 1 on a validator that was cut off. | fixed |
 | [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
-| [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
-| [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
-| [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | **fixed in part** |
-| [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
-| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
-| [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
-| [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **open** |
 | [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
-| [131](bug-131-repeat-of-a-lost-file.md) | A gateway said 200 to a repeat of a block whose file it had lost. | fixed |
-| [132](bug-132-a-rivals-child.md) | `wrong-parent` was said of a parent that had no child, and became final. | fixed |
-| [133](bug-133-parked-answers.md) | One lying validator parked 16 MiB in a gateway for each request that waited for a proof. | fixed |
-| [137](bug-137-damaged-block-file.md) | The payments producer paid twice if the file of a cut-off block was damaged. | fixed |
-| [135](bug-135-large-rules.md) | A gateway on a modest link never got rules with a large module. | fixed |
-| [136](bug-136-ready-without-a-disk.md) | A gateway whose disk was full or gone said that it was ready. | fixed |
-| [138](bug-138-expired-with-a-proof.md) | A gateway called a block "expired" although a proof showed its end. | fixed |
-| [139](bug-139-invalid-held-parent.md) | After a lost disk, a post on an invalid parent was told to try again. | fixed |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
 | [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |
@@ -244,3 +217,37 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [97](bug-97-untaken-block-taken.md) | A post that got 503 became final after a restart. | fixed |
 | [98](bug-98-paid-twice.md) | The payments producer paid twice after a transfer was cut off. | fixed |
 | [99](bug-99-another-genesis.md) | With another network's genesis, clients passed on that network's tips as their own. | fixed |
+| [100](bug-100-four-confirm-old-terms.md) | Four validators could confirm a gateway's old terms and tip. | fixed |
+| [101](bug-101-parent-that-lost.md) | A post on a parent that had lost to a sibling was told to try again, for ever. | fixed |
+| [110](bug-110-removed-files.md) | A running validator went on saving into files that had been removed. | fixed |
+| [111](bug-111-raised-rate.md) | Raising a chain's rate stopped the chain. | fixed |
+| [112](bug-112-doctor-passes.md) | `lattice doctor` passed a validator that saved nothing, or did not run. | fixed |
+| [113](bug-113-limits-start.md) | `chain limits` exited with 0, and the limits started at another block. | fixed |
+| [114](bug-114-lost-bounds.md) | A segment that was lost with its store's bounds went unnoticed. | fixed |
+| [115](bug-115-slow-snapshots.md) | A validator on a slow link could fetch snapshots for ever. | fixed |
+| [116](bug-116-uncancelled-upgrade.md) | `chain upgrade` could report success although it had cancelled nothing. | fixed |
+| [117](bug-117-debt-after-a-cut.md) | Cutting a quota could keep an owner from replacing a stolen key. | fixed |
+| [118](bug-118-synced-metric.md) | `lattice_synced` stayed 1 on a validator that was cut off. | fixed |
+| [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
+| [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
+| [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **open** |
+| [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
+| [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
+| [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
+| [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
+| [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
+| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
+| [131](bug-131-repeat-of-a-lost-file.md) | A gateway said 200 to a repeat of a block whose file it had lost. | fixed |
+| [132](bug-132-a-rivals-child.md) | `wrong-parent` was said of a parent that had no child, and became final. | fixed |
+| [133](bug-133-parked-answers.md) | One lying validator parked 16 MiB in a gateway for each request that waited for a proof. | fixed |
+| [134](bug-134-anothers-data.md) | A directory that held another validator's data was accepted. | fixed |
+| [135](bug-135-large-rules.md) | A gateway on a modest link never got rules with a large module. | fixed |
+| [136](bug-136-ready-without-a-disk.md) | A gateway whose disk was full or gone said that it was ready. | fixed |
+| [137](bug-137-damaged-block-file.md) | The payments producer paid twice if the file of a cut-off block was damaged. | fixed |
+| [138](bug-138-expired-with-a-proof.md) | A gateway called a block "expired" although a proof showed its end. | fixed |
+| [139](bug-139-invalid-held-parent.md) | After a lost disk, a post on an invalid parent was told to try again. | fixed |
+| [140](bug-140-stray-files.md) | One foreign file in a store's folder stopped a validator. | fixed |
+| [141](bug-141-init-ignores-the-environment.md) | `lattice init` founded another directory than the validator used. | fixed |
+| [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
+| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | **fixed in part** |
