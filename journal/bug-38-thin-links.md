@@ -52,6 +52,44 @@ That run makes bundles twelve times smaller, and so fetches more of them whole t
 
 The gate's figures moved by 1.4% at most.
 
+## It came back
+
+At 870fcab the test failed in CI, with a p99 of 50.3 s and 42.2 s from acceptance. It had passed at d751eaf. A trace of every hand-in showed two causes, both older than either commit.
+
+**The fifth fix had a hole.** A block that is queued behind its parent has one try, at three backers. So it never met seven busy ones, and never held its child back.
+In the failing run, one backer accepted a chain's block 7 while blocks 5 and 6 had been refused by everybody whom they had asked. It waited 35 s for its certificate. No other block took more than 30 s from acceptance to finality.
+Now three busy backers are enough for a block that was queued.
+
+**Repair competed with the backlog for the links.** The validators that came back rebuilt every block that they had missed, while checks and uploads were late.
+Repair already gave way during an overload, but only if CPU was short, only for newly included blocks, and only for two spans.
+Now it gives way during any overload, for six spans. So does what peers list, until six spans after a start. Repair does not wait for a damaged chunk, for a new block that this validator signed for, or for what peers list after a loss of data.
+
+These are all the runs that were played to the end. Each cell has the mean, the p99 and the longest wait from acceptance, in seconds. The scenario's seed is 21, and the limits are 50 for the p99 and 35 from acceptance.
+The figures are the simulator's own. For the failing run the test's judge gave a p99 that was 0.6 s higher.
+
+| variant | seed 21 | seed 1 | seed 2 |
+|---|---|---|---|
+| d751eaf | 11.9, 44.1, 26.8 | 11.0, 34.6, 22.6 | 11.2, 38.7, 23.4 |
+| 870fcab | 12.8, 49.8, 42.2 | 12.4, 43.2, 27.8 | 12.1, 39.1, 33.8 |
+| only the producers' fix | 12.5, 47.5, 23.2 | 12.3, 41.9, 26.5 | |
+| only newly included blocks wait, for two spans | 11.8, 41.9, 27.8 | 11.5, 37.5, 28.0 | |
+| all repair waits, for six spans | 11.4, 38.6, 25.2 | 10.9, 33.1, 27.5 | |
+| no repair at all, as a bound | 11.4, 40.4, 27.5 | 10.8, 34.3, 22.5 | |
+| the producers' fix, and all repair waits for two spans | 11.8, 40.1, 24.6 | 10.9, 33.2, 22.8 | |
+| only `queue_ms` of 40 for 100 | 10.9, 40.3, 19.6 | 10.3, 35.2, 19.6 | |
+| **both fixes** | 11.2, 40.1, 22.3 | 11.2, 35.0, 26.5 | 11.9, 40.4, 22.2 |
+
+With both fixes, seed 3 gives 11.3, 37.9 and 24.1, and seed 4 gives 10.9, 36.1 and 27.0. The gate's figures are within 0.7% of the recorded ones.
+The mean rose by about a second on all three seeds between the two commits, which may be more than chance. We did not bisect it.
+
+The tests are `a_queued_block_whose_one_try_met_only_busy_backers_holds_its_child_back`, `a_block_that_was_saved_without_this_validator_waits_during_an_overload_but_not_for_ever` and `what_peers_list_after_a_start_waits_during_an_overload_unless_data_was_lost`.
+
+**The cost.** During an overload, a block that was saved without a validator lacks that validator's chunk for up to 55 s longer, and `chunks_missing` stays above 0 meanwhile. The same holds after a start on an old copy of a disk, which looks like an absence.
+Three liars who get a queued block's one try can keep its child from being handed in until two backers have taken that block.
+
 ## What is left
+
+- The window for fetches is often 2 to 4 MB on these links, which carry 2.5 MB a second, and a large block often goes to four to eight backers before it is saved. A shorter `queue_ms` helped on both seeds, but was not tried on other scenarios.
+- With scaled bundles, the simulator counts an inventory as if it were a bundle. So this test charges twelve times the real bytes for each.
 
 **The drill has not been played on real processes since this fix.** No quiet machine was free.
