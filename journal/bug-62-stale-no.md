@@ -63,10 +63,13 @@ The stage of one of its own blocks is confirmed by the network, or else the answ
 
 **The cost.**
 
-- Each such answer, and each post to a gateway, takes a tick of 100 ms and a round trip more, and up to 2.4 s more among 600. It is 503 while no quorum answers. Before, a gateway took posts for some seconds into an outage.
+- Each such answer, and each post to a gateway, takes a round trip more, and up to 2.4 s more among 600. It is 503 while no quorum answers. Before, a gateway took posts for some seconds into an outage.
 - Among 600, sixty gateways that each post every 6 s keep most validators asking at their limit, of about 500 small messages a second each. Strangers could do that already. Producers that use the library's deliveries cause no question unless the terms refuse a block.
 - A gateway's status of a block that is only `received` now makes validators look it up. It is 503 where they cannot tell, as in [bug 123](bug-123-a-losers-stage.md).
 
 The figures for 600 are computed, and were not measured.
 
 **What failed on the way.** Taking that fallback from `Client::block` first took the settled stages with it, which the existing tests caught. `a_network_that_fails` relied on a gateway that takes posts without a quorum, and [was changed](changed-tests.md#with-the-rest-of-bug-62).
+
+At first a reader's question waited for the next tick, so a gateway took at most ten posts a second. The check of the promises found that: four acts broke the 60 s. The question now goes out as soon as its pace allows,
+and 100 posts in a row take 1.8 s among four validators (`questions_in_a_row_do_not_each_wait_for_a_tick`). Among 600 the pace remains, so a gateway takes about one post in 2.4 s.

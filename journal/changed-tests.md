@@ -298,7 +298,7 @@ All are in `cli/tests/ceremony.rs`. A second reader found `a_folder_that_swaps�
 | `a_folder_that_swaps_the_choice_cannot_make_a_second_genesis` | Swapping a file no longer gets a choice endorsed, so it forges a quorum's votes to finalize each of the two. The assertions are the same. |
 | `a_file_of_holes_is_not_read`, and the cheater of `five_of_seven…` | They use the new functions and letters. |
 
-| test | what the reader found | the mend, which no second reader has checked yet |
+| test | what the reader found | the mend, which another reader found at least as strict as at first |
 |---|---|---|
 | `a_stranger_who_writes_a_choice_slowly…` | The attack wrote `choice-0` and `choice-1`, which nobody reads any more. | The first leader proposes the choice, and its only file, `choice-ROOT.x`, is written slowly. Nobody may vote for it while it is short, and the two who find it whole must. It is then cut short again. |
 | `five_of_seven…` | The cheater's rubbish and its directory were never read, and no test showed all founders an unsound proposal. | The first leader proposes the rubbish to all, and the directory has its name. Nobody may vote for it. |
@@ -335,7 +335,7 @@ Excusing that stop in any liar was weaker than before, so the check is as it was
 | `a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage` | It demands `expired` in place of "try again". | [Bug 122](bug-122-invalid-after-its-ruling.md). It still gives no stage. |
 | `a_block_that_was_saved_without_this_validator_waits_while_cpu_is_short_but_not_for_ever` | It is now `…waits_during_an_overload_but_not_for_ever`. It expects 60 s for 20 s, and the case of an overload with enough CPU waits too. | [Bug 38](bug-38-thin-links.md#it-came-back) changed the rule. The cases of a signer and of no overload are as before. |
 
-A second reader found the first seven rows as strict or stricter, but for the read of events in `sim/retention`. That now makes the plain request as well. The last row has been read only by a maintainer who did not write it.
+A second reader found the first seven rows as strict or stricter, but for the read of events in `sim/retention`. That now makes the plain request as well, and asks again after a 503, which a third reader found slightly weaker than at first, and acceptable. The last row has been read only by a maintainer who did not write it.
 That reader also found that the new default had disarmed `testing/promises/liar.py`, which now asks for hints, and that no rule would notice an old tip from a validator. `vouched` now covers validators, and `certain` is new.
 
 The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
