@@ -93,3 +93,7 @@ Three liars who get a queued block's one try can keep its child from being hande
 - With scaled bundles, the simulator counts an inventory as if it were a bundle. So this test charges twelve times the real bytes for each.
 
 **The drill has not been played on real processes since this fix.** No quiet machine was free.
+
+**A false count that this caused.** A tester showed on real processes that `chunks_missing` fell from 871 to 0 with nothing restored, for 28 s. A validator that was whole fell behind within a minute of its start, and was overloaded.
+Its waiting lists then passed for stragglers, whose blocks a whole validator does not count. That time no longer counts against a list.
+`listed_blocks_count_as_missing_for_as_long_as_they_wait` fails without that. Letting lists wait only until a start is proven was tried first, but would have switched the wait off on whole validators, for which it was made.
