@@ -2,7 +2,7 @@
 
 use crate::{Conduct, Hardware, Load, Scale, Setup, Weather};
 use lattice_adversary::Behaviour;
-use lattice_protocol::{MAX_BUNDLE_BYTES, SOUNDNESS_BITS, Thresholds, ValidatorIndex};
+use lattice_protocol::{MAX_BUNDLE_BYTES, Params, SOUNDNESS_BITS, Thresholds, ValidatorIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -182,6 +182,14 @@ impl Plan {
         let owners = HOSTILE_OWNERS.into_iter().filter(|_| rng.random_bool(0.08));
         setup.chains.extend(owners);
         Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
+    }
+
+    /// The same storm on a relay chain with the default block time and period. The plans' own are
+    /// slower, which makes them cheaper to play, but lets far fewer heights pass during a fault.
+    pub fn at_default_pace(mut self) -> Self {
+        let Params { block_time_ms, period_heights, .. } = Params::default();
+        self.setup = Setup { block_time_ms, period_heights, ..self.setup };
+        self
     }
 
     /// From this time on, a quorum of honest validators meets no more faults.
