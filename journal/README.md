@@ -250,6 +250,6 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [140](bug-140-stray-files.md) | One foreign file in a store's folder stopped a validator. | fixed |
 | [141](bug-141-init-ignores-the-environment.md) | `lattice init` founded another directory than the validator used. | fixed |
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
-| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | **fixed in part** |
+| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |

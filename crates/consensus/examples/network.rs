@@ -74,6 +74,7 @@ async fn validate(mut context: runtime::Context, home: PathBuf, entries: u64) ->
         workers,
         engine_inbox,
         consensus_inbox,
+        waits_for_reads: false,
     };
     let (consensus, mut updates) = lattice_consensus::start(context.child("log"), config).await?;
 

@@ -57,7 +57,12 @@ fn segments_records_and_messages_are_as_pinned() {
         let finals = ConsensusMessage::Finals { from: 2, blocks: vec![certified.clone()] };
         golden.bytes("log message", &finals.encode());
 
-        RecordFile::open(on_disk("record")).await.unwrap().write(&record(&signed)).await.unwrap();
+        RecordFile::open(on_disk("record"), false)
+            .await
+            .unwrap()
+            .write(&record(&signed))
+            .await
+            .unwrap();
         let archive = Archive::open(on_disk("archive"), &net.validator_set).await.unwrap();
         archive.put_certified(&certified).await.unwrap();
         let digest = certified.finality_certificate.headers[0].digest();

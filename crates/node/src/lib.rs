@@ -12,7 +12,6 @@ mod process;
 mod replaced;
 mod seams;
 pub mod tape;
-mod unreadable;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};

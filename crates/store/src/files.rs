@@ -90,15 +90,7 @@ impl<E: Storage + Clock> Files<E> {
         }
     }
 
-    /// Opens a segment. `None` if its file's header is damaged: the runtime then shows none of it.
-    pub async fn open_segment(&self, number: u32) -> Result<Option<(Arc<E::Blob>, u32)>, Error> {
-        Ok(match self.try_segment(number).await? {
-            Opened::File(blob, len) => Some((blob, len)),
-            Opened::BadHeader { .. } => None,
-        })
-    }
-
-    /// The same, but it tells a header that cannot be read from one that is wrong.
+    /// Opens a segment, and tells a header that cannot be read from one that is wrong.
     pub async fn try_segment(&self, number: u32) -> Result<Opened<E::Blob>, Error> {
         match self.open(File::Segment(number)).await {
             Ok((blob, len)) => Ok(Opened::File(blob, u32::try_from(len).unwrap_or(u32::MAX))),

@@ -7,7 +7,8 @@
 
 use crate::{
     Config, Error, MAX_VALUE_BYTES,
-    files::{File, Files, Source},
+    files::{File, Files, Opened, Source},
+    room::outage::{PAUSE, WARN_EVERY},
     twins::{self, Contents},
     writer::Reply,
 };
@@ -19,6 +20,10 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
+
+/// How often a file that cannot be read is tried, if the other seems to be enough. That one may be an
+/// old copy, and nothing but the first can show it.
+const TRIES_FOR_ONE_FILE: u64 = 10;
 
 /// A durable value, kept in the partition [`Config::name`] and in another with `-copy` added. The
 /// sizes of its files follow from the value's, and not from the [`Config`].
@@ -35,12 +40,30 @@ enum Request {
 }
 
 impl Register {
-    /// Opens it. Unless it is damaged, both files then hold the newest value, and are sound.
+    /// Opens it. Unless it is damaged, both files then hold the newest value, and are sound. What
+    /// cannot be read counts as damage.
     ///
     /// Its writer is spawned on `context`, so the task that made `context` must outlive it.
     pub async fn open<E: Storage + Spawner + Clock + Metrics>(
         context: E,
         config: Config,
+    ) -> Result<Self, Error> {
+        Self::open_as(context, config, false).await
+    }
+
+    /// The same, but no failed read counts as damage. It waits instead, for ever if need be, and
+    /// meanwhile overwrites and removes nothing.
+    pub async fn open_when_readable<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+    ) -> Result<Self, Error> {
+        Self::open_as(context, config, true).await
+    }
+
+    async fn open_as<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        waits: bool,
     ) -> Result<Self, Error> {
         let Config { name, version, .. } = config;
         let folders = [name.clone(), format!("{name}-copy")].map(|partition| Files {
@@ -50,7 +73,7 @@ impl Register {
         });
         let mut writer = Writer { folders, generation: 0, open: None };
         let (value, is_damaged) =
-            writer.recover().await.map_err(|cause| Error::disk(&name, &cause))?;
+            writer.recover(waits).await.map_err(|cause| Error::disk(&name, &cause))?;
         let (value, (requests, queue)) = (Arc::new(Mutex::new(value)), mpsc::channel(1));
         let newest = value.clone();
         context.child("register").spawn(|_| writer.run(queue, newest));
@@ -91,6 +114,15 @@ impl Register {
         self.requests.send((request, reply)).await.map_err(|_| Error::Closed)?;
         answer.await.map_err(|_| Error::Closed)?
     }
+}
+
+/// What the reads that failed may have hidden.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unread {
+    Nothing,
+    /// The other file has a value, and shows no damage.
+    OneFile,
+    TheValue,
 }
 
 struct Pair<B> {
@@ -176,30 +208,28 @@ impl<E: Storage + Clock> Writer<E> {
     }
 
     /// The newest value, and whether a newer one may be lost.
-    async fn recover(&mut self) -> Result<(Option<Bytes>, bool), DiskError> {
-        let lists = [self.folders[0].list().await?, self.folders[1].list().await?];
-        // A generation was surely finished if all before it are gone from either folder.
-        let Some(File::Segment(finished)) =
-            lists.iter().filter_map(|list| list.first().copied()).max()
-        else {
-            return Ok((None, false));
-        };
-        // This comes first, since a missing file is made, empty. In a folder that had none, a later
-        // generation would count as finished.
-        let mut contents = self.read(finished).await?;
-        self.generation = finished;
-        let listed: BTreeSet<_> = lists.into_iter().flatten().collect();
-        for &file in &listed {
-            // One that a crash interrupted still has its predecessor.
-            if let File::Segment(later) = file
-                && later > finished
-                && let found = self.read(later).await?
-                && (found.is_finished || !listed.contains(&File::Segment(later - 1)))
-            {
-                (self.generation, contents) = (later, found);
+    async fn recover(&mut self, waits: bool) -> Result<(Option<Bytes>, bool), DiskError> {
+        let (mut tries, mut tries_for_one) = (0_u64, 0);
+        let Contents { value, is_damaged, .. } = loop {
+            let Some((contents, unread)) = self.find_newest().await? else {
+                return Ok((None, false));
+            };
+            tries_for_one += u64::from(unread == Unread::OneFile);
+            match unread {
+                _ if !waits => break contents,
+                Unread::Nothing => break contents,
+                Unread::OneFile if tries_for_one >= TRIES_FOR_ONE_FILE => break contents,
+                Unread::TheValue if tries.is_multiple_of(WARN_EVERY) => tracing::error!(
+                    "the record of votes cannot be read, so the start waits. If its files are bad \
+                     for good, stop the validator and remove only the folders `{}` and `{}`",
+                    self.folders[0].partition,
+                    self.folders[1].partition,
+                ),
+                _ => {}
             }
-        }
-        let Contents { value, is_damaged, .. } = contents;
+            tries += u64::from(unread == Unread::TheValue);
+            self.folders[0].context.sleep(PAUSE).await;
+        };
         // What was read may be unsynced, torn, or in one file only. Damage is left where it lies,
         // so that a crash straight after opening cannot hide it.
         if let Some(value) = value.as_ref().filter(|_| !is_damaged) {
@@ -208,14 +238,53 @@ impl<E: Storage + Clock> Writer<E> {
         Ok((value, is_damaged))
     }
 
-    async fn read(&self, generation: u32) -> Result<Contents, DiskError> {
-        let mut copies = [Bytes::new(), Bytes::new()];
-        for (folder, copy) in self.folders.iter().zip(&mut copies) {
-            if let Some((blob, len)) = folder.open_segment(generation).await? {
-                *copy = blob.read_if_sound(0, len).await?.unwrap_or_default();
+    /// Reads the newest generation that was finished, if there is any.
+    async fn find_newest(&mut self) -> Result<Option<(Contents, Unread)>, DiskError> {
+        let lists = [self.folders[0].list().await?, self.folders[1].list().await?];
+        // A generation was surely finished if all before it are gone from either folder.
+        let Some(File::Segment(finished)) =
+            lists.iter().filter_map(|list| list.first().copied()).max()
+        else {
+            return Ok(None);
+        };
+        // This comes first, since a missing file is made, empty. In a folder that had none, a later
+        // generation would count as finished.
+        let (mut contents, mut unread) = self.read(finished).await?;
+        self.generation = finished;
+        let listed: BTreeSet<_> = lists.into_iter().flatten().collect();
+        for &file in &listed {
+            let File::Segment(later) = file else { continue };
+            if later <= finished {
+                continue;
+            }
+            let found = self.read(later).await?;
+            // One that a crash interrupted still has its predecessor.
+            if found.0.is_finished || !listed.contains(&File::Segment(later - 1)) {
+                (self.generation, (contents, unread)) = (later, found);
+            } else if found.1 != Unread::Nothing {
+                unread = Unread::TheValue;
             }
         }
-        Ok(twins::read(generation, &copies[0], &copies[1]))
+        Ok(Some((contents, unread)))
+    }
+
+    async fn read(&self, generation: u32) -> Result<(Contents, Unread), DiskError> {
+        let (mut copies, mut has_failed) = ([Bytes::new(), Bytes::new()], false);
+        for (folder, copy) in self.folders.iter().zip(&mut copies) {
+            let bytes = match folder.try_segment(generation).await? {
+                Opened::File(blob, len) => blob.read_if_sound(0, len).await?,
+                Opened::BadHeader { may_pass } => (!may_pass).then(Bytes::new),
+            };
+            has_failed |= bytes.is_none();
+            *copy = bytes.unwrap_or_default();
+        }
+        let contents = twins::read(generation, &copies[0], &copies[1]);
+        let unread = match (has_failed, contents.is_damaged) {
+            (false, _) => Unread::Nothing,
+            (true, false) => Unread::OneFile,
+            (true, true) => Unread::TheValue,
+        };
+        Ok((contents, unread))
     }
 
     async fn write(&mut self, value: &[u8]) -> Result<(), DiskError> {

@@ -7,7 +7,7 @@ mod common;
 use bytes::Bytes;
 use common::{config, simulate};
 use commonware_runtime::{Blob, Clock, Storage, Supervisor, WriteOptions, deterministic::Context};
-use futures::future::select;
+use futures::future::{Either, select};
 use lattice_store::{
     Config, Error, Register,
     disk::{SimDisk, WithDisk},
@@ -423,13 +423,78 @@ fn files_that_are_removed_under_an_open_register_are_written_again() {
     });
 }
 
+async fn open_when_readable(context: &Context, disk: &SimDisk) -> Register {
+    let config = Config { name: "votes".into(), ..config(0) };
+    let context = WithDisk::new(context.child("node"), disk.clone());
+    Register::open_when_readable(context, config).await.unwrap()
+}
+
+/// Bug 143. Each file is tried twice, so two failures hide the first file, and four hide both.
+async fn assert_no_outage_hides(context: &Context, disk: &SimDisk, newest: Bytes) {
+    let image = disk.copy();
+    for failures in (0..=12).chain([1000]) {
+        disk.restore(&image);
+        disk.fail_reads(failures);
+        let register = open_when_readable(context, disk).await;
+        assert!(!register.is_damaged(), "it is taken for damage after {failures} failures");
+        assert_eq!(register.read().await, Ok(Some(newest.clone())), "{failures} failures");
+    }
+}
+
 #[test]
-#[should_panic(expected = "it is taken for damage")] // Open bug 143.
 fn an_opening_does_not_take_a_disk_that_is_out_for_damage() {
     simulate(async |context| {
         let disk = written(&context).await;
-        disk.fail_reads(10);
-        let opened = try_open(&context, &disk).await;
-        assert!(!opened.is_ok_and(|register| register.is_damaged()), "it is taken for damage");
+        assert_no_outage_hides(&context, &disk, value(3, 100)).await;
+    });
+}
+
+#[test]
+fn nor_does_it_go_by_a_second_file_that_is_damaged_gone_or_old() {
+    for harm in [Harm::Flip(LAST_WRITE), Harm::Cut(0), Harm::Remove] {
+        simulate(async |context| {
+            let disk = written(&context).await;
+            spoil(&disk, "votes-copy", &harm).await;
+            assert_no_outage_hides(&context, &disk, value(3, 100)).await;
+        });
+    }
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let register = open(&context, &disk).await;
+        register.write(value(1, 100)).await.unwrap();
+        let old = disk.copy();
+        register.write(value(2, 100)).await.unwrap();
+        disk.restore(&disk.copy().with_part_of(&old, "votes-copy"));
+        assert_no_outage_hides(&context, &disk, value(2, 100)).await;
+    });
+}
+
+#[test]
+fn nor_does_it_go_by_an_old_generation_while_the_newest_cannot_be_read() {
+    simulate(async |context| {
+        let disk = copied_twice(&context, 1, 3).await;
+        for folder in FOLDERS {
+            // The second of the folder's two files.
+            assert!(disk.spoil_sector_at(folder, 64 << 10));
+        }
+        let (before, hour) = (files(&disk).await, context.sleep(Duration::from_secs(3600)));
+        let opening = pin!(open_when_readable(&context, &disk));
+        assert!(matches!(select(pin!(hour), opening).await, Either::Left(_)), "it has opened");
+        assert!(files(&disk).await == before);
+    });
+}
+
+#[test]
+fn an_opening_that_waits_still_mends_one_bad_sector_and_reports_damage() {
+    simulate(async |context| {
+        let disk = written(&context).await;
+        spoil(&disk, "votes", &Harm::BadSector).await;
+        let register = open_when_readable(&context, &disk).await;
+        assert_eq!(register.read().await, Ok(Some(value(3, 100))));
+        assert!(!register.is_damaged());
+        for folder in FOLDERS {
+            spoil(&disk, folder, &Harm::Cut(0)).await;
+        }
+        assert!(open_when_readable(&context, &disk).await.is_damaged());
     });
 }

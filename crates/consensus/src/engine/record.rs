@@ -206,11 +206,14 @@ impl VoteRecord {
 pub struct RecordFile(Register);
 
 impl RecordFile {
-    pub async fn open(context: impl Runtime) -> Result<Self, Error> {
+    pub async fn open(context: impl Runtime, waits_for_reads: bool) -> Result<Self, Error> {
         let (name, version) = ("log-record".into(), VOTE_RECORD.version);
         let config =
             lattice_store::Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
-        Ok(Self(Register::open(context, config).await?))
+        Ok(Self(match waits_for_reads {
+            true => Register::open_when_readable(context, config).await?,
+            false => Register::open(context, config).await?,
+        }))
     }
 
     pub fn exists(&self) -> bool {

@@ -46,7 +46,8 @@ impl<E: Storage> Storage for WithRoom<E> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         self.room.make_way(0).await;
-        let (blob, len, version) = self.inner.open_versioned(partition, name, versions).await?;
+        let open = || self.inner.open_versioned(partition, name, versions.clone());
+        let (blob, len, version) = self.room.read(open).await?;
         Ok((WithRoom::new(blob, self.room.clone()), len, version))
     }
 
@@ -55,7 +56,7 @@ impl<E: Storage> Storage for WithRoom<E> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        match (self.inner.scan(partition).await, &self.room.0.list) {
+        match (self.room.read(|| self.inner.scan(partition)).await, &self.room.0.list) {
             (Err(cause @ Error::PartitionCorrupt(_)), Some(list)) => {
                 list(partition).map_err(|_| cause)
             }
@@ -77,7 +78,7 @@ impl<B: Blob> Blob for WithRoom<B> {
     }
 
     async fn read_at(&self, at: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.inner.read_at(at, len, options).await
+        self.room.read(|| self.inner.read_at(at, len, options)).await
     }
 
     async fn read_at_buf(

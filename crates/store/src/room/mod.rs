@@ -8,8 +8,10 @@
 //! is removed just before a write that could find the disk full. No failed write is ever tried again.
 
 mod context;
+pub(crate) mod outage;
 
 pub use context::WithRoom;
+pub use outage::Starting;
 
 use commonware_runtime::{Blob, Error, Storage, WriteOptions};
 use futures::future::BoxFuture;
@@ -91,6 +93,8 @@ struct Inner {
     ballast_bytes: tokio::sync::Mutex<Option<u64>>,
     claimed_bytes: AtomicU64,
     was_full: AtomicBool,
+    /// Only during a start.
+    probe: parking_lot::Mutex<Option<Arc<dyn outage::Probe>>>,
 }
 
 /// Room for a write that is under way. Drop it when the write has ended.
@@ -112,6 +116,7 @@ impl Room {
             ballast_bytes: tokio::sync::Mutex::default(),
             claimed_bytes: AtomicU64::default(),
             was_full: AtomicBool::default(),
+            probe: parking_lot::Mutex::default(),
         }))
     }
 
