@@ -231,7 +231,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
 | [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
 | [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **open** |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | fixed |
 | [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
 | [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |

@@ -14,6 +14,6 @@ The chunks may still be owed, so the library now goes on to fetch the bundle aft
 
 **The cost.** Before the library says that a bundle has expired, it asks up to 24 validators for the header.
 
-**What is left.** Once its number is final, or if it was orphaned, the state does not name the block. That is [bug 123](bug-123-a-losers-stage.md).
+**What is left.** Once its number is final, or if it was orphaned, the state did not name the block. Since the fix of [bug 123](bug-123-a-losers-stage.md) it does.
 
 **Who found it.** A tester of the clients listed it as a lead, and a developer reproduced it.

@@ -45,4 +45,4 @@ The count must be exact. Pruning looked for expired rulings in steps, and could 
 
 **The cost.** There is none until a ruling on a dropped block has expired. From then on, on a chain that has not had 16 final blocks since that ruling, a block gets "try again" in place of `received`
 unless its parent is the final tip or pending. For a saved block that lost to a sibling, that lasts for its day. Each such question asks every validator, within the lookups' budget.
-Backers say `backed` and `saved` only while they still work on the block.
+[Bug 123](bug-123-a-losers-stage.md) has since removed nearly all of this cost. Backers say `backed` and `saved` only while they still work on the block.

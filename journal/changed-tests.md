@@ -340,3 +340,12 @@ That reader also found that the new default had disarmed `testing/promises/liar.
 
 The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
 before its first commit. The reader accepted that, since it still fails without the limit that it tests.
+
+## Bugs 123 and 143
+
+| test | the change | why |
+|---|---|---|
+| `a_saved_block_is_served_after_every_holder_has_lost_its_archive` | It demands `received` in place of "try again". | [Bug 123](bug-123-a-losers-stage.md). The block never had a ruling, and the state now shows that. It still demands the bundle, but no longer of a block without a stage. |
+| `strangers_that_hold_sockets_open_or_send_junk_keep_nobody_out` | Its junk begins with the present version of the peer protocol, and not with 1. | The version was raised. With the old one, the junk would be refused at its fourth byte. |
+| `an_opening_does_not_take_a_disk_that_is_out_for_damage` | It is no longer expected to fail. It opens as the real process does, after 0 to 12 and 1,000 failed reads, and demands the value. | [Bug 143](bug-143-unreadable-record.md). Before, an error would have passed too. |
+| `a_start_waits_only_if_a_read_failed_and_no_copy_was_read` | It is gone. | So is the look that it tested. |

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use commonware_runtime::{Metrics, Runner, Supervisor, tokio::Context};
 use lattice_net::{Inbox, Lane, MAX_MESSAGE_BYTES, Network, To, mesh};
-use lattice_protocol::{Seed, SigningKey, ValidatorIndex};
+use lattice_protocol::{Seed, SigningKey, ValidatorIndex, format::MESH};
 use std::{net::SocketAddr, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -221,7 +221,7 @@ fn strangers_that_hold_sockets_open_or_send_junk_keep_nobody_out() {
         let mut strangers = Vec::new();
         for n in 0..400 {
             let mut stranger = TcpStream::connect(addresses[1]).await.unwrap();
-            let junk = [&b"LRM1\0\0"[..], &message(200)].concat();
+            let junk = [&b"LRM"[..], &[b'0' + MESH.version, 0, 0], &message(200)].concat();
             stranger.write_all(&junk[..[0, 6, 50, 206][n % 4]]).await.unwrap();
             strangers.push(stranger);
         }

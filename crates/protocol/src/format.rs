@@ -13,11 +13,11 @@ pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Cards and plans. Every letter is signed for a plan, and so for its version.
 pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// The handshake, and every message between validators.
-pub const MESH: Format = Format::new("peer protocol", 1);
+pub const MESH: Format = Format::new("peer protocol", 2);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
-pub const SNAPSHOT: Format = Format::new("snapshot", 1);
+pub const SNAPSHOT: Format = Format::new("snapshot", 2);
 pub const CHUNKS: Format = Format::new("store of chunks", 2);
 pub const VERDICTS: Format = Format::new("store of verdicts", 1);
 pub const RULINGS: Format = Format::new("archive of rulings", 2);

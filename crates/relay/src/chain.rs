@@ -7,7 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip,
+    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip, WINDOW,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -17,6 +17,9 @@ const REFILL_SPEED: u32 = 2;
 /// An owner who retires more keys than this in a day can harm only its own chain, and only those of
 /// its saved blocks that were never included.
 const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;
+/// Enough for four invalid blocks, each with a full window of descendants. Only the chain's own
+/// producers can make more.
+const DROPS_KEPT: usize = 4 * WINDOW as usize;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
@@ -59,6 +62,11 @@ pub struct Chain {
     pub(crate) window: u64,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
+    /// Its invalid and orphaned blocks with the highest numbers. Their rulings expire, and nothing
+    /// else would then tell them from a block that only lost to a sibling.
+    drops: BTreeSet<(u64, BlockId)>,
+    /// The highest number of one that `drops` had no room for.
+    last_forgotten_drop: u64,
     pub(crate) suspects: BTreeSet<PublicKey>,
 }
 
@@ -89,6 +97,8 @@ impl Chain {
             full_ms: 0,
             window: FIRST_WINDOW,
             invalid: BTreeSet::new(),
+            drops: BTreeSet::new(),
+            last_forgotten_drop: 0,
             suspects: BTreeSet::new(),
         }
     }
@@ -123,9 +133,20 @@ impl Chain {
         self.suspects.retain(|suspect| producers.contains(suspect));
     }
 
-    /// It remembers only blocks whose number is not final.
-    pub fn has_found_invalid(&self, header: &Header) -> bool {
-        self.invalid.contains(&(header.number, header.id()))
+    /// Whether the block was ever invalid or orphaned. `None` if the state no longer knows.
+    pub fn was_dropped(&self, header: &Header) -> Option<bool> {
+        let block = (header.number, header.id());
+        let is_named = self.drops.contains(&block) || self.invalid.contains(&block);
+        (is_named || header.number > self.last_forgotten_drop).then_some(is_named)
+    }
+
+    pub(crate) fn note_drop(&mut self, number: u64, block: BlockId) {
+        self.drops.insert((number, block));
+        if self.drops.len() > DROPS_KEPT
+            && let Some((lowest, _)) = self.drops.pop_first()
+        {
+            self.last_forgotten_drop = self.last_forgotten_drop.max(lowest);
+        }
     }
 
     /// Whether this producer was caught with an invalid block.
@@ -195,6 +216,8 @@ impl Commit for Chain {
             full_ms,
             window,
             invalid,
+            drops,
+            last_forgotten_drop,
             suspects,
         } = self;
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
@@ -205,7 +228,32 @@ impl Commit for Chain {
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
+        write(out, &(drops, last_forgotten_drop));
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }
+}
+
+#[cfg(test)]
+#[test]
+fn no_dropped_block_is_ever_said_to_have_had_no_ruling() {
+    use crate::testing::{Net, chain};
+    use lattice_protocol::Verdict::Invalid;
+    let mut net = Net::new(12, 1);
+    let serials = [0; 3].map(|_| (net.idle(60_000), net.include(&chain(0))).1);
+    let [first, second, third] = serials.map(|serial| net.block(serial).header.body.clone());
+    let voters = net.everyone().filter(|one| !net.block(serials[1]).backers.contains(one));
+    net.step(&Vec::from_iter(voters.map(|voter| net.votes(voter, &[(serials[1], Invalid)]))));
+    let mut chain = net.state.chain(&chain(0)).unwrap().clone();
+    let loser = Header { bundle_bytes: third.bundle_bytes + 1, ..third.clone() };
+    let answers = |chain: &Chain| [&first, &second, &third, &loser].map(|it| chain.was_dropped(it));
+    assert_eq!(answers(&chain), [false, true, true, false].map(Some));
+
+    chain.finalize(loser.tip());
+    assert_eq!(answers(&chain), [false, true, true, false].map(Some));
+    (1..DROPS_KEPT).for_each(|nth| chain.note_drop(9, BlockId([nth as u8; 32])));
+    assert_eq!(answers(&chain), [None, None, Some(true), Some(false)]);
+    chain.note_drop(10, first.id());
+    chain.note_drop(1, BlockId([0; 32]));
+    assert_eq!((answers(&chain), chain.drops.len()), ([None; 4], DROPS_KEPT));
 }

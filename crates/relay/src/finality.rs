@@ -37,6 +37,8 @@ impl Draft<'_> {
             if dropped.is_disputed() {
                 self.state.remember_dispute(&dropped);
             }
+            let number = dropped.header.body.number;
+            self.state.edit_chain(&header.chain).note_drop(number, dropped.id);
             let itself = serial == block.serial;
             self.rule(&dropped, if itself { RulingKind::Invalid } else { RulingKind::Orphaned });
         }

@@ -23,9 +23,12 @@ impl Handle {
         }
         let (state, header) = (self.state(), &known.header.body);
         let Some(chain) = state.chain(&header.chain) else { return false };
+        if let Some(was_dropped) = chain.was_dropped(header) {
+            return was_dropped;
+        }
         // An orphan's parent can never be included again, and the state names the invalid blocks.
         if header.parent == chain.finalized.id || state.pending_block(&header.parent).is_some() {
-            return chain.has_found_invalid(header);
+            return false;
         }
         // It cannot have been included before this one was final, whose ruling counts the drops.
         let earlier = Query::Final(header.chain.clone(), header.number.saturating_sub(WINDOW));
@@ -51,11 +54,11 @@ impl Handle {
         }
     }
 
-    /// Whether the state names the block invalid, and no ruling that is still kept is its own.
+    /// Whether the state names the block as dropped, and no ruling that is still kept is its own.
     async fn has_outlived_its_ruling(&self, header: &Header) -> bool {
         // The state first: every ruling up to it has been filed by then.
         let (state, archive) = (self.state(), &self.0.archive);
-        state.chain(&header.chain).is_some_and(|chain| chain.has_found_invalid(header))
+        state.chain(&header.chain).is_some_and(|chain| chain.was_dropped(header) == Some(true))
             && archive.coverage.has_every_drop()
             && archive.get(&Query::Block(header.id())).await.is_none()
             // That very read may have found the ruling damaged.

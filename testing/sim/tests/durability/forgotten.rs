@@ -60,8 +60,8 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
         assert_eq!(header.as_ref(), Some(&truth.header.body));
         for validator in [5, 6] {
             assert_eq!(fetch(world, validator, &truth).await, None, "at {validator}");
-            // It may or may not have had a ruling, but it is owed.
-            assert_eq!(stage(world, validator, &truth).await, Err(Missing::Unavailable));
+            // The state shows that it has had no ruling.
+            assert_eq!(stage(world, validator, &truth).await, Ok(Stage::Received));
         }
     })
     .unwrap();
@@ -130,7 +130,6 @@ fn a_block_that_cannot_have_had_a_forgotten_ruling_is_still_received() {
 }
 
 #[test]
-#[should_panic(expected = "the loser has no stage")] // Open bug 123.
 fn a_block_that_lost_to_its_sibling_keeps_its_stage() {
     let mut answer = None;
     simulate(&setup(85, 7, PERIOD), async |world| {
@@ -146,4 +145,29 @@ fn a_block_that_lost_to_its_sibling_keeps_its_stage() {
     })
     .unwrap();
     assert_eq!(answer, Some(Ok(Stage::Received)), "the loser has no stage");
+}
+
+/// Both have the same final parent, and both rulings would be gone.
+#[test]
+fn a_loser_is_told_from_its_invalid_sibling_once_their_number_is_final() {
+    simulate(&setup(84, 7, 10_000), async |world| {
+        let truth = invalid(world);
+        rule_on(world, &truth).await;
+        world.run_heights(5).await;
+        world.machines.iter().for_each(Machine::pause);
+        world.skip(52 * HOUR_MS).await;
+        world.machines.iter().for_each(Machine::resume);
+        world.run_for(120_000).await;
+        let loser = world.producers[0].make(world.producers[0].tip(), None);
+        assert_eq!(loser.header.body.number, truth.header.body.number);
+        world.producers[0].hand_in_to(&loser, vec![2]);
+        world.expect("it has its chunk", 30_000, |world| world.holds(6, &loser)).await;
+        world.run_for(40_000).await;
+        world.finalize_one(0).await;
+        world.run_heights(2).await;
+        assert!(world.holds(6, &truth));
+        assert_eq!(stage(world, 6, &loser).await, Ok(Stage::Received));
+        assert_eq!(stage(world, 6, &truth).await, Err(Missing::Expired));
+    })
+    .unwrap();
 }
