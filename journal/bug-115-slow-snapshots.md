@@ -15,4 +15,4 @@ Otherwise it fetches the blocks, which peers keep for an hour. If they fail to c
 **The cost.** A liar that sends an old snapshot slowly can make it fetch twice as many more blocks as passed meanwhile.
 
 **A related limit, from reading only.** A peer holds one snapshot, and replaces it after a minute if anybody asks anew. So a liar could spoil every fetch that takes longer, as the largest state would on a link under 9 Mbit/s.
-If a piece takes over 2 s, it could do so after 10 s.
+If a piece takes over 2 s, it could do so after 10 s. That was [bug 152](bug-152-replaced-snapshots.md).

@@ -2,8 +2,9 @@
 
 use super::{
     block::Block,
-    catch_up::{NEAR_HEIGHTS, PIECE_BYTES, RUN_BYTES, RUN_HEIGHTS},
+    catch_up::{NEAR_HEIGHTS, RUN_BYTES, RUN_HEIGHTS},
     context::{Context, Done},
+    offers::Offers,
     propagation::is_small,
     requests::{BYTES_PER_SECOND, Request, Requests},
     route::Shape,
@@ -15,19 +16,9 @@ use lattice_net::To;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::collections::{BTreeSet, VecDeque};
 
-/// A snapshot is offered for this long after it was made, and kept this long after its last use.
-const SNAPSHOT_MS: u64 = 10_000;
-
-struct Offer {
-    height: u64,
-    bytes: Bytes,
-    made_ms: u64,
-    used_ms: u64,
-}
-
 pub struct BlockServer {
     requests: Requests,
-    offer: Option<Offer>,
+    offers: Offers,
     /// The last final blocks, which a peer that is only a little behind pulls by digest.
     finals: VecDeque<Block>,
     /// For pieces of the blocks in memory. A view may wait for those, so each peer has a budget that
@@ -41,7 +32,7 @@ impl BlockServer {
     pub fn new(size: usize) -> Self {
         Self {
             requests: Requests::new(size),
-            offer: None,
+            offers: Offers::default(),
             finals: VecDeque::new(),
             piece_budgets: Budgets::new(size, BYTES_PER_SECOND / size as u64),
             waiting: BTreeSet::new(),
@@ -49,7 +40,7 @@ impl BlockServer {
     }
 
     pub fn expire(&mut self, now_ms: u64) {
-        self.offer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
+        self.offers.expire(now_ms);
     }
 
     pub fn keep_final(&mut self, block: Block) {
@@ -172,15 +163,10 @@ impl BlockServer {
         height: u64,
         piece: u32,
     ) {
-        let now_ms = ctx.now_ms;
-        let offer = self.offer.as_ref();
-        // An old offer stays while it is being fetched, but nobody can keep it for ever.
-        let fresh = offer.is_some_and(|offer| {
-            let in_use = offer.used_ms.abs_diff(now_ms) < SNAPSHOT_MS / 5;
-            offer.made_ms.abs_diff(now_ms) < SNAPSHOT_MS * if in_use { 6 } else { 1 }
-        });
-        if piece > 0 || fresh {
-            let height = offer.filter(|_| piece == 0).map_or(height, |offer| offer.height);
+        // While one is being made, nobody begins on the one that it may push out.
+        let offered = self.offers.height_to_begin(tree.tip.height(), ctx.now_ms);
+        let offered = offered.filter(|_| self.waiting.is_empty());
+        if let Some(height) = if piece > 0 { Some(height) } else { offered } {
             return self.send_piece(ctx, peer, height, piece);
         }
         if self.waiting.is_empty() {
@@ -191,8 +177,7 @@ impl BlockServer {
     }
 
     pub fn on_offer(&mut self, ctx: &mut Context, height: u64, bytes: Bytes) {
-        let now_ms = ctx.now_ms;
-        self.offer = Some(Offer { height, bytes, made_ms: now_ms, used_ms: now_ms });
+        self.offers.add(height, bytes, ctx.now_ms);
         for peer in std::mem::take(&mut self.waiting) {
             // Back into the queue, or all of them would be sent a piece outside the budget.
             self.on_request(ctx, peer, Request::Snapshot { height, piece: 0 });
@@ -200,14 +185,8 @@ impl BlockServer {
     }
 
     fn send_piece(&mut self, ctx: &mut Context, peer: ValidatorIndex, height: u64, piece: u32) {
-        let now_ms = ctx.now_ms;
-        let (mut pieces, mut bytes) = (0, Bytes::new());
-        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.height == height)
-            && let Some(part) = offer.bytes.chunks(PIECE_BYTES).nth(piece as usize)
-        {
-            pieces = offer.bytes.len().div_ceil(PIECE_BYTES) as u32;
-            (bytes, offer.used_ms) = (offer.bytes.slice_ref(part), now_ms);
-        }
+        let (bytes, pieces) =
+            self.offers.piece(peer, (height, piece), ctx.now_ms).unwrap_or_default();
         self.answer(ctx, peer, &ConsensusMessage::Snapshot { height, piece, pieces, bytes });
     }
 }

@@ -1,6 +1,7 @@
 //! Coming back from behind.
 
 use crate::net::{Net, run, run_as};
+use commonware_runtime::Supervisor;
 use lattice_consensus::{Mode, wire::ConsensusMessage};
 use lattice_net::Lane;
 use lattice_policy::Config as Policy;
@@ -274,5 +275,81 @@ fn it_catches_up_although_a_snapshot_takes_longer_than_256_heights() {
             pass(net, 260).await;
             net.inject(from, 2, Lane::Log, piece);
         }
+    });
+}
+
+/// Bug 152. Each piece takes 7 s to come, and validator 3 asks for a new snapshot every 3 s.
+#[test]
+fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
+    let params = Params { leader_timeout_ms: 45_000, ..Params::with_block_time(20) };
+    crate::net::share_signature_work();
+    run_as(params, Policy::default(), 4, 31, async |net| {
+        net.advance(1, 200_000).await;
+        net.crash(2);
+        for name in ["a", "bb", "ccc", "dddd"] {
+            net.register_a_large_chain(0, (name, 900_000), 200_000).await;
+        }
+        while net.top() < 270 {
+            net.time_an_entry(0, 200_000).await;
+        }
+        let (pieces, clock) = (Arc::new(Mutex::new(Vec::new())), net.context.child("link"));
+        let held = pieces.clone();
+        net.meddle(move |from, to, lane, message| {
+            match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log && to == 2) {
+                Some(ConsensusMessage::Snapshot { .. }) if from != 3 => {
+                    held.lock().push((lattice_net::now_ms(&clock) + 7000, from, message));
+                    None
+                }
+                // The old blocks have expired.
+                Some(ConsensusMessage::Finals { from, .. }) if from < 200 => {
+                    Some(ConsensusMessage::Finals { from, blocks: Vec::new() }.encode())
+                }
+                Some(ConsensusMessage::Snapshot { .. }) => None,
+                _ => Some(message),
+            }
+        });
+        net.start(2);
+        let (began_ms, mut lied_ms) = (net.now_ms(), 0);
+        while net.counted("jumps") == 0 {
+            let now_ms = net.now_ms();
+            assert!(now_ms < began_ms + 400_000, "no snapshot has come");
+            if now_ms >= lied_ms + 3000 {
+                lied_ms = now_ms;
+                net.consensus(0).submit(net.nonce(0, now_ms).1);
+                let want = ConsensusMessage::WantSnapshot { height: 0, piece: 0 }.encode();
+                (0..2).for_each(|honest| net.inject(3, honest, Lane::Log, want.clone()));
+            }
+            for (_, from, piece) in pieces.lock().extract_if(.., |it| it.0 <= now_ms) {
+                net.inject(from, 2, Lane::Log, piece);
+            }
+            net.sleep(100).await;
+        }
+    });
+}
+
+/// A backup that is copied over a stopped validator leaves its record of votes as it is, and takes
+/// its relay blocks back. One validator that still has them is enough. With none, going on would
+/// make other blocks final at the same heights.
+#[test]
+fn with_old_relay_blocks_it_goes_on_only_while_somebody_has_the_new() {
+    run(4, 32, async |net| {
+        net.advance(1, 3000).await;
+        for struck in [3, 4] {
+            let backups = Vec::from_iter(net.disks.iter().map(|disk| disk.copy()));
+            work(net, 70).await;
+            net.sleep(1000).await;
+            (0..4).for_each(|validator| net.crash(validator));
+            for (disk, old) in net.disks.iter().zip(&backups).take(struck) {
+                let now = disk.copy().with_part_of(old, "log-blocks");
+                disk.restore(&now.with_part_of(old, "log-snapshots"));
+            }
+            (0..4).for_each(|validator| net.start(validator));
+            if struck == 3 {
+                net.advance(2, 30_000).await;
+            }
+        }
+        let top = net.top();
+        net.sleep(60_000).await;
+        assert!(net.top() == top && (0..4).all(|validator| net.mode(validator) == Mode::Behind));
     });
 }
