@@ -78,6 +78,20 @@ fn a_devnet_stops_and_resumes() {
     }
 }
 
+/// Bug 175. A copy used to run on the original's disks, and for the same reason this did not start.
+#[test]
+fn a_devnet_resumes_in_a_folder_that_has_moved() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+    let mut devnet = Devnet::start(&old);
+    assert_eq!(devnet.next_final(), 1);
+    Command::new("sh").args(["-c", &format!("kill {}", devnet.process.id())]).status().unwrap();
+    assert!(devnet.process.wait().unwrap().success());
+    fs::rename(&old, &new).unwrap();
+    assert!(Devnet::start(&new).next_final() > 1);
+    assert!(!old.exists());
+}
+
 /// Bug 142.
 #[test]
 fn a_devnet_does_not_resume_with_other_rules_than_it_is_given() {

@@ -144,8 +144,10 @@ impl Founding {
             let file = site.config_file(validator);
             let config = Config::load_with(&file, |_| None)?;
             let [listen, api] = sockets(&ports, validator);
-            if ports.numbers != manifest.ports || config.listen != listen {
-                Config { listen, api, ..config }.save(&file)?;
+            // The folder may be a copy, whose files still name the original's.
+            let here = site.rehome(validator, config.clone());
+            if ports.numbers != manifest.ports || config.listen != listen || here != config {
+                Config { listen, api, ..here }.save(&file)?;
             }
             (member.address, member.api) = addresses(&ports, validator);
         }

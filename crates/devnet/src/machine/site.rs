@@ -116,6 +116,12 @@ impl Site {
         }
     }
 
+    /// The same settings, with the files of this site.
+    pub fn rehome(&self, validator: ValidatorIndex, config: Config) -> Config {
+        let (keys, data) = (self.file(validator, "keys.json"), self.file(validator, "data"));
+        Config { genesis: self.genesis(), keys, data, ..config }
+    }
+
     /// Writes each validator's configuration, keys and first record.
     pub fn found(&self, validators: &[(ValidatorIndex, Config, &ValidatorKeys)]) -> Result<()> {
         let found = |(validator, config, keys): &(_, Config, &ValidatorKeys)| {
