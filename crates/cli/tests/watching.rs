@@ -5,6 +5,10 @@ mod common;
 use common::{Network, eventually, get};
 use lattice_node::doctor::{Metrics, SYMPTOMS};
 use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 const DASHBOARD: &str = include_str!("../../../deploy/grafana.json");
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
@@ -141,6 +145,40 @@ fn a_validator_whose_folder_is_swapped_writes_its_record_there_and_stops() {
     for folder in ["log-record", "log-blocks"] {
         assert!(std::fs::read_dir(data.join(folder)).unwrap().count() > 0, "{folder}");
     }
+}
+
+/// Every file below `folder`, with its contents.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let below = |path: PathBuf| match std::fs::read(&path) {
+        Ok(bytes) => [(path, bytes)].into(),
+        Err(_) => contents(&path),
+    };
+    std::fs::read_dir(folder).unwrap().flat_map(|entry| below(entry.unwrap().path())).collect()
+}
+
+/// Bug 174. A link stands in for the mount, since it too changes in one step.
+#[test]
+fn a_validator_that_started_before_its_disk_came_leaves_that_disk_alone() {
+    let network = Network::found();
+    let mut running = network.start_all();
+    running[0].terminate();
+    let (data, [disk, bare, link]) = (&network.configs[0].data, [7, 8, 9].map(|n| network.log(n)));
+    let lead_to = |folder: &Path| {
+        std::os::unix::fs::symlink(folder, &link).unwrap();
+        std::fs::rename(&link, data).unwrap();
+    };
+    std::fs::rename(data, &disk).unwrap();
+    std::fs::create_dir(&bare).unwrap();
+    lead_to(&bare);
+    let before = contents(&disk);
+    running[0] = network.start(0);
+    network.wait_until_synced(0);
+    lead_to(&disk);
+    let status = eventually("it stops", || running[0].0.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1));
+    assert!(contents(&disk) == before, "it has changed the disk");
+    running[0] = network.start(0);
+    network.wait_until_synced(0);
 }
 
 /// Bug 127. The others are down, so the validator does not fill its record and begin another.

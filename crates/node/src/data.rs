@@ -3,6 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::{Digest, PublicKey};
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     thread,
@@ -14,6 +15,37 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An empty file says whose directory this is by its name, so it has no contents to damage.
 const OWNER_PREFIX: &str = "belongs-to.";
+
+/// Each start leaves an empty file, named by its number and at random.
+const START_PREFIX: &str = "start.";
+const STARTS_KEPT: usize = 32;
+
+/// The starts that a data directory had seen when this process began, its own included.
+///
+/// A disk that is mounted late takes the place of the folder that the process started on. It has
+/// votes and chunks that the process never read, under the very names that the process uses. A
+/// backup of its own folder has nothing new, and can be told by having seen no other start.
+pub struct History {
+    path: PathBuf,
+    starts: BTreeSet<String>,
+}
+
+impl History {
+    /// Whether the path now leads to another disk's data, which must not be touched.
+    pub fn is_displaced(&self) -> bool {
+        !starts_in(&self.path).is_subset(&self.starts)
+    }
+}
+
+fn starts_in(path: &Path) -> BTreeSet<String> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+    names.filter(|name| number_of_start(name).is_some()).collect()
+}
+
+fn number_of_start(name: &str) -> Option<u32> {
+    name.strip_prefix(START_PREFIX)?.split_once('.')?.0.parse().ok()
+}
 
 /// A data directory that this process has locked.
 pub struct DataDir {
@@ -48,6 +80,20 @@ impl DataDir {
     pub fn is_empty(&self) -> anyhow::Result<bool> {
         let mut entries = fs::read_dir(&self.path)?;
         Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
+    }
+
+    /// Leaves the mark of one more start. A full disk may refuse it, and must still start.
+    pub fn note_start(&self) -> History {
+        let mut starts = starts_in(&self.path);
+        let last = starts.last().and_then(|name| number_of_start(name));
+        let number = last.map_or(0, |last| last.saturating_add(1));
+        let name = format!("{START_PREFIX}{number:010}.{:016x}", rand::random::<u64>());
+        _ = File::create(self.path.join(&name)).and_then(|_| self.lock.sync_all());
+        starts.insert(name);
+        for old in starts.iter().rev().skip(STARTS_KEPT) {
+            _ = fs::remove_file(self.path.join(old));
+        }
+        History { path: self.path.clone(), starts }
     }
 
     /// Marks the directory as this validator's, unless it is another's. After another's
@@ -120,6 +166,23 @@ mod tests {
         assert_eq!(stored_names(folder.path()).unwrap(), [[1]]);
         std::os::unix::fs::symlink("01", folder.path().join("02")).unwrap();
         assert!(stored_names(folder.path()).is_err());
+    }
+
+    /// Bug 174.
+    #[test]
+    fn a_backup_does_not_displace_a_directory_but_a_disk_with_other_starts_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let directory = DataDir::lock(folder.path()).unwrap();
+        let older = directory.note_start();
+        let newer = directory.note_start();
+        assert!(older.is_displaced() && !newer.is_displaced());
+        fs::remove_file(folder.path().join(newer.starts.last().unwrap())).unwrap();
+        assert!(!newer.is_displaced());
+        // The same number, from another start on that backup.
+        let other = directory.note_start();
+        assert!(newer.is_displaced() && !other.is_displaced());
+        (0..2 * STARTS_KEPT).for_each(|_| assert!(!directory.note_start().is_displaced()));
+        assert_eq!(starts_in(folder.path()).len(), STARTS_KEPT);
     }
 
     /// Bug 134. Whichever mark is listed first, its owner must be refused too.

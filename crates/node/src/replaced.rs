@@ -4,12 +4,14 @@
 //! stores would go on writing where no start will ever read. They see only names, so this looks at the
 //! files themselves.
 
+use crate::data::History;
 use lattice_validator::Handle;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -46,13 +48,19 @@ struct Seen {
 ///
 /// Whatever happened to the files, the validator first writes what it holds again. It stops if its
 /// record of votes or its whole folder was replaced, since somebody is then restoring or moving it.
-pub async fn watch(data: PathBuf, validator: Handle) -> anyhow::Error {
+/// But if another disk's data has come, it stops at once, and its stores have written nothing there.
+pub async fn watch(data: PathBuf, history: Arc<History>, validator: Handle) -> anyhow::Error {
     let (mut known, first_inode) = (BTreeMap::new(), inode(&data));
     loop {
-        let folder = data.clone();
-        let look = move || (inode(&folder), look(&folder, &mut known), known);
-        let (inode, mut replaced);
-        (inode, replaced, known) = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+        let (folder, history) = (data.clone(), history.clone());
+        let look =
+            move || (inode(&folder), look(&folder, &mut known), known, history.is_displaced());
+        let (inode, mut replaced, is_displaced);
+        (inode, replaced, known, is_displaced) =
+            tokio::task::spawn_blocking(look).await.unwrap_or_default();
+        if is_displaced {
+            return displaced(&data);
+        }
         let is_swapped = inode.zip(first_inode).is_some_and(|(now, first)| now != first);
         if is_swapped {
             replaced = known.keys().cloned().collect();
@@ -69,6 +77,14 @@ pub async fn watch(data: PathBuf, validator: Handle) -> anyhow::Error {
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+pub fn displaced(data: &Path) -> anyhow::Error {
+    anyhow::anyhow!(
+        "the validator stopped: other data than it started on has appeared in {}, as when a disk \
+         is mounted late. It has left that data as it is. Start it again.",
+        data.display()
+    )
 }
 
 /// Waits until no open file holds a record that the folder lacks.

@@ -23,7 +23,7 @@ mod twins;
 mod writer;
 
 pub use register::Register;
-pub use room::{Claim, ListFolder, MeasureSpace, Room, Space, Starting, WithRoom};
+pub use room::{Claim, IsDisplaced, ListFolder, MeasureSpace, Room, Space, Starting, WithRoom};
 pub use store::SegmentStore;
 
 /// The name of a record.

@@ -46,12 +46,21 @@ impl<E: Storage> Storage for WithRoom<E> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         self.room.make_way(0).await;
-        let open = || self.inner.open_versioned(partition, name, versions.clone());
-        let (blob, len, version) = self.room.read(open).await?;
+        // Each try is checked, since a start may wait for long between them.
+        let open = || async {
+            match self.room.check_place() {
+                Ok(()) => {
+                    self.inner.open_versioned(partition, name, versions.clone()).await.map(Ok)
+                }
+                Err(displaced) => Ok(Err(displaced)),
+            }
+        };
+        let (blob, len, version) = self.room.read(open).await??;
         Ok((WithRoom::new(blob, self.room.clone()), len, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.room.check_place()?;
         self.inner.remove(partition, name).await
     }
 

@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
@@ -51,6 +51,9 @@ pub type MeasureSpace = Arc<dyn Fn() -> Option<Space> + Send + Sync>;
 /// Lists a store's folder, and leaves out what no store can have made. The runtime refuses to list
 /// a folder that holds any such thing, as the temporary file of a copy.
 pub type ListFolder = Arc<dyn Fn(&str) -> std::io::Result<Vec<Vec<u8>>> + Send + Sync>;
+
+/// Tells whether another disk has taken the place of the one that the stores were opened on.
+pub type IsDisplaced = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// The ballast's file, on any runtime.
 trait Ballast: Send + Sync {
@@ -88,6 +91,7 @@ pub struct Room(Arc<Inner>);
 struct Inner {
     measure: MeasureSpace,
     list: Option<ListFolder>,
+    is_displaced: OnceLock<IsDisplaced>,
     ballast: Box<dyn Ballast>,
     /// `None` until it is known. The lock is held while the ballast changes.
     ballast_bytes: tokio::sync::Mutex<Option<u64>>,
@@ -112,12 +116,26 @@ impl Room {
         Self(Arc::new(Inner {
             measure,
             list,
+            is_displaced: OnceLock::new(),
             ballast: Box::new(storage),
             ballast_bytes: tokio::sync::Mutex::default(),
             claimed_bytes: AtomicU64::default(),
             was_full: AtomicBool::default(),
             probe: parking_lot::Mutex::default(),
         }))
+    }
+
+    /// From now on no file is opened or removed while `is_displaced` says so. Its name would be that
+    /// of a file which the stores have never read. Those that are open stay on the old disk.
+    pub fn keep_out_if(&self, is_displaced: IsDisplaced) {
+        _ = self.0.is_displaced.set(is_displaced);
+    }
+
+    fn check_place(&self) -> Result<(), Error> {
+        match self.0.is_displaced.get().is_some_and(|is_displaced| is_displaced()) {
+            true => Err(std::io::Error::other("another disk has taken this one's place").into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether only the reserve is left. Each change is logged.
