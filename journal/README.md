@@ -254,3 +254,6 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
+| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
+| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
+| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |

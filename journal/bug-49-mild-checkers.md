@@ -5,10 +5,12 @@
 **What is done.** The simulator's checker remembers votes across a rollback ([bug 12](bug-12-old-disks.md)). Random seeds have wrong clocks, bad sectors and failed reads.
 [A second check from outside](../testing/promises/README.md) is in the tree, and CI plays six of its cases. Each open bug has a test that is expected to fail, and that turns CI red once it passes.
 
-**What is left.** The seeds never use the default block time, and their liars turn honest when a quorum needs them. CI plays one scenario. The drill's audit asks again after "unknown".
+With `--default-pace` a seed's storm is played at the default block time. CI plays 48 seeds so, which takes about three minutes of one core. They found nothing.
+
+**What is left.** The seeds' liars turn honest when a quorum needs them. CI plays one scenario. The drill's audit asks again after "unknown".
 Most attacks have been played only in the simulator, and the search limits its hostile chains.
 
-**The test.** `some_seeds_play_the_default_block_time` in `sim/seeds` shows the first of these, and is expected to fail.
+**The test.** `ci_plays_several_scenarios_on_real_processes` in `sim/experiments` shows the second of these, and is expected to fail.
 
 **What it cost.** CI takes a few minutes longer.
 

@@ -349,3 +349,8 @@ before its first commit. The reader accepted that, since it still fails without 
 | `strangers_that_hold_sockets_open_or_send_junk_keep_nobody_out` | Its junk begins with the present version of the peer protocol, and not with 1. | The version was raised. With the old one, the junk would be refused at its fourth byte. |
 | `an_opening_does_not_take_a_disk_that_is_out_for_damage` | It is no longer expected to fail. It opens as the real process does, after 0 to 12 and 1,000 failed reads, and demands the value. | [Bug 143](bug-143-unreadable-record.md). Before, an error would have passed too. |
 | `a_start_waits_only_if_a_read_failed_and_no_copy_was_read` | It is gone. | So is the look that it tested. |
+
+## With the seeds at the default block time (bug 49)
+
+`some_seeds_play_the_default_block_time` was expected to fail, and only looked at the first 200 plans. Those plans stay as they are, so that no seed changes.
+It now plays three of them at the default block time, and CI plays 48.

@@ -24,13 +24,13 @@ fn fixed_seeds_keep_every_promise() {
     assert!(tally.invalid_included > 0, "{tally:?}");
 }
 
-/// One of the ways in which the seeds are milder than a real network.
+/// CI plays more of them, with `--default-pace`.
 #[test]
-#[should_panic(expected = "no seed has the default block time")] // Open bug 49.
 fn some_seeds_play_the_default_block_time() {
-    let default_ms = lattice_protocol::Params::default().block_time_ms;
-    let is_played = (0..200).any(|seed| Plan::new(seed).setup.block_time_ms == default_ms);
-    assert!(is_played, "no seed has the default block time");
+    for plan in (0..3).map(|seed| Plan::new(seed).at_default_pace()) {
+        assert_eq!(plan.setup.block_time_ms, lattice_protocol::Params::default().block_time_ms);
+        play(&plan).unwrap();
+    }
 }
 
 #[test]
