@@ -254,3 +254,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
+| [153](bug-153-unreadable-is-unknown.md) | A saved block was called unknown while the disks could not read it. | fixed |

@@ -9,6 +9,15 @@ use std::ops::Bound;
 /// writer's looks at its folder, which is about a minute.
 const LONGEST_PAUSE: u32 = 32;
 
+impl SegmentStore {
+    /// Whether a record of `key` may be among what could not be read, and is still being tried.
+    /// Writing the key off does not change that.
+    pub fn may_come_back(&self, key: Key) -> bool {
+        let index = self.shared.index.lock();
+        index.unread.contains_key(&key) || !index.unread_tails.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub struct Rereader {
     /// The last that was tried, so that records which are bad for good keep no other from its turn.

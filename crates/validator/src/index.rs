@@ -21,6 +21,11 @@ pub trait Index: Send + Sync {
     fn losses(&self) -> u64 {
         0
     }
+
+    /// Whether the record may be among what the disk cannot read just now.
+    fn may_come_back(&self, _key: Key) -> bool {
+        false
+    }
 }
 
 impl Index for SegmentStore {
@@ -39,6 +44,10 @@ impl Index for SegmentStore {
 
     fn losses(&self) -> u64 {
         self.losses()
+    }
+
+    fn may_come_back(&self, key: Key) -> bool {
+        self.may_come_back(key)
     }
 }
 
@@ -64,6 +73,11 @@ impl ChunkIndex {
 
     pub fn contains(&self, block: &BlockId) -> bool {
         self.index.kept_until(block.0).is_some()
+    }
+
+    /// Whether its chunk may be on the disk, which cannot read it just now.
+    pub fn may_come_back(&self, block: &BlockId) -> bool {
+        self.index.may_come_back(block.0)
     }
 
     /// Whether a chunk of this block is here, or one of a block that cannot be final without it.

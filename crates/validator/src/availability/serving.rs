@@ -107,7 +107,7 @@ impl PeerServer {
         if let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
             && !ctx.chunks.contains(&block)
         {
-            if Self::may_deny(ctx, matches!(purpose, Purpose::Repair(_))) {
+            if Self::may_deny_block(ctx, &block, matches!(purpose, Purpose::Repair(_))) {
                 ctx.send(To::One(from), &Message::Released { block, rebuild });
             } else if !Self::hides_a_loss(ctx) {
                 ctx.send(To::One(from), &Message::Lost { block, rebuild });
@@ -147,6 +147,14 @@ impl PeerServer {
     /// last long enough to meet any number of them in turn, so it gets only a proven disk's word.
     fn may_deny(ctx: &Context, is_for_repair: bool) -> bool {
         ctx.may_sign() && if is_for_repair { ctx.is_whole() } else { (ctx.is_disk_intact)() }
+    }
+
+    /// Repair gives a chunk up once too few others can be read, and the disk is then intact again.
+    /// But all those disks may be out for a while only, so a client is told nothing of that block.
+    fn may_deny_block(ctx: &Context, block: &BlockId, is_for_repair: bool) -> bool {
+        Self::may_deny(ctx, is_for_repair)
+            && !ctx.chunks.contains(block)
+            && (is_for_repair || !ctx.chunks.may_come_back(block))
     }
 
     /// A peer's repair learns of a loss only from its final nonce. Until then it would take this
@@ -189,8 +197,10 @@ impl PeerServer {
             return;
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);
-        let may_deny = Self::may_deny(ctx, is_for_repair)
-            && !matches!(&query, Query::Block(block) if ctx.chunks.contains(block));
+        let may_deny = match &query {
+            Query::Block(block) => Self::may_deny_block(ctx, block, is_for_repair),
+            _ => Self::may_deny(ctx, is_for_repair),
+        };
         self.read(ctx, from, is_paid, Job::ReadRecord { from, nonce, query, may_deny });
     }
 
