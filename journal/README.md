@@ -257,3 +257,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
 | [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
 | [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
+| [153](bug-153-unreadable-is-unknown.md) | A saved block was called unknown while the disks could not read it. | fixed |
