@@ -22,3 +22,5 @@ stay longer by that backup's age. Both only take space, as in [bug 85](bug-85-ke
 
 A second tester broke the fix on real processes, and again got 410 for bundles that were seconds old. The archive's bounds had outlasted its records, and at the next hole they gave the record of the milestones a deadline in the old running time.
 The running time is now in that record's value, which changes its format. Beside an empty archive, the archive's bounds count like the others'. `a_deadline_that_damage_made_up_is_not_taken_for_the_present` in `validator/src/start.rs` has both.
+
+[Bug 146](bug-146-deadlines-of-another-clock.md) later replaced the rules for a start without milestones. No deadline tells the running time any more.

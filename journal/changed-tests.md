@@ -340,3 +340,6 @@ That reader also found that the new default had disarmed `testing/promises/liar.
 
 The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
 before its first commit. The reader accepted that, since it still fails without the limit that it tests.
+
+With [bug 146](bug-146-deadlines-of-another-clock.md), `a_deadline_that_damage_made_up_is_not_taken_for_the_present` lost its second half, which demanded that a start beside an empty archive takes the running time from the bounds.
+That rule is gone. Its purpose, that old deadlines neither age young records nor keep old ones for long, is tested by `store/runs` and `sim/tests/durability/running_time.rs`.

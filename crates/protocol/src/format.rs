@@ -18,9 +18,9 @@ pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
 pub const SNAPSHOT: Format = Format::new("snapshot", 1);
-pub const CHUNKS: Format = Format::new("store of chunks", 2);
-pub const VERDICTS: Format = Format::new("store of verdicts", 1);
-pub const RULINGS: Format = Format::new("archive of rulings", 2);
+pub const CHUNKS: Format = Format::new("store of chunks", 3);
+pub const VERDICTS: Format = Format::new("store of verdicts", 2);
+pub const RULINGS: Format = Format::new("archive of rulings", 3);
 
 /// A format, and the only version of it that this software reads and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

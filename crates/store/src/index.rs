@@ -1,8 +1,10 @@
 //! What a segment store holds and where: 48 bytes a record in log order, and a table that points at
 //! them.
 
+mod runs;
 mod unread;
 
+pub use runs::{Lineage, Run, Timebase};
 pub use unread::UnreadTail;
 
 use crate::{
@@ -39,6 +41,8 @@ struct Segment {
     entries: Vec<Entry>,
     /// The offsets of the entries that pruning copied here, in order.
     copies: Vec<u32>,
+    /// Each run that wrote to it, and from which offset on.
+    runs: Vec<(u32, Run)>,
     bytes: u64,
     live_bytes: u64,
     /// No live entry has an earlier deadline.
@@ -98,6 +102,8 @@ pub struct Index {
     /// Tells the step of time, and has that of the last pruning. Only one pruning counts in each.
     pub steps: Option<(Box<dyn Fn() -> u64 + Send + Sync>, u64)>,
     pub extensions: Extensions,
+    /// `None` if deadlines mean the same in every run, as heights do.
+    timebase: Option<Timebase>,
 }
 
 fn rank(segments: &VecDeque<Segment>, number: u32) -> usize {
@@ -193,6 +199,7 @@ impl Index {
             source,
             entries: Vec::new(),
             copies: Vec::new(),
+            runs: Vec::new(),
             bytes: 0,
             live_bytes: 0,
             earliest_ms: u64::MAX,
@@ -201,21 +208,25 @@ impl Index {
 
     /// Takes in the next record of the newest segment. Returns whether its key is present now.
     pub fn apply(&mut self, offset: u32, header: &Header) -> bool {
-        let Header { key, deadline_ms, .. } = *header;
-        let bytes = header.record_bytes();
-        self.segments.back_mut().expect("records follow their segment").bytes += u64::from(bytes);
-        // A doubt's deadline is zero, so it changes nothing.
-        if !header.kind.has_value() {
-            self.miss_until(&key, deadline_ms);
-            let Some(slot) = self.slot(&key) else { return false };
-            let rank = rank(&self.segments, slot.segment);
-            let entry = &mut self.segments[rank].entries[slot.entry as usize];
-            entry.deadline_ms = entry.deadline_ms.max(deadline_ms);
-            return true;
-        }
         let segment = self.segments.back_mut().expect("records follow their segment");
+        segment.bytes += u64::from(header.record_bytes());
+        segment.note_run(offset, header);
+        // Only an extension has a deadline, so the others change nothing.
+        if !header.kind.has_value() {
+            return self.extend(&header.key, header.deadline_ms);
+        }
         let slot = segment.push(offset, header);
         self.link(slot);
+        true
+    }
+
+    /// Returns whether the key is present.
+    fn extend(&mut self, key: &Key, ms: u64) -> bool {
+        self.miss_until(key, ms);
+        let Some(slot) = self.slot(key) else { return false };
+        let rank = rank(&self.segments, slot.segment);
+        let entry = &mut self.segments[rank].entries[slot.entry as usize];
+        entry.deadline_ms = entry.deadline_ms.max(ms);
         true
     }
 

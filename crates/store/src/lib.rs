@@ -12,6 +12,7 @@ pub mod disk;
 mod extensions;
 mod files;
 mod index;
+mod opening;
 mod record;
 mod recover;
 mod register;
@@ -22,6 +23,8 @@ mod store;
 mod twins;
 mod writer;
 
+pub use index::{Lineage, Run, Timebase};
+pub use opening::Opening;
 pub use register::Register;
 pub use room::{Claim, ListFolder, MeasureSpace, Room, Space, WithRoom};
 pub use store::SegmentStore;

@@ -45,6 +45,8 @@ pub enum Kind {
     Copy = 3,
     /// A read of the key failed, so every opening checks its value. It has no value itself.
     Doubt = 4,
+    /// Its key names the [run](crate::Run) that wrote the next records. It has no value.
+    Run = 5,
 }
 
 impl Kind {
@@ -105,6 +107,7 @@ impl Header {
             2 => Kind::Extend,
             3 => Kind::Copy,
             4 => Kind::Doubt,
+            5 => Kind::Run,
             _ => return None,
         };
         let mut key = Key::default();

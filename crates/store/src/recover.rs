@@ -3,7 +3,7 @@
 //! Damage is left where it lies, so a crash straight after opening cannot hide it.
 
 use crate::{
-    Key,
+    Key, Run,
     bounds::BoundsFile,
     files::{File, Files, Opened, Source, Unreadable, is_damage},
     index::{Index, UnreadTail},
@@ -26,6 +26,8 @@ pub struct Recovered<B> {
     pub indexed: BTreeSet<u32>,
     pub bounds: BoundsFile,
     pub damage: u64,
+    /// Each extension in the log, with the run that wrote it.
+    pub extended: Vec<(Key, Run, u64)>,
 }
 
 pub struct RecoveredRecord {
@@ -87,6 +89,7 @@ struct Replay {
     /// The newest segment that has one.
     last_hole: Option<u32>,
     doubted: BTreeSet<Key>,
+    extended: Vec<(Key, Run, u64)>,
     /// Some segment says that it has a synced record.
     has_synced: bool,
     /// The newest segment that has a record.
@@ -147,6 +150,9 @@ impl Replay {
             self.index.extensions.note(header);
             if !is_sound {
                 self.index.lose(&header.key);
+            }
+            if header.kind == Kind::Extend {
+                self.extended.push((header.key, self.index.last_run(), header.deadline_ms));
             }
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
@@ -210,7 +216,7 @@ pub async fn recover<E: Storage + Clock>(
         replay.index.extensions.is_forgotten = true;
         open = begin_segment(files, open.number + 2, &mut replay).await?;
     }
-    let Replay { mut index, holes, last_hole, doubted, last_used, .. } = replay;
+    let Replay { mut index, holes, last_hole, doubted, extended, last_used, .. } = replay;
     index.extensions = index.extensions.merge(bounds.get().extensions);
     if let Some(segment) = last_hole {
         index.extensions.note_hole(segment);
@@ -228,7 +234,7 @@ pub async fn recover<E: Storage + Clock>(
     }
     let damage = holes + index.lost().len() as u64;
     index.is_marked_whole = bounds.get().is_whole && damage == 0;
-    Ok(Recovered { index, open, indexed, bounds, damage })
+    Ok(Recovered { index, open, indexed, bounds, damage, extended })
 }
 
 /// Cuts off the torn tail, and syncs the rest: it may have been read from the page cache.

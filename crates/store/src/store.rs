@@ -1,29 +1,19 @@
 //! The handle that callers hold.
 
 use crate::{
-    Config, Cursor, Error, Key, MAX_VALUE_BYTES,
-    files::Files,
+    Config, Cursor, Error, Key, MAX_VALUE_BYTES, Opening,
     index::{Found, Index, Suspicion},
     record::Kind,
-    recover::{Recovered, recover},
-    scrub::scrub,
-    writer::{QueuedRecord, Reply, Request, Writer},
+    writer::{QueuedRecord, Reply, Request},
 };
 use bytes::Bytes;
 use commonware_runtime::{
     Clock, Metrics, Spawner, Storage,
-    telemetry::metrics::{Counter, Gauge, MetricsExt},
+    telemetry::metrics::{Counter, Gauge},
 };
-use futures::future::select;
 use parking_lot::Mutex;
-use std::{
-    pin::pin,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 use tokio::sync::{mpsc, oneshot};
-
-/// Requests that may wait for the writer. Further callers wait for room.
-const QUEUE: usize = 1024;
 
 pub struct StoreMetrics {
     pub syncs: Counter,
@@ -33,8 +23,8 @@ pub struct StoreMetrics {
 
 /// What the handles and the writer share.
 pub struct Shared {
-    name: String,
-    damage_at_open: u64,
+    pub name: String,
+    pub damage_at_open: u64,
     pub index: Mutex<Index>,
     pub metrics: StoreMetrics,
     /// Set by the writer at each pruning.
@@ -83,48 +73,7 @@ impl SegmentStore {
         context: E,
         config: Config,
     ) -> Result<Self, Error> {
-        let name = config.name.clone();
-        let context = context.child("shelf").with_attribute("shelf", &name);
-        let files = Files {
-            context: context.child("files"),
-            partition: name.clone(),
-            version: config.version,
-        };
-        let Recovered { index, open, indexed, bounds, damage } =
-            recover(&files, config.segment_ms).await.map_err(|cause| Error::disk(&name, &cause))?;
-        let metrics = StoreMetrics {
-            syncs: context.counter("syncs", "Group commits"),
-            damaged: context.counter("damaged", "Records lost to damage"),
-            queued: context.gauge("queued", "Requests that wait for the writer"),
-        };
-        metrics.damaged.inc_by(damage);
-        let index = Mutex::new(index);
-        let (is_scrub_due, is_reread_due) = Default::default();
-        let shared = Arc::new(Shared {
-            name,
-            damage_at_open: damage,
-            index,
-            metrics,
-            is_scrub_due,
-            is_reread_due,
-        });
-        let (requests, queue) = mpsc::channel(QUEUE);
-        let mut writer = Writer {
-            files,
-            config,
-            shared: shared.clone(),
-            open,
-            indexed,
-            bounds,
-            failure: None,
-            rescues: 0,
-        };
-        writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
-        let scrub = scrub(shared.clone(), requests.downgrade(), context.current());
-        context.spawn(|_| async move {
-            select(pin!(writer.run(queue)), pin!(scrub)).await;
-        });
-        Ok(Self { shared, requests })
+        Opening::new(context, config).await?.finish(None).await
     }
 
     /// Sets a key's value and deadline, and returns once that is synced.
@@ -178,11 +127,6 @@ impl SegmentStore {
     /// The latest deadline of any record, or zero.
     pub fn latest_deadline_ms(&self) -> u64 {
         self.shared.index.lock().latest_deadline_ms()
-    }
-
-    /// The latest deadline that damage could yet give a record, in place of a lost extension.
-    pub fn latest_extension_ms(&self) -> u64 {
-        self.shared.index.lock().extensions.latest_ms
     }
 
     /// The keys that [`prune`](Self::prune) would forget at `now_ms`.

@@ -54,6 +54,7 @@ pub enum Request {
     Revive { segment: u32, contents: Contents, reply: Reply<()> },
 }
 
+#[derive(Clone)]
 pub struct QueuedRecord {
     header: Header,
     value: Bytes,
@@ -123,6 +124,11 @@ impl<B: Blob> OpenSegment<B> {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
         }
         encoded
+    }
+
+    /// A first deadline that is far off, by another clock, would keep the segment open.
+    pub fn limit_first_deadline(&mut self, ms: u64) {
+        self.first_deadline_ms = self.first_deadline_ms.map(|first_ms| first_ms.min(ms));
     }
 
     fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
@@ -359,6 +365,9 @@ impl<E: Storage + Clock> Writer<E> {
         if !records.is_empty() && !self.open.has_room(&self.config, records) {
             self.seal().await?;
         }
+        let run = self.shared.index.lock().run_to_name().filter(|_| !records.is_empty());
+        let run = run.map(|key| QueuedRecord::new(Kind::Run, key, Bytes::new(), 0));
+        let records = &[run.as_slice(), records].concat();
         let mut offset = self.open.len;
         if !records.is_empty() {
             self.open.write(records, sync).await?;
@@ -376,7 +385,8 @@ impl<E: Storage + Clock> Writer<E> {
             offset += header.record_bytes();
             present
         };
-        Ok(records.iter().map(apply).collect())
+        let mut present: Vec<_> = records.iter().map(apply).collect();
+        Ok(present.split_off(run.iter().len()))
     }
 
     /// Finishes the open segment and starts the next.

@@ -5,17 +5,20 @@
 //! never runs faster than true time. Time switched off does not count, which only keeps data longer.
 //!
 //! A new run goes on from the running time at which the milestones were last saved. What a crash
-//! loses of it only keeps data longer, too.
+//! loses of it only keeps data longer, too. Beside them are saved the runs that led up to then. What
+//! any other run wrote is from another life of the disk, and gets a whole life when it is found.
 
 mod milestones;
 
-pub use milestones::{CERTIFICATE_PERIODS, Milestones};
+pub use milestones::CERTIFICATE_PERIODS;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Params, Proof};
 use lattice_relay::State;
-use milestones::Milestone;
+use lattice_store::{Lineage, Run, Timebase};
+use milestones::{Milestone, Milestones};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The life given to a chunk or a verdict. The slack spares a rewrite when its block becomes final.
 pub fn life_ms(params: &Params) -> u64 {
@@ -45,6 +48,15 @@ fn grace_ms(params: &Params) -> u64 {
     slack_ms(params) * 2 / 3
 }
 
+/// What carries the running time over a restart. It is one record, so that it is true in itself
+/// whichever life of the disk it is from.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct SavedAges {
+    milestones: Milestones,
+    now_ms: u64,
+    lineage: Lineage,
+}
+
 #[derive(Clone)]
 pub struct Ages(Arc<Inner>);
 
@@ -52,19 +64,48 @@ struct Inner {
     params: Params,
     clock: Box<dyn Fn() -> u64 + Send + Sync>,
     milestones: Mutex<Milestones>,
+    run: Run,
+    began_ms: u64,
+    /// Of the earlier runs.
+    lineage: Lineage,
 }
 
 impl Ages {
-    /// Goes on from the running time `from_ms`, at the pace of `monotonic_ms`.
-    pub fn new(
+    /// Those of an empty disk, on which time stands still.
+    #[cfg(test)]
+    pub fn frozen(params: &Params) -> Self {
+        Self::resume(params, SavedAges::default(), 0, BTreeSet::new(), || 0)
+    }
+
+    /// Begins `run`, at the pace of `monotonic_ms`. The stores have records of the `earlier` runs.
+    pub fn resume(
         params: &Params,
-        from_ms: u64,
-        milestones: Milestones,
+        SavedAges { milestones, now_ms: began_ms, lineage }: SavedAges,
+        run: Run,
+        earlier: BTreeSet<Run>,
         monotonic_ms: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Self {
-        let began_ms = monotonic_ms();
-        let clock = Box::new(move || from_ms + monotonic_ms().saturating_sub(began_ms));
-        Self(Arc::new(Inner { params: params.clone(), clock, milestones: Mutex::new(milestones) }))
+        let adopted_ms = |run| lineage.get(&run).copied().unwrap_or(Some(began_ms));
+        let lineage = earlier.into_iter().map(|run| (run, adopted_ms(run))).collect();
+        let zero_ms = monotonic_ms();
+        let clock = Box::new(move || began_ms + monotonic_ms().saturating_sub(zero_ms));
+        let (params, milestones) = (params.clone(), Mutex::new(milestones));
+        Self(Arc::new(Inner { params, clock, milestones, run, began_ms, lineage }))
+    }
+
+    pub fn to_save(&self) -> SavedAges {
+        let (milestones, now_ms) = (self.0.milestones.lock().clone(), self.now_ms());
+        // By then the earlier runs' records are gone. If not, they only get another life.
+        let is_needed = now_ms < self.0.began_ms + 2 * proof_life_ms(&self.0.params);
+        let mut lineage = if is_needed { self.0.lineage.clone() } else { Lineage::new() };
+        lineage.insert(self.0.run, None);
+        SavedAges { milestones, now_ms, lineage }
+    }
+
+    /// For opening a store whose records get `life_ms`.
+    pub fn timebase(&self, life_ms: u64) -> Timebase {
+        let Inner { run, began_ms, lineage, .. } = &*self.0;
+        Timebase { run: *run, now_ms: *began_ms, life_ms, lineage: lineage.clone() }
     }
 
     /// The running time.
@@ -109,10 +150,6 @@ impl Ages {
     pub fn stalled_ms(&self) -> u64 {
         let last = self.0.milestones.lock().as_of(u64::MAX);
         self.now_ms().saturating_sub(last.map_or(0, |last| last.at_ms))
-    }
-
-    pub fn milestones(&self) -> Milestones {
-        self.0.milestones.lock().clone()
     }
 
     /// Chunks and verdicts with an earlier deadline may go, unless their blocks are pending.

@@ -1,12 +1,7 @@
 //! Golden vectors of the erasure code, and of the keys and values that a validator stores.
 
 use crate::{
-    BlockRecord,
-    ages::{Ages, Milestones},
-    archive::Archive,
-    chunks::Chunks,
-    signer::Verdicts,
-    validation::code,
+    BlockRecord, ages::Ages, archive::Archive, chunks::Chunks, signer::Verdicts, validation::code,
     wire::Message,
 };
 use commonware_runtime::{Runner, Supervisor, deterministic};
@@ -45,7 +40,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
         golden.text("chunk root", Digest(encoding.root()));
         golden.value("chunk message", &Message::Chunk { block, chunk: encoding.chunk(6) });
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
-        let ages = Ages::new(params, 0, Milestones::default(), || 0);
+        let ages = Ages::frozen(params);
         Chunks::new(chunks, archive.clone(), ages.clone())
             .hold(record.header.clone(), chunk, 9, 5)
             .await

@@ -43,6 +43,12 @@ impl Image {
         self.0.values().any(|file| finder.find(file).is_some())
     }
 
+    /// This copy, after the files of `other` have been copied over it.
+    pub fn overlaid_with(mut self, other: &Self) -> Self {
+        self.0.extend(other.0.clone());
+        self
+    }
+
     /// This copy, but with the partitions whose names begin with `prefix` as `other` has them.
     pub fn with_part_of(mut self, other: &Self, prefix: &str) -> Self {
         self.0.retain(|(partition, _), _| !partition.starts_with(prefix));

@@ -128,12 +128,14 @@ impl Index {
     pub fn revive_from_tail(&mut self, number: u32, offset: u32, header: &Header, is_sound: bool) {
         let (key, rank) = (header.key, rank(&self.segments, number));
         self.segments[rank].bytes += u64::from(header.record_bytes());
+        self.segments[rank].note_run(offset, header);
         let newest = self.slot(&key).map(|slot| slot.segment).or(self.forgotten.get(&key).copied());
         if !header.kind.has_value() || newest > Some(number) {
             return;
         }
         let promised_ms = self.deadline_ms(&key).or(self.unread_until(&key)).unwrap_or(0);
-        let deadline_ms = header.deadline_ms.max(promised_ms).max(self.extensions.lost_until_ms);
+        let own_ms = self.converted_ms(rank, offset, header.deadline_ms);
+        let deadline_ms = own_ms.max(promised_ms).max(self.extensions.lost_until_ms);
         let slot = self.segments[rank].push(offset, &Header { deadline_ms, ..*header });
         self.link(slot);
         self.note_revival(number);

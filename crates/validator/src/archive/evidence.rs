@@ -39,7 +39,7 @@ impl Archive {
     }
 
     /// Writes again the evidence that pruning at `now_ms` would drop. An endless deadline would not
-    /// do, since the latest deadline can tell a new run its running time.
+    /// do, since a start leaves no record more than one life.
     pub(super) async fn renew_evidence(&self, now_ms: u64) -> Result<(), Error> {
         let wanted = self.coverage.disputes();
         for query in wanted.iter().copied().map(Query::Dispute) {

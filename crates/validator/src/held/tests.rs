@@ -1,10 +1,5 @@
 use super::*;
-use crate::{
-    BlockRecord,
-    ages::{Ages, Milestones},
-    archive::Archive,
-    validation::code,
-};
+use crate::{BlockRecord, ages::Ages, archive::Archive, validation::code};
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use lattice_protocol::MAX_BUNDLE_BYTES;
 use lattice_relay::testing::{Net, chain};
@@ -52,7 +47,7 @@ fn is_listed_after(steps: &[Step]) -> bool {
                 .unwrap()
         };
         let (store, archive) = (open("chunks").await, open("archive").await);
-        let ages = Ages::new(net.validator_set.params(), 0, Milestones::default(), || 0);
+        let ages = Ages::frozen(net.validator_set.params());
         let rulings = Archive::open(archive.clone(), ages.clone()).await;
         let start = || Chunks::new(store.clone(), archive.clone(), ages.clone());
         let (code, mut chunks) = (code(&net.validator_set), start());

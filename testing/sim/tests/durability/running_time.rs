@@ -1,4 +1,4 @@
-//! Bug 129: a loss of data sets the running time back, and files from before it outlast that.
+//! Bugs 129 and 146: a loss of data sets the running time back, and files from before it outlast that.
 
 use super::*;
 use commonware_runtime::Storage;
@@ -63,6 +63,110 @@ fn chunks_from_before_a_loss_age_nothing() {
     a_young_block_stays(&all, async |machine, before| {
         machine.disk.restore(&machine.disk.copy().with_part_of(before, "chunks"));
     });
+}
+
+/// Bug 146. The backup's segments have higher numbers, so they pass for the newer ones.
+#[test]
+fn a_backup_from_before_a_wipe_that_is_copied_over_the_new_disk_ages_nothing() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(145, 4) }, async |world| {
+        for _ in 0..5 {
+            world.finalize_one(0).await;
+            world.age(20 * HOUR_MS).await;
+        }
+        world.machine(3).kill();
+        let before = world.machine(3).disk.copy();
+        world.machine(3).disk.wipe();
+        repair(world).await;
+        let truth = world.finalize_one(0).await;
+        // A start that replayed the ruling would renew the block, so its relay block must be gone.
+        world.age(2 * HOUR_MS).await;
+        world.run_heights(150).await;
+        let machine = world.machine(3);
+        machine.kill();
+        machine.disk.restore(&machine.disk.copy().overlaid_with(&before));
+        repair(world).await;
+        world.run_heights(5 * PERIOD).await;
+        let known = world.handle(3).unwrap().block(truth.id()).await;
+        world.require(known.is_ok_and(|known| known.proof.is_some()), "it has the young proof");
+        world.expect_intact(3, &truth).await;
+    })
+    .unwrap();
+}
+
+/// No store is damaged, so only the runs show that they do not belong together.
+#[test]
+fn an_archive_from_before_a_wipe_ages_no_chunk() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(146, 4) }, async |world| {
+        world.run_heights(2).await;
+        world.age(96 * HOUR_MS).await;
+        world.machine(3).kill();
+        let before = world.machine(3).disk.copy();
+        world.machine(3).disk.wipe();
+        repair(world).await;
+        an_old_archive_leaves_one_life(world, &before).await;
+    })
+    .unwrap();
+}
+
+/// The disk is put back by four days, and later gets the archive that it had before that.
+#[test]
+fn an_archive_from_before_an_older_backup_was_restored_ages_no_chunk() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(147, 4) }, async |world| {
+        world.run_heights(5 * PERIOD).await;
+        let backup = world.machine(3).disk.copy();
+        world.age(96 * HOUR_MS).await;
+        world.machine(3).kill();
+        let before = world.machine(3).disk.copy();
+        world.machine(3).disk.restore(&backup);
+        repair(world).await;
+        an_old_archive_leaves_one_life(world, &before).await;
+    })
+    .unwrap();
+}
+
+/// The block is only saved, so no ruling renews its chunk. A restart must not give it another life.
+async fn an_old_archive_leaves_one_life(world: &mut World, before: &Image) {
+    let truth = orphan(world);
+    save(world, &truth, &[0, 1]).await;
+    world.expect("it holds its chunk", 30_000, |world| world.holds(3, &truth)).await;
+    let machine = world.machine(3);
+    machine.kill();
+    machine.disk.restore(&machine.disk.copy().with_part_of(before, "archive"));
+    // Nobody can tell it of the saving, or restore its chunk.
+    let send = forge(world, |_, to, message| match message {
+        Message::Inventory { .. } if to == 3 => Forgery::Loss,
+        _ => Forgery::None,
+    });
+    world.machine(3).start();
+    forge_for(world, &send, 60_000, |_| false).await;
+    world.age(20 * HOUR_MS).await;
+    world.require(world.holds(3, &truth), "it keeps the young chunk");
+    world.machine(3).crash();
+    world.machine(3).start();
+    world.age(10 * HOUR_MS).await;
+    world.require(!world.holds(3, &truth), "it frees the chunk after one life");
+}
+
+/// Bug 149. The running time begins anew, and the deadlines are four days ahead of it.
+#[test]
+fn a_start_that_cannot_read_its_running_time_keeps_a_chunk_for_one_more_life_only() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(149, 4) }, async |world| {
+        world.run_heights(2).await;
+        world.age(96 * HOUR_MS).await;
+        let truth = world.finalize_one(0).await;
+        world.run_heights(5 * PERIOD).await;
+        world.machine(3).kill();
+        world.machine(3).disk.fail_reads(u64::MAX);
+        world.machine(3).start();
+        world.run_for(1000).await;
+        world.machine(3).disk.fail_reads(0);
+        world.run_for(70_000).await;
+        world.age(20 * HOUR_MS).await;
+        world.require(world.holds(3, &truth), "it keeps the young chunk");
+        world.age(35 * HOUR_MS).await;
+        world.require(!world.holds(3, &truth), "it frees the chunk");
+    })
+    .unwrap();
 }
 
 /// Validator 1 takes a chunk after 40 minutes of a stall, restarts, and is offered one after 80.
