@@ -36,4 +36,4 @@ Now only the first pruning in each 48th of a retention time counts, by the runni
 The same mistake was in the documents on the scrub, which in truth reads the whole store about twice an hour.
 
 That tester also counted 5,653 segments after one outage, since each failed read made the store give up its open segment. With the longer hold they would have used up the open files.
-Now that happens at most eight times between two prunings, unless the file was removed or replaced (`a_long_outage_does_not_begin_a_segment_for_each_failed_read`). Until the next pruning the store is then not whole.
+Now that happens at most eight times between two prunings, unless the file was removed or replaced (`a_long_outage_does_not_begin_a_segment_for_each_failed_read`). [Bug 147](bug-147-writes-into-a-damaged-segment.md) narrowed that limit to a disk that reads nothing.

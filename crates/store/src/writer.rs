@@ -86,6 +86,8 @@ pub struct OpenSegment<B> {
     link: Link,
     /// What the next segment will say of this one.
     next_link: Link,
+    /// It looks damaged, and has been kept only because the disk read nothing at all.
+    is_in_doubt: bool,
 }
 
 impl<B: Blob> OpenSegment<B> {
@@ -108,6 +110,7 @@ impl<B: Blob> OpenSegment<B> {
             first_deadline_ms: None,
             link,
             next_link: Link::EMPTY,
+            is_in_doubt: false,
         };
         headers.into_iter().for_each(|header| _ = open.place(&header));
         open.synced = open.len;
@@ -244,6 +247,7 @@ impl<E: Storage + Clock> Writer<E> {
                         Either::Left((None, _)) => return,
                         Either::Right(_) => {
                             self.suspect_removed_segments(&mut removed).await;
+                            _ = self.attempt(async |w| w.leave_doubted_segment().await).await;
                             let has_unread = self.shared.index.lock().has_unread();
                             self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
                             watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
@@ -362,8 +366,11 @@ impl<E: Storage + Clock> Writer<E> {
         records: &[QueuedRecord],
         sync: bool,
     ) -> Result<Vec<bool>, DiskError> {
-        if !records.is_empty() && !self.open.has_room(&self.config, records) {
-            self.seal().await?;
+        if !records.is_empty() {
+            self.leave_doubted_segment().await?;
+            if !self.open.has_room(&self.config, records) {
+                self.seal().await?;
+            }
         }
         let run = self.shared.index.lock().run_to_name().filter(|_| !records.is_empty());
         let run = run.map(|key| QueuedRecord::new(Kind::Run, key, Bytes::new(), 0));

@@ -283,3 +283,53 @@ fn a_replaced_segment_takes_back_no_extension_of_an_earlier_ones_record() {
     });
     runner().start(async |context| assert_eq!(open(&context).await.kept_until(key(0)), Some(500)));
 }
+
+/// Bug 147. Nothing is pruned meanwhile.
+#[test]
+fn however_often_the_open_segment_is_damaged_no_later_write_goes_into_it() {
+    for rounds in 1..12 {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            for n in 0..rounds {
+                let header_at = disk.used_bytes() + 16;
+                fill(&store, n..n + 1).await;
+                assert!(disk.spoil_sector_at("test", header_at));
+                assert_eq!(store.get(key(n)).await, Err(Error::Damaged));
+                context.sleep(Duration::from_millis(100)).await;
+            }
+            fill(&store, 100..102).await;
+            disk.crash();
+            expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 100..102).await;
+        });
+    }
+}
+
+/// Bug 147. The outage uses up the rescues, and hides a sector that is bad for good.
+#[test]
+fn a_damaged_segment_that_took_writes_in_an_outage_is_left_when_that_ends() {
+    for writes_again in [false, true] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            disk.fail_reads(u64::MAX);
+            for n in 0..12 {
+                let header_at = disk.used_bytes() + 16;
+                fill(&store, n..n + 1).await;
+                assert!(n != 8 || disk.spoil_sector_at("test", header_at));
+                _ = store.get(key(n)).await;
+                context.sleep(Duration::from_millis(100)).await;
+            }
+            disk.fail_reads(0);
+            let safe = if writes_again {
+                fill(&store, 12..13).await;
+                12..13
+            } else {
+                context.sleep(Duration::from_secs(70)).await;
+                9..12
+            };
+            disk.crash();
+            expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), safe).await;
+        });
+    }
+}

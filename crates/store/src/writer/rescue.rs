@@ -12,6 +12,7 @@ use commonware_runtime::{Clock, Error as DiskError, Storage};
 use std::collections::BTreeSet;
 
 /// While no read works, every new segment looks damaged, and each takes an open file until it is pruned.
+/// So after this many, the open segment is left only if the disk reads something.
 const MOST_RESCUES: u32 = 8;
 
 impl<E: Storage + Clock> Writer<E> {
@@ -94,6 +95,28 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(())
     }
 
+    /// Tells bad sectors from an outage, by the last byte of the oldest and the two newest segments.
+    async fn reads_anything(&self) -> bool {
+        let oldest = self.shared.index.lock().oldest_segment().unwrap_or_default();
+        let open = self.open.number;
+        for number in BTreeSet::from([oldest, open.saturating_sub(1), open]).into_iter().rev() {
+            let Some((source, end)) = self.shared.index.lock().source_of(number) else { continue };
+            if source.read(end - 1, 1).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// An opening finds nothing behind a bad header, so writes go elsewhere as soon as that can help.
+    pub(super) async fn leave_doubted_segment(&mut self) -> Result<(), DiskError> {
+        if self.open.is_in_doubt && self.reads_anything().await {
+            self.shared.suspect(self.open.number);
+            self.seal().await?;
+        }
+        Ok(())
+    }
+
     async fn is_in_place(&self, number: u32) -> Result<bool, DiskError> {
         let is_listed = self.files.list().await?.contains(&File::Segment(number));
         Ok(is_listed && !self.shared.index.lock().replaced.contains(&number))
@@ -108,10 +131,11 @@ impl<E: Storage + Clock> Writer<E> {
             return Ok(true);
         }
         if number == self.open.number && self.is_in_place(number).await? {
-            if self.rescues == MOST_RESCUES {
+            if self.rescues >= MOST_RESCUES && !self.reads_anything().await {
+                self.open.is_in_doubt = true;
                 return Ok(false);
             }
-            self.rescues += 1;
+            self.rescues = self.rescues.saturating_add(1);
         }
         tracing::warn!(store = self.config.name, number, "moving records out of a damaged segment");
         self.shared.index.lock().suspects.insert(number, Suspicion::UnderWay);
