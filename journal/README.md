@@ -255,4 +255,5 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
+| [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
 | [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |

@@ -13,7 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
-use futures::future::{Either, select};
+use futures::future::{Either, poll_immediate, select};
 use std::{
     collections::BTreeSet,
     pin::pin,
@@ -233,6 +233,11 @@ impl<E: Storage + Clock> Writer<E> {
         let (mut batch, mut removed) = (Batch::default(), BTreeSet::new());
         let mut watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
         loop {
+            // A store that is never idle must look too.
+            if poll_immediate(&mut watch).await.is_some() {
+                self.look(&mut removed).await;
+                watch.set(self.files.context.sleep(WATCH_PAUSE));
+            }
             let request = match requests.try_recv() {
                 Ok(request) => request,
                 Err(_) if !batch.replies.is_empty() => {
@@ -246,11 +251,8 @@ impl<E: Storage + Clock> Writer<E> {
                         Either::Left((Some(request), _)) => request,
                         Either::Left((None, _)) => return,
                         Either::Right(_) => {
-                            self.suspect_removed_segments(&mut removed).await;
-                            _ = self.attempt(async |w| w.leave_doubted_segment().await).await;
-                            let has_unread = self.shared.index.lock().has_unread();
-                            self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
-                            watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
+                            self.look(&mut removed).await;
+                            watch.set(self.files.context.sleep(WATCH_PAUSE));
                             continue;
                         }
                     }
@@ -259,6 +261,14 @@ impl<E: Storage + Clock> Writer<E> {
             self.shared.metrics.queued.set(requests.len() as i64);
             self.serve(request, &mut batch).await;
         }
+    }
+
+    /// Looks for what no request would show. `removed` are the segments that were gone last time.
+    async fn look(&mut self, removed: &mut BTreeSet<u32>) {
+        self.suspect_removed_segments(removed).await;
+        _ = self.attempt(async |writer| writer.leave_doubted_segment().await).await;
+        let has_unread = self.shared.index.lock().has_unread();
+        self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
     }
 
     async fn serve(&mut self, request: Request, batch: &mut Batch) {

@@ -6,6 +6,7 @@ use common::{key, open, simulate, value};
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Runner, Storage, Supervisor, deterministic::Context, tokio,
 };
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_store::{Config, Error, SegmentStore, disk::SimDisk};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
@@ -332,4 +333,25 @@ fn a_damaged_segment_that_took_writes_in_an_outage_is_left_when_that_ends() {
             expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), safe).await;
         });
     }
+}
+
+/// Bug 148. Each write arrives while another is being synced.
+#[test]
+fn a_store_that_is_never_idle_notices_a_removed_file() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 30).await.unwrap();
+        fill(&store, 0..6).await;
+        let clock = context.child("syncs");
+        disk.set_sync_latency(move || clock.sleep(Duration::from_millis(100)));
+        disk.remove("test", Some(&[0; 5])).await.unwrap();
+        let mut writes = FuturesUnordered::new();
+        for n in 6..600 {
+            writes.push(store.put(key(n), value(n, 10), 10));
+            while let Some(Some(_)) = writes.next().now_or_never() {}
+            context.sleep(Duration::from_millis(20)).await;
+        }
+        disk.crash();
+        expect_all(&open(&context, &disk, 1 << 30).await.unwrap(), 0..6).await;
+    });
 }
