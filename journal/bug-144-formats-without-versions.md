@@ -8,6 +8,6 @@
 
 **The fix.** The stores of chunks and of rulings have version 2, so such a directory is refused, with both versions named.
 
-**The test.** There is none of its own. The tests of [the formats](formats.md) show that another version is refused, and only a reader of `golden/` can see that one should have been raised.
+**The test.** `a_store_in_an_earlier_format_is_refused` in `validator/src/start.rs` opens stores of each version that was in use, and fails if one is accepted. For a future change, only a reader of `golden/` can see that a version should be raised.
 
 **What it cost.** Older data directories cannot be used.
