@@ -280,21 +280,25 @@ impl Index {
     }
 
     /// The last of the oldest segments that are worth retiring. Their live records will be copied,
-    /// so at least half must be waste, and none about to expire (by `soon_ms`) anyway.
+    /// so at least half must be waste.
+    ///
+    /// To copy records that are about to expire (by `soon_ms`) anyway, it takes two thirds. Those
+    /// copies soon become waste behind live records themselves, and this way each round is smaller.
     pub fn worth_retiring(&self, soon_ms: u64) -> Option<u32> {
-        let (mut bytes, mut live_bytes, mut last) = (0, 0, None);
+        let (mut waste_bytes, mut live_bytes, mut factor, mut last) = (0, 0, 1, None);
         for (rank, segment) in self.segments.iter().enumerate() {
+            live_bytes += segment.live_bytes;
             if segment.earliest_ms <= soon_ms && segment.live().any(|e| e.deadline_ms <= soon_ms) {
-                break;
+                factor = 2;
+                continue;
             }
             let is_open = rank + 1 == self.segments.len();
             let is_slight = segment.live_bytes > 0 && segment.bytes < WORTH_MOVING_BYTES;
             if is_open && (segment.bytes == 0 || is_slight) {
                 break;
             }
-            bytes += segment.bytes;
-            live_bytes += segment.live_bytes;
-            if 2 * live_bytes <= bytes && 2 * segment.live_bytes <= segment.bytes {
+            waste_bytes += segment.bytes - segment.live_bytes;
+            if factor * live_bytes <= waste_bytes && 2 * segment.live_bytes <= segment.bytes {
                 last = Some(segment.number);
             }
         }

@@ -1,0 +1,36 @@
+//! Bug 145. A steady stream of small records does not hold up the space of large ones.
+
+mod common;
+
+use common::{key, open, simulate, value};
+use lattice_store::disk::SimDisk;
+
+const LIFE_MS: u64 = 1000;
+const LARGE_BYTES: usize = 300_000;
+
+/// One of three large records is extended, so it is copied forward when the others expire.
+#[test]
+fn a_large_copy_is_freed_when_it_expires_and_not_a_life_later() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        for n in 0..3 {
+            store.put(key(n), value(n, LARGE_BYTES), LIFE_MS).await.unwrap();
+        }
+        let (extended_ms, small_bytes) = (LIFE_MS + 200, 57 + 100);
+        store.keep_until(key(0), extended_ms).await.unwrap();
+        for now_ms in (30..6 * LIFE_MS).step_by(10) {
+            store.put(key(now_ms), value(now_ms, 100), now_ms + LIFE_MS).await.unwrap();
+            let places = store.list(None, 1000).await.unwrap().0;
+            store.prune(now_ms).await.unwrap();
+            if now_ms > extended_ms + 50 {
+                let wanted = store.len() as u64 * small_bytes;
+                assert!(store.bytes() < 3 * wanted, "{} bytes at {now_ms}", store.bytes());
+            }
+            // A copy would change the order. Copies die early too, and must not cause more for ever.
+            if now_ms > 4 * LIFE_MS {
+                assert!(places.starts_with(&store.list(None, 1000).await.unwrap().0), "{now_ms}");
+            }
+        }
+    });
+}
