@@ -354,3 +354,5 @@ before its first commit. The reader accepted that, since it still fails without 
 
 `some_seeds_play_the_default_block_time` was expected to fail, and only looked at the first 200 plans. Those plans stay as they are, so that no seed changes.
 It now plays three of them at the default block time, and CI plays 48.
+With [bug 146](bug-146-deadlines-of-another-clock.md), `a_deadline_that_damage_made_up_is_not_taken_for_the_present` lost its second half, which demanded that a start beside an empty archive takes the running time from the bounds.
+That rule is gone. Its purpose, that old deadlines neither age young records nor keep old ones for long, is tested by `store/runs` and `sim/tests/durability/running_time.rs`.

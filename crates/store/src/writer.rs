@@ -13,7 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteOptions};
-use futures::future::{Either, select};
+use futures::future::{Either, poll_immediate, select};
 use std::{
     collections::BTreeSet,
     pin::pin,
@@ -54,6 +54,7 @@ pub enum Request {
     Revive { segment: u32, contents: Contents, reply: Reply<()> },
 }
 
+#[derive(Clone)]
 pub struct QueuedRecord {
     header: Header,
     value: Bytes,
@@ -85,6 +86,8 @@ pub struct OpenSegment<B> {
     link: Link,
     /// What the next segment will say of this one.
     next_link: Link,
+    /// It looks damaged, and has been kept only because the disk read nothing at all.
+    is_in_doubt: bool,
 }
 
 impl<B: Blob> OpenSegment<B> {
@@ -107,6 +110,7 @@ impl<B: Blob> OpenSegment<B> {
             first_deadline_ms: None,
             link,
             next_link: Link::EMPTY,
+            is_in_doubt: false,
         };
         headers.into_iter().for_each(|header| _ = open.place(&header));
         open.synced = open.len;
@@ -123,6 +127,11 @@ impl<B: Blob> OpenSegment<B> {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
         }
         encoded
+    }
+
+    /// A first deadline that is far off, by another clock, would keep the segment open.
+    pub fn limit_first_deadline(&mut self, ms: u64) {
+        self.first_deadline_ms = self.first_deadline_ms.map(|first_ms| first_ms.min(ms));
     }
 
     fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
@@ -224,6 +233,11 @@ impl<E: Storage + Clock> Writer<E> {
         let (mut batch, mut removed) = (Batch::default(), BTreeSet::new());
         let mut watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
         loop {
+            // A store that is never idle must look too.
+            if poll_immediate(&mut watch).await.is_some() {
+                self.look(&mut removed).await;
+                watch.set(self.files.context.sleep(WATCH_PAUSE));
+            }
             let request = match requests.try_recv() {
                 Ok(request) => request,
                 Err(_) if !batch.replies.is_empty() => {
@@ -237,10 +251,8 @@ impl<E: Storage + Clock> Writer<E> {
                         Either::Left((Some(request), _)) => request,
                         Either::Left((None, _)) => return,
                         Either::Right(_) => {
-                            self.suspect_removed_segments(&mut removed).await;
-                            let has_unread = self.shared.index.lock().has_unread();
-                            self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
-                            watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
+                            self.look(&mut removed).await;
+                            watch.set(self.files.context.sleep(WATCH_PAUSE));
                             continue;
                         }
                     }
@@ -249,6 +261,14 @@ impl<E: Storage + Clock> Writer<E> {
             self.shared.metrics.queued.set(requests.len() as i64);
             self.serve(request, &mut batch).await;
         }
+    }
+
+    /// Looks for what no request would show. `removed` are the segments that were gone last time.
+    async fn look(&mut self, removed: &mut BTreeSet<u32>) {
+        self.suspect_removed_segments(removed).await;
+        _ = self.attempt(async |writer| writer.leave_doubted_segment().await).await;
+        let has_unread = self.shared.index.lock().has_unread();
+        self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
     }
 
     async fn serve(&mut self, request: Request, batch: &mut Batch) {
@@ -356,9 +376,15 @@ impl<E: Storage + Clock> Writer<E> {
         records: &[QueuedRecord],
         sync: bool,
     ) -> Result<Vec<bool>, DiskError> {
-        if !records.is_empty() && !self.open.has_room(&self.config, records) {
-            self.seal().await?;
+        if !records.is_empty() {
+            self.leave_doubted_segment().await?;
+            if !self.open.has_room(&self.config, records) {
+                self.seal().await?;
+            }
         }
+        let run = self.shared.index.lock().run_to_name().filter(|_| !records.is_empty());
+        let run = run.map(|key| QueuedRecord::new(Kind::Run, key, Bytes::new(), 0));
+        let records = &[run.as_slice(), records].concat();
         let mut offset = self.open.len;
         if !records.is_empty() {
             self.open.write(records, sync).await?;
@@ -376,7 +402,8 @@ impl<E: Storage + Clock> Writer<E> {
             offset += header.record_bytes();
             present
         };
-        Ok(records.iter().map(apply).collect())
+        let mut present: Vec<_> = records.iter().map(apply).collect();
+        Ok(present.split_off(run.iter().len()))
     }
 
     /// Finishes the open segment and starts the next.

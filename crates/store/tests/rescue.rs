@@ -6,6 +6,7 @@ use common::{key, open, simulate, value};
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Runner, Storage, Supervisor, deterministic::Context, tokio,
 };
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_store::{Config, Error, SegmentStore, disk::SimDisk};
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
@@ -282,4 +283,75 @@ fn a_replaced_segment_takes_back_no_extension_of_an_earlier_ones_record() {
         store.sync().await.unwrap();
     });
     runner().start(async |context| assert_eq!(open(&context).await.kept_until(key(0)), Some(500)));
+}
+
+/// Bug 147. Nothing is pruned meanwhile.
+#[test]
+fn however_often_the_open_segment_is_damaged_no_later_write_goes_into_it() {
+    for rounds in 1..12 {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            for n in 0..rounds {
+                let header_at = disk.used_bytes() + 16;
+                fill(&store, n..n + 1).await;
+                assert!(disk.spoil_sector_at("test", header_at));
+                assert_eq!(store.get(key(n)).await, Err(Error::Damaged));
+                context.sleep(Duration::from_millis(100)).await;
+            }
+            fill(&store, 100..102).await;
+            disk.crash();
+            expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 100..102).await;
+        });
+    }
+}
+
+/// Bug 147. The outage uses up the rescues, and hides a sector that is bad for good.
+#[test]
+fn a_damaged_segment_that_took_writes_in_an_outage_is_left_when_that_ends() {
+    for writes_again in [false, true] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            disk.fail_reads(u64::MAX);
+            for n in 0..12 {
+                let header_at = disk.used_bytes() + 16;
+                fill(&store, n..n + 1).await;
+                assert!(n != 8 || disk.spoil_sector_at("test", header_at));
+                _ = store.get(key(n)).await;
+                context.sleep(Duration::from_millis(100)).await;
+            }
+            disk.fail_reads(0);
+            let safe = if writes_again {
+                fill(&store, 12..13).await;
+                12..13
+            } else {
+                context.sleep(Duration::from_secs(70)).await;
+                9..12
+            };
+            disk.crash();
+            expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), safe).await;
+        });
+    }
+}
+
+/// Bug 148. Each write arrives while another is being synced.
+#[test]
+fn a_store_that_is_never_idle_notices_a_removed_file() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 30).await.unwrap();
+        fill(&store, 0..6).await;
+        let clock = context.child("syncs");
+        disk.set_sync_latency(move || clock.sleep(Duration::from_millis(100)));
+        disk.remove("test", Some(&[0; 5])).await.unwrap();
+        let mut writes = FuturesUnordered::new();
+        for n in 6..600 {
+            writes.push(store.put(key(n), value(n, 10), 10));
+            while let Some(Some(_)) = writes.next().now_or_never() {}
+            context.sleep(Duration::from_millis(20)).await;
+        }
+        disk.crash();
+        expect_all(&open(&context, &disk, 1 << 30).await.unwrap(), 0..6).await;
+    });
 }
