@@ -132,7 +132,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
 | [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
 | [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
-| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
+| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | fixed |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
 | [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |

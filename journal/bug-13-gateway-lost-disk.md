@@ -1,6 +1,6 @@
 # Bug 13: a wiped or rolled-back gateway signed a sibling of its own saved block
 
-**Fixed in part.** What is left takes [dozens of replayed siblings](#failed-blocks-pushed-a-saved-one-out-of-the-lists) as well, or [a change of key and a disk from just after it](#the-wait-stopped-a-gateway-with-an-intact-disk).
+**Fixed,** in several steps. The last two are [lists that forget nothing](#the-lists-forget-nothing) and [the wait for a dropped block](#a-dropped-block-is-waited-for-after-all). Earlier sections describe the code of their time.
 
 **How it showed.** By reading, and then in the tests below. A gateway that had reported a block as saved lost its disk before the
 block was included. It started from the included tip, and signed another child of it. Only one of the two can be final.
@@ -115,5 +115,46 @@ The tester had three more leads from reading:
 The disk is then the same as an intact one. So are the lists, since a holder keeps the first signature. The gateway can sign a sibling, and only one of the two becomes final.
 No rule at the gateway can both go on with the intact disk and wait with the old one. Holders could list later signatures too, which would help if the backers are honest. That was not built.
 `an_old_disk_signs_no_sibling_of_a_dropped_block_that_was_posted_again` shows it, and is expected to fail.
+
+## The lists forget nothing
+
+A holder cannot tell a saved block from its failed siblings. It sees no certificate, and runs no rules. So any rule that chooses 64 of them can leave out the saved one.
+
+| option | why not |
+|---|---|
+| Refuse chunks while the list is full. | 64 failed posts would stop a chain for a day. |
+| Let a list say that it is incomplete, and wait. | The same, at every restart of the gateway. |
+| Keep only ids, and read each header from its chunk. | Among few validators, a stranger's request would cost 160 MB of reading. |
+| **Keep every header whose number is open, and give the list in pages.** | Chosen. |
+
+A header now goes only when its number is final or its chunk is pruned. The list is sorted by number and then by id, and `past=ID` asks for the next page.
+A gateway reads each list until a page brings nothing new (`gateway/src/recover/lists.rs`), and rebuilds 16 siblings at a time.
+
+A liar's list need not end. But only lists that have ended count towards the quorum, or for a retired key's block. What a producer has signed is kept once for all lists.
+A list with over 512 headers by other keys is given up, and counts as silence.
+
+**Tests.** `failed_siblings_on_both_sides_do_not_displace_a_saved_block` was expected to fail, and passes. Two more in `validator/src/held/tests.rs` show that all are listed, and when they go.
+In `gateway/tests/gateway/long_lists.rs`, two failed before, and the third has endless lists. The case was also played once on real processes, as `cli/tests/lost_gateway.rs` with 70 failed siblings before the saved block and 70 after it.
+The old program signed a sibling, and the new one said 409.
+
+**Cost.**
+
+- A chain whose blocks all fail costs each validator some 500 bytes of memory for each, until its chunk expires. By computation that is 8 MB at one block in 6 s, and 480 MB if sixty chains do so for a day. Others cost what they did.
+- A gateway that starts asks once more for each list that is not empty. It runs each failed child of its tip that its disk does not remember, which is slow if there are thousands. That was not measured.
+- If a retired key has left over 512 open blocks with a third of the validators, a start waits for their expiry, or for `--force-block`. One valid block of that key could already cause such a wait.
+
+## A dropped block is waited for after all
+
+As shown above, an intact disk and the old one look the same, and so do the validators' lists. A gateway must treat both alike. Going on can lose a block that it had called saved, and waiting costs only time.
+So it waits, and the exception for `dropped` is gone. A dropped block is now treated as any other that a retired key signed.
+
+Two ways to avoid the wait were weighed. Holders could list later signatures, but two lying backers can collect votes without showing them any.
+Or the gateway could sign its dropped block anew, unasked. But its client was told that the block is no longer offered, and may send the same contents on top of it.
+
+**Tests.** `an_old_disk_signs_no_sibling_of_a_dropped_block_that_was_posted_again` was expected to fail, and passes. The test that demanded the opposite, of the same disk and lists, [was replaced](changed-tests.md#with-the-rest-of-bug-13).
+The validators are scripted, and this was not played on real processes.
+
+**Cost.** The wait of two sections ago is back, on purpose. It needs a valid block that was spread under the old key and not included, and a gateway that starts before the chain has passed it.
+That gateway says 503 and names the block, until the same bundle is posted again, `--force-block` is given, or the chunks expire. Blocks that were dropped before they were spread hold nobody up.
 
 **Who found the bug.** The review of commit 5a09828.

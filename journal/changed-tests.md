@@ -340,3 +340,11 @@ That reader also found that the new default had disarmed `testing/promises/liar.
 
 The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
 before its first commit. The reader accepted that, since it still fails without the limit that it tests.
+
+## With the rest of bug 13
+
+| test | change | why |
+|---|---|---|
+| `a_block_that_was_dropped_with_its_key_does_not_hold_its_gateway_up` | Replaced by `a_dropped_block_that_may_be_saved_is_waited_for…`, which has the same two cases and demands 503 until the block is posted again or forced, and by `a_dropped_block_that_is_not_saved_does_not_hold_its_gateway_up`. | It demanded a sibling from the very disk and lists for which `an_old_disk_signs_no_sibling…` forbids one. [The wait is the safe side](bug-13-gateway-lost-disk.md#a-dropped-block-is-waited-for-after-all). |
+| the two tests of bug 13 that were expected to fail | The mark is gone. | They pass. |
+| `validator/src/held/tests.rs`, `sim/repair`, the gateway's stand-in | The first reads all pages of a list, the second passes the new argument, and the third can give pages. | Lists come in pages. No assertion changed. |

@@ -8,88 +8,31 @@
 //! are out of reach looks the same. So no timer ends the wait. Only an operator may take the risk.
 //!
 //! A block that is listed only under a retired key may be this gateway's own, or that of the key's
-//! thief. So it is waited for, and signed only if it is posted again. One that this gateway has
-//! ended as `dropped` is not waited for, or an ordinary change of key would stop the chain.
+//! thief. So it is waited for, and signed only if it is posted again. That goes even for one that
+//! this disk records as `dropped`, since the disk may be a backup from before it was posted again.
 
+mod lists;
 mod retired;
 
-use super::{
-    Gateway,
-    accept::Post,
-    ledger::{Ledger, waits_for},
-};
+use super::{Gateway, accept::Post, ledger::Ledger};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Code, Draft, Error, RunError, blocking, describes, wire::ChainInfo};
 use lattice_http::Problem;
-use lattice_protocol::{Header, SignedHeader, Tip, ValidatorIndex};
-use retired::Retired;
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
+use lattice_protocol::{SignedHeader, Tip};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
 };
-use tokio::time::{Instant, sleep};
 
 const RETRY: Duration = Duration::from_millis(500);
-const LIST_TIME: Duration = Duration::from_secs(30);
-const LIST_BYTES: usize = 128 << 10;
+/// Siblings that are fetched and run at once. A producer may have left thousands.
+const REBUILDS: usize = 16;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// How often a retired key's block is looked for again, since its chunks expire.
 const RECHECK: Duration = Duration::from_secs(600);
 
 impl Gateway {
-    /// The headers above the final tip that any of a quorum holds and a producer has signed, and
-    /// those by other keys that may be saved.
-    pub(super) async fn held_headers(
-        &self,
-        terms: &ChainInfo,
-        force_block: Option<u64>,
-    ) -> Vec<SignedHeader> {
-        let next = self.ledger.borrow().newest(terms).unwrap_or(terms.included).number + 1;
-        if force_block == Some(next) {
-            tracing::warn!(number = next, "forced: the next block may be a sibling of a saved one");
-            return Vec::new();
-        }
-        let lists = "a quorum of validators with whole disks to list the blocks that they hold";
-        self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
-        let validator_set = self.client.validator_set();
-        let (thresholds, after) = (validator_set.thresholds(), terms.finalized.number);
-        let mut lists: FuturesUnordered<_> =
-            thresholds.indices().map(async |at| (at, self.held_at(at, after).await)).collect();
-        let (mut found, mut retired) = (BTreeMap::new(), Retired::new(thresholds));
-        let (mut ids, mut heard) = (BTreeSet::new(), 0);
-        while let Some((at, list)) = lists.next().await {
-            let is_open =
-                |one: &SignedHeader| one.body.chain == self.chain && one.body.number > after;
-            for header in list.into_iter().filter(is_open) {
-                let name = (header.body.id(), header.key.to_string());
-                if header.key != self.key.public() && !terms.producers.contains(&header.key) {
-                    retired.note(header, at);
-                } else if let Entry::Vacant(place) = found.entry(name) {
-                    // A liar gets one forgery checked.
-                    let Ok(()) = header.check(validator_set) else { break };
-                    ids.insert(header.body.id());
-                    place.insert(header);
-                }
-            }
-            heard += 1;
-            if heard >= thresholds.quorum() {
-                let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
-                let matters = |body: &&Header| {
-                    body.number >= next
-                        && !ids.contains(&body.id())
-                        && !self.ledger.borrow().has_dropped(body)
-                };
-                let Some(id) = doubtful.find(matters).map(Header::id) else { break };
-                let what = format!("more validators to say whether they hold block {id}");
-                self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
-            }
-        }
-        let others = retired.held().filter(|header| !ids.contains(&header.body.id()));
-        found.into_values().chain(others.cloned()).collect()
-    }
-
     /// Whether the block can be handed in with this signature.
     fn may_adopt(&self, terms: &ChainInfo, header: &SignedHeader) -> bool {
         terms.producers.contains(&header.key) && header.check(self.client.validator_set()).is_ok()
@@ -97,17 +40,6 @@ impl Gateway {
 
     fn may_adopt_now(&self, ledger: &Ledger, header: &SignedHeader) -> bool {
         ledger.terms.as_ref().is_ok_and(|terms| self.may_adopt(terms, header))
-    }
-
-    async fn held_at(&self, at: ValidatorIndex, after: u64) -> Vec<SignedHeader> {
-        let path = format!("/v1/chains/{}/held?after={after}", self.chain);
-        loop {
-            let json = self.client.get_bytes(at, &path, LIST_BYTES, LIST_TIME).await;
-            if let Some(list) = json.ok().and_then(|json| serde_json::from_slice(&json).ok()) {
-                return list;
-            }
-            sleep(RETRY).await;
-        }
     }
 
     /// It does not end: a held block may come into reach only when its parent is posted again.
@@ -136,7 +68,8 @@ impl Gateway {
     /// The first of `children` that can be taken up, unless the ledger gets other children first.
     /// Each that is unsaved or invalid is forgotten at once, since another may be waited for long.
     async fn rebuild_one(&self, children: &mut Vec<SignedHeader>) -> Option<Draft> {
-        let rebuild = async |child| (self.rebuild(&child).await, child);
+        let turns = Semaphore::new(REBUILDS);
+        let rebuild = async |child| (self.rebuild(&child, &turns).await, child);
         let mut rebuilds: FuturesUnordered<_> = children.clone().into_iter().map(rebuild).collect();
         loop {
             let (draft, child) = tokio::select! {
@@ -152,10 +85,13 @@ impl Gateway {
     }
 
     /// The block, if it is saved and valid. While its key is no producer's, that does not end.
-    async fn rebuild(&self, header: &SignedHeader) -> Option<Draft> {
+    async fn rebuild(&self, header: &SignedHeader, turns: &Semaphore) -> Option<Draft> {
         let mut warned = Instant::now();
         loop {
-            match self.try_rebuild(header).await {
+            let turn = turns.acquire().await;
+            let tried = self.try_rebuild(header).await;
+            drop(turn);
+            match tried {
                 Ok(None) => return None,
                 Ok(draft) => {
                     self.until(RECHECK, |ledger| self.may_adopt_now(ledger, header)).await;

@@ -1,8 +1,11 @@
-//! The newest headers of each chain whose chunks are held here.
+//! The headers of each chain's blocks whose chunks are held here, and whose numbers are not final.
 //!
 //! A block that is saved and not included is in no state, and is found only by its id. A gateway
 //! that has lost its disk has no ids, so it asks for these, and signs no sibling of such a block.
 //! They also tell a backer which of a suspended chain's blocks a saved one may be waiting for.
+//!
+//! A holder cannot tell a saved block from its failed siblings, so it forgets none of them while it
+//! has their chunks. The chain's rate bounds their number, as it does that of the chunks.
 
 use crate::{
     Handle, Missing,
@@ -11,21 +14,26 @@ use crate::{
 use lattice_protocol::{BlockId, ChainName, Header, SignedHeader, WINDOW};
 use parking_lot::Mutex;
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Bound,
 };
 
-/// A window that is on its way, and three that an asker who lags may not know to be final.
-const KEPT: usize = 4 * WINDOW as usize;
+/// The most headers in one answer. Those of a chain that has no more are not sifted.
+const PAGE: usize = 4 * WINDOW as usize;
+const LAST_ID: BlockId = BlockId([u8::MAX; 32]);
 /// How much of an earlier run's final blocks is read, once. Only the newest can be news to an asker.
 /// All other chunks are read, since nothing but its header tells whether one is a saved block's.
 const READ_CHUNKS: usize = 4096;
 const READ_BYTES: usize = 256 << 20;
 
+/// A header's place in its chain's list: by number, and then by id.
+type Place = (u64, BlockId);
+type List = BTreeMap<Place, SignedHeader>;
+
 #[derive(Default)]
 pub(crate) struct HeldHeaders {
-    /// Oldest first. Only a chain's own producers can fill its places.
-    by_chain: Mutex<BTreeMap<ChainName, VecDeque<SignedHeader>>>,
+    /// Only a chain's own producers can make its list longer.
+    by_chain: Mutex<BTreeMap<ChainName, List>>,
     /// An asker may hang up halfway.
     reading: tokio::sync::Mutex<Reading>,
 }
@@ -33,8 +41,13 @@ pub(crate) struct HeldHeaders {
 impl HeldHeaders {
     pub(crate) fn has_child_of(&self, parent: &Header) -> bool {
         let (tip, by_chain) = (parent.tip(), self.by_chain.lock());
-        by_chain.get(&parent.chain).into_iter().flatten().any(|one| one.body.extends(&tip))
+        let later = by_chain.get(&parent.chain).map(|list| past(list, (tip.number, LAST_ID)));
+        later.into_iter().flatten().any(|one| one.body.extends(&tip))
     }
+}
+
+fn past(list: &List, place: Place) -> impl Iterator<Item = &SignedHeader> {
+    list.range((Bound::Excluded(place), Bound::Unbounded)).map(|(_, header)| header)
 }
 
 /// How far the chunks of an earlier run have been read, newest first.
@@ -64,7 +77,7 @@ impl Reading {
     }
 }
 
-/// Where a header goes among its chain's.
+/// Of two signatures on one block, the newer is listed.
 enum Age {
     Newest,
     Oldest,
@@ -73,37 +86,47 @@ enum Age {
 impl Chunks {
     /// Call it before the availability vote is signed.
     pub(crate) fn note_held(&self, header: &SignedHeader) {
-        self.keep(header, Age::Newest);
+        if !self.is_final(&header.body.id()) {
+            self.keep(header, Age::Newest);
+        }
     }
 
     fn keep(&self, header: &SignedHeader, age: Age) {
+        let place = (header.body.number, header.body.id());
         let mut by_chain = self.index.headers.by_chain.lock();
-        let kept = by_chain.entry(header.body.chain.clone()).or_default();
-        match age {
-            _ if kept.contains(header) => return,
-            Age::Newest => kept.push_back(header.clone()),
-            Age::Oldest => kept.push_front(header.clone()),
+        let list = by_chain.entry(header.body.chain.clone()).or_default();
+        if matches!(age, Age::Newest) || !list.contains_key(&place) {
+            list.insert(place, header.clone());
         }
-        if kept.len() > KEPT {
-            kept.remove(self.least_needed(kept));
+        if list.len() > PAGE
+            && let Some(passed) = self.highest_final(list)
+        {
+            while list.len() > PAGE
+                && let Some(lowest) = list.first_entry().filter(|it| it.key().0 <= passed)
+            {
+                lowest.remove();
+            }
         }
     }
 
-    /// The place of the header that is least likely to be a saved block's.
-    fn least_needed(&self, kept: &VecDeque<SignedHeader>) -> usize {
-        let mut by_number = BTreeMap::<u64, Vec<usize>>::new();
-        for (place, one) in kept.iter().enumerate() {
-            by_number.entry(one.body.number).or_default().push(place);
+    /// It looks from the top, where only a window of numbers is open.
+    fn highest_final(&self, list: &List) -> Option<u64> {
+        let mut last = list.values().next_back()?;
+        while !self.is_number_final(&last.body) {
+            last = list.range(..(last.body.number, BlockId::ZERO)).next_back()?.1;
         }
-        // Repair writes old blocks after new ones, so those that the chain has passed go first.
-        let mut oldest = by_number.values().map(|places| places[0]);
-        oldest.find(|&place| self.is_number_final(&kept[place].body)).unwrap_or_else(|| {
-            // Only a window of numbers is open, so failed tries crowd some number. The good try is
-            // the last that was made, and repair may write it first. So both ends stay.
-            let crowded =
-                by_number.values().min_by_key(|places| (Reverse(places.len()), places[0]));
-            crowded.map_or(0, |places| places[(places.len() - 1) / 2])
-        })
+        Some(last.body.number)
+    }
+
+    /// Forgets the headers of those of `blocks` whose chunks are gone.
+    pub(crate) fn forget_held(&self, blocks: &[BlockId]) {
+        if blocks.is_empty() {
+            return;
+        }
+        let blocks = BTreeSet::from_iter(blocks);
+        for list in self.index.headers.by_chain.lock().values_mut() {
+            list.retain(|(_, block), _| !blocks.contains(block) || self.index.contains(block));
+        }
     }
 
     async fn read_earlier(&self, data_chunks: usize) {
@@ -125,11 +148,11 @@ impl Chunks {
         }
     }
 
-    async fn held(&self, chain: &ChainName, after: u64, data_chunks: usize) -> Vec<SignedHeader> {
+    async fn held(&self, chain: &ChainName, start: Place, data_chunks: usize) -> Vec<SignedHeader> {
         self.read_earlier(data_chunks).await;
         let by_chain = self.index.headers.by_chain.lock();
-        let kept = by_chain.get(chain).into_iter().flatten();
-        kept.filter(|header| header.body.number > after).cloned().collect()
+        let later = by_chain.get(chain).map(|list| past(list, start));
+        later.into_iter().flatten().take(PAGE).cloned().collect()
     }
 }
 
@@ -142,14 +165,20 @@ impl Handle {
         }
     }
 
-    /// The newest headers of `chain` above number `after` whose chunks were taken here.
+    /// A page of the headers of `chain` whose chunks were taken here, by number and then by id. It
+    /// begins above number `after`, or at that number above the id `past`.
     ///
     /// The list denies every block that it leaves out, so a disk that is not whole gives none.
-    pub async fn held(&self, chain: &ChainName, after: u64) -> Result<Vec<SignedHeader>, Missing> {
+    pub async fn held(
+        &self,
+        chain: &ChainName,
+        after: u64,
+        past: Option<BlockId>,
+    ) -> Result<Vec<SignedHeader>, Missing> {
         let whole = || self.0.intact.get().then_some(()).ok_or(Missing::Unavailable);
         whole()?;
         let data_chunks = self.validator_set().thresholds().data_chunks();
-        let held = self.0.chunks.held(chain, after, data_chunks).await;
+        let held = self.0.chunks.held(chain, (after, past.unwrap_or(LAST_ID)), data_chunks).await;
         // The reading may have found damage.
         whole().map(|()| held)
     }

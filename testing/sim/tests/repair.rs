@@ -61,11 +61,11 @@ fn a_wiped_validator_lists_no_headers_until_it_has_the_saved_block_back() {
         wipe(world);
         let is_synced = |world: &World| world.handle(VICTIM).is_some_and(|it| it.status().synced);
         world.expect("it has caught up", 60_000, is_synced).await;
-        let list = world.handle(VICTIM).unwrap().held(chain, 0).await;
+        let list = world.handle(VICTIM).unwrap().held(chain, 0, None).await;
         world.require(list.is_err(), "it gives no list");
         world.net().release();
         world.expect_health(60_000).await;
-        let list = world.handle(VICTIM).unwrap().held(chain, 0).await;
+        let list = world.handle(VICTIM).unwrap().held(chain, 0, None).await;
         world.require(list.is_ok_and(|list| list.contains(&truth.header)), "it lists the block");
     })
     .unwrap();

@@ -44,21 +44,42 @@ async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
     (gateway, copy)
 }
 
-/// The block is held by all, or by one while another validator is down.
+/// Nobody holds the block, or too few for it to be saved.
 #[tokio::test]
-async fn a_block_that_was_dropped_with_its_key_does_not_hold_its_gateway_up() {
-    for (first_holder, down) in [(0, None), (2, Some(3))] {
+async fn a_dropped_block_that_is_not_saved_does_not_hold_its_gateway_up() {
+    for first_holder in [4, 3] {
         let validators = Validators::start(4).await;
         let (_gateway, disk) = dropped(&validators).await;
         let held = by_another_key(&validators, first_block(&validators));
-        let usual = holding(vec![held], first_holder, None);
+        validators.script(holding(vec![held], first_holder, None));
+        let restarted = validators.gateway_on(disk, None).await;
+        assert_eq!(restarted.patiently("", "next").await.1["parent"], ZEROS);
+    }
+}
+
+/// The block is held by all, or by one while another validator is down. The disk may be a backup.
+#[tokio::test]
+async fn a_dropped_block_that_may_be_saved_is_waited_for_until_it_is_posted_again_or_forced() {
+    for (first_holder, down, is_forced) in [(0, None, false), (0, None, true), (2, Some(3), false)]
+    {
+        let validators = Validators::start(4).await;
+        let (_gateway, disk) = dropped(&validators).await;
+        let held = by_another_key(&validators, first_block(&validators));
+        let usual = holding(vec![held.clone()], first_holder, None);
         validators.script(
             move |at, path| {
                 if Some(at) == down { no(Code::Unavailable) } else { usual(at, path) }
             },
         );
-        let restarted = validators.gateway_on(disk, None).await;
-        assert_eq!(restarted.patiently("", "next").await.1["parent"], ZEROS);
+        let restarted = validators.gateway_on(disk, is_forced.then_some(1)).await;
+        let mut parent = ZEROS.to_owned();
+        if !is_forced {
+            waiting_for(&restarted, &held).await;
+            validators.script(holding(vec![held.clone()], first_holder, None));
+            parent = held.id().to_string();
+            assert_eq!(post_first(&restarted).await.1["id"], parent);
+        }
+        assert_eq!(restarted.patiently("", "next").await.1["parent"], parent);
     }
 }
 
@@ -74,7 +95,6 @@ async fn a_dropped_block_that_is_held_under_a_producers_key_is_taken_up() {
 
 /// Holders keep the first signature, so nothing tells this disk from an intact one.
 #[tokio::test]
-#[should_panic(expected = "it signed a sibling")] // Open bug 13.
 async fn an_old_disk_signs_no_sibling_of_a_dropped_block_that_was_posted_again() {
     let validators = Validators::start(4).await;
     let (gateway, old_disk) = dropped(&validators).await;

@@ -6,6 +6,7 @@ mod endings;
 mod gaps;
 mod key_changes;
 mod lagging;
+mod long_lists;
 mod lost_disks;
 mod old_terms;
 mod stand_in;

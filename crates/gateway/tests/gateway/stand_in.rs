@@ -10,7 +10,8 @@ use lattice_client::{
     wire::{ChainInfo, NodeStatus},
 };
 use lattice_protocol::{
-    Params, Registration, Seed, SigningKey, Tickets, ValidatorKeys, ValidatorSet, deal,
+    Params, Registration, Seed, SignedHeader, SigningKey, Tickets, ValidatorKeys, ValidatorSet,
+    deal,
 };
 use lattice_relay::{
     State,
@@ -35,6 +36,8 @@ pub struct Validators {
     pub chain: Mutex<ChainInfo>,
     /// What they say of the chain instead, if they are asked only for a hint.
     pub stale: Mutex<Option<ChainInfo>>,
+    /// If there are any, they all list these, in pages.
+    pub listed: Mutex<Vec<SignedHeader>>,
     script: Mutex<Script>,
 }
 
@@ -78,6 +81,7 @@ impl Validators {
             keys,
             chain: Mutex::new(info),
             stale: Mutex::default(),
+            listed: Mutex::default(),
             script: Mutex::new(script),
         });
         let server = this.clone();
@@ -88,6 +92,9 @@ impl Validators {
                 (path.get(3..), is_hint, &*server.stale.lock())
             {
                 return Json(stale).into_response();
+            }
+            if path.last() == Some(&"held") && !server.listed.lock().is_empty() {
+                return server.page(uri.query().unwrap());
             }
             server.answer(path[1].parse().unwrap(), path.get(3..).unwrap_or_default())
         };
@@ -110,6 +117,18 @@ impl Validators {
 
     pub fn script(&self, script: impl Fn(u16, &[&str]) -> Option<Response> + Send + 'static) {
         *self.script.lock() = Box::new(script);
+    }
+
+    fn page(&self, query: &str) -> Response {
+        let value = |name| query.split('&').find_map(|pair| pair.strip_prefix(name));
+        let after: u64 = value("after=").unwrap().parse().unwrap();
+        let start = (after, value("past=").unwrap_or("z").to_owned());
+        let place = |one: &SignedHeader| (one.body.number, one.body.id().to_string());
+        let mut page = self.listed.lock().clone();
+        page.retain(|one| place(one) > start);
+        page.sort_by_cached_key(place);
+        page.truncate(64);
+        Json(page).into_response()
     }
 
     fn answer(&self, at: u16, path: &[&str]) -> Response {

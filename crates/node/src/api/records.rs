@@ -48,18 +48,20 @@ pub async fn chains(
 pub struct After {
     /// Only blocks with a higher number.
     after: Option<u64>,
+    /// Also those with that very number and a higher id. The next page begins so.
+    past: Option<BlockId>,
 }
 
-/// The chain's newest signed headers whose chunks this validator took, included or not.
+/// A page of the chain's signed headers whose chunks this validator took, by number and then by id.
 #[utoipa::path(get, path = "/v1/chains/{name}/held", params(("name" = ChainName, Path), After),
     responses((status = 200, description = "At most 64", body = Vec<Object>)))]
 pub async fn held(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
-    Query(After { after }): Query<After>,
+    Query(After { after, past }): Query<After>,
 ) -> Result<Response, Problem> {
     api.state()?;
-    let held = api.validator.held(&name, after.unwrap_or(0)).await;
+    let held = api.validator.held(&name, after.unwrap_or(0), past).await;
     let not_whole = |_| Code::Unavailable.because("this validator's disk is not whole yet");
     large(&api, json(&held.map_err(not_whole)?))
 }

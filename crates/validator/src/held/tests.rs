@@ -23,7 +23,7 @@ enum Step {
     /// More blocks than are read or kept, of the chain with this index.
     Final(usize),
     NeverRuled(usize),
-    /// More blocks than are kept, which all fail. They share so many numbers, from `above` the saved one.
+    /// More blocks than fit on a page, which all fail. They share so many numbers, from `above` the saved one.
     Failed {
         above: u64,
         numbers: u64,
@@ -34,10 +34,32 @@ enum Step {
     /// The disk gives nothing until after the answer.
     AskedInAnOutage,
     Restart,
+    /// The life of every chunk ends.
+    Pruned,
 }
 
 /// Whether the saved block, which is of chain 0, is listed after these steps.
 fn is_listed_after(steps: &[Step]) -> bool {
+    let (list, saved) = list_after(steps);
+    list.contains(&saved)
+}
+
+/// All pages of the list of chain 0.
+async fn listed(chunks: &Chunks) -> Vec<SignedHeader> {
+    let mut all = Vec::<SignedHeader>::new();
+    loop {
+        let start = all.last().map_or((0, LAST_ID), |last| (last.body.number, last.body.id()));
+        let page = chunks.held(&chain(0), start, 1).await;
+        assert!(page.len() <= PAGE);
+        if page.is_empty() {
+            return all;
+        }
+        all.extend(page);
+    }
+}
+
+/// The list, and the saved block's header.
+fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
     deterministic::Runner::default().start(async |context| {
         let mut net = Net::new(4, 2);
         let serials = [0, 1].map(|index| net.include(&chain(index)));
@@ -66,11 +88,11 @@ fn is_listed_after(steps: &[Step]) -> bool {
                     _ = chunks.hold(headers[0].clone(), chunk.clone(), 0, 0).await.unwrap()
                 }
                 Step::SavedAhead => {
-                    headers[0].body.number = 2 * KEPT as u64;
+                    headers[0].body.number = 2 * PAGE as u64;
                     chunks.hold(headers[0].clone(), chunk.clone(), 0, 0).await.unwrap();
                 }
                 Step::Final(index) | Step::NeverRuled(index) => {
-                    for number in 0..2 * KEPT as u64 {
+                    for number in 0..2 * PAGE as u64 {
                         let (mut header, mut proof) =
                             (headers[index].clone(), net.proof(&applied, 0));
                         (header.body.number, header.body.bundle_bytes) = (number, bundle_bytes);
@@ -83,24 +105,25 @@ fn is_listed_after(steps: &[Step]) -> bool {
                     }
                 }
                 Step::Failed { above, numbers } => {
-                    for attempt in 0..2 * KEPT as u64 {
+                    for attempt in 0..2 * PAGE as u64 {
                         let mut header = headers[0].clone();
                         header.body.number += above + attempt % numbers;
                         header.body.bundle_bytes += 1 + attempt as u32;
                         chunks.hold(header, chunk.clone(), 0, 0).await.unwrap();
                     }
                 }
-                Step::Asked => _ = chunks.held(&chain(0), 0, 1).await,
+                Step::Asked => _ = listed(&chunks).await,
                 Step::AskedInAnOutage => {
                     disk.fail_reads(u64::MAX);
-                    chunks.held(&chain(0), 0, 1).await;
+                    listed(&chunks).await;
                     disk.fail_reads(0);
                     context.sleep(Duration::from_secs(70)).await;
                 }
+                Step::Pruned => chunks.prune(u64::MAX).await.unwrap(),
                 Step::Restart => chunks = start(),
             }
         }
-        chunks.held(&chain(0), 0, 1).await.contains(&headers[0])
+        (listed(&chunks).await, headers[0].clone())
     })
 }
 
@@ -153,10 +176,27 @@ fn failed_siblings_do_not_displace_a_saved_block_in_either_order() {
 
 /// Delayed or replayed chunks put it in the middle of its failed siblings.
 #[test]
-#[should_panic(expected = "it is displaced")] // Open bug 13.
 fn failed_siblings_on_both_sides_do_not_displace_a_saved_block() {
     let failed = Step::Failed { above: 0, numbers: 1 };
     assert!(is_listed_after(&[Step::Asked, failed, Step::Saved, failed]), "it is displaced");
+}
+
+/// Whatever rule chose among them, the one that it left out could be the saved one.
+#[test]
+fn every_sibling_is_listed_once_until_its_chunk_is_pruned() {
+    let failed = Step::Failed { above: 0, numbers: 1 };
+    for last in [Step::Asked, Step::Restart] {
+        assert_eq!(list_after(&[failed, Step::Saved, failed, last]).0.len(), 2 * PAGE + 1);
+    }
+    assert_eq!(list_after(&[Step::Asked, failed, Step::Pruned]).0, []);
+    assert!(is_listed_after(&[Step::Asked, Step::Saved, Step::Pruned, Step::Saved]));
+}
+
+#[test]
+fn failed_blocks_are_forgotten_once_their_numbers_are_final() {
+    let failed = Step::Failed { above: 0, numbers: 4 };
+    let (list, saved) = list_after(&[Step::Asked, failed, Step::Final(0), Step::SavedAhead]);
+    assert!(list.len() == PAGE && list.contains(&saved));
 }
 
 /// Bug 130.
