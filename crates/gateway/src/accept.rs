@@ -224,9 +224,7 @@ impl Gateway {
         let head = match head {
             Some(head) => head,
             None => {
-                let rules = self.client.polling().rules(&self.chain, number, hash).await;
-                // A denial says only that the chain has moved on since the terms were read.
-                let rules = rules.map_err(|error| Code::Unavailable.because(error))?;
+                let rules = self.rules_soon(number, hash).await?;
                 let (client, bundle) = (self.client.clone(), bundle.clone());
                 match blocking(move || client.runner().run(&rules, parent.head, bundle)).await {
                     Ok(ran) => ran.head,

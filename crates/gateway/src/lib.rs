@@ -15,6 +15,7 @@ mod pulse;
 mod reads;
 mod recover;
 mod routes;
+mod rules;
 
 pub use disk::DiskError;
 
@@ -70,6 +71,8 @@ struct Gateway {
     turn: Arc<Mutex<()>>,
     /// Held while a parent is taken or freed, from the decision until it is on disk.
     writing: Mutex<()>,
+    /// The newest fetch of the chain's rules.
+    rules: parking_lot::Mutex<Option<rules::Fetch>>,
     stages: broadcast::Sender<lattice_http::wire::BlockStatus>,
     limits: Arc<server::Limits>,
     /// Bundles that may be fetched from the network at once.
@@ -101,6 +104,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
         ledger: watch::Sender::new(Ledger::resume(found)),
         turn: Arc::default(),
         writing: Mutex::new(()),
+        rules: None.into(),
         stages: broadcast::Sender::new(STAGE_BACKLOG),
         limits: Arc::default(),
         fetches: tokio::sync::Semaphore::new(reads::FETCHES),

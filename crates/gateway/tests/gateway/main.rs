@@ -9,4 +9,5 @@ mod lagging;
 mod long_lists;
 mod lost_disks;
 mod old_terms;
+mod slow_rules;
 mod stand_in;
