@@ -254,3 +254,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [157](bug-157-rules-hold-up-posts.md) | A post without a head held up all others while rules were fetched. | fixed |
+| [158](bug-158-padded-proofs.md) | A gateway kept a liar's padded proofs, and served them to every later reader. | fixed |

@@ -308,12 +308,17 @@ impl Ledger {
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 
-    /// Takes note of a verified proof.
-    pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
+    /// Takes note of what a verified proof says of the chain's final tip.
+    pub fn raise_by(&mut self, own: &ChainName, proof: &Proof) {
         let header = &proof.header;
         if proof.ruling.kind == RulingKind::Final && header.chain == *own {
             self.raise(header.tip());
         }
+    }
+
+    /// The same, and keeps the proof.
+    pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
+        self.raise_by(own, proof);
         if self.proof(proof.ruling.block).is_none() {
             self.proofs.push_back(proof.clone());
             self.proofs.drain(..self.proofs.len().saturating_sub(REMEMBERED));

@@ -11,9 +11,19 @@ use lattice_protocol::{ChainName, Proof};
 use std::time::Duration;
 use tokio::time::timeout;
 
+/// Nearly every proof has one relay header. A liar can add all later ones, and it stays genuine.
+const MOST_KEPT_HEADERS: usize = 16;
+
 impl Gateway {
+    /// A long proof is not kept, so the next reader gets another validator's.
     pub(super) fn noted(&self, proof: Proof) -> Proof {
-        self.change(|ledger| ledger.proven(&self.chain, &proof));
+        self.change(|ledger| {
+            if proof.finality_certificate.headers.len() <= MOST_KEPT_HEADERS {
+                ledger.proven(&self.chain, &proof);
+            } else {
+                ledger.raise_by(&self.chain, &proof);
+            }
+        });
         proof
     }
 

@@ -9,5 +9,6 @@ mod lagging;
 mod long_lists;
 mod lost_disks;
 mod old_terms;
+mod padded_proofs;
 mod slow_rules;
 mod stand_in;

@@ -1,0 +1,41 @@
+//! A genuine proof that a liar has made longer with later relay headers. Bug 158.
+
+use crate::stand_in::{Validators, until};
+use axum::{Json, response::IntoResponse};
+use lattice_protocol::{Entry, Proof, RelayHeader, finalize_as};
+use lattice_relay::testing::{Net, chain};
+
+fn padded(net: &Net, mut proof: Proof, more: usize) -> Proof {
+    let certificate = &mut proof.finality_certificate;
+    for _ in 0..more {
+        let last = certificate.headers.last().unwrap().clone();
+        let (height, view, parent) = (last.height + 1, last.view + 1, last.digest());
+        certificate.headers.push(RelayHeader { height, view, parent, ..last });
+    }
+    let last = certificate.headers.last().unwrap();
+    certificate.finalization = finalize_as(&net.validator_set, &net.keys, last).unwrap();
+    proof
+}
+
+#[tokio::test]
+async fn a_padded_proof_is_not_kept_for_later_readers() {
+    let validators = Validators::start(4).await;
+    let mut net = validators.net();
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(net.header(&chain(0), 0))))]);
+    let ruled = net.approve(0);
+    let short = net.proof(&ruled, 0);
+    let (long, id) = (padded(&net, short.clone(), 1000), short.ruling.block);
+    for path in [format!("/v1/blocks/{id}/proof"), "/v1/chains/chain-0/final/1".into()] {
+        let gateway = validators.gateway().await;
+        for (given, headers) in [(&long, 1001), (&short, 1), (&long, 1)] {
+            let given = given.clone();
+            validators.script(move |_, path| {
+                let is_proof = matches!(path, ["blocks", _, "ruling"] | [_, _, "final", "1"]);
+                is_proof.then(|| Json(&given).into_response())
+            });
+            let proof = until(async || Some(gateway.get(&path).await).filter(|it| it.0 == 200));
+            assert_eq!(proof.await.1["seal"]["headers"].as_array().unwrap().len(), headers);
+        }
+    }
+}
