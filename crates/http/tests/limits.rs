@@ -133,3 +133,34 @@ async fn an_address_that_holds_every_seat_makes_room_for_another_at_once() {
     assert_eq!(ping(server).await.text().await.unwrap(), "ping");
     assert_eq!(status(&mut greedy).await, "429");
 }
+
+/// Bug 159. The HTTP library refuses these before any route sees them.
+#[tokio::test]
+async fn a_request_that_cannot_be_parsed_gets_a_problem_document() {
+    let (server, long) = (echo(Duration::ZERO).await.0, "a".repeat(70_000));
+    let requests = [
+        "no request\r\n\r\n".into(),
+        "GET /a b HTTP/1.1\r\n\r\n".into(),
+        "POST / HTTP/1.1\r\nContent-Length: many\r\n\r\n".into(),
+        format!("GET /{long} HTTP/1.1\r\n\r\n"),
+        format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(200)),
+        format!("GET / HTTP/1.1\r\na: {}\r\n\r\n", long.repeat(20)),
+    ];
+    // The first answer is just what the library would say, and must come through as it is.
+    let echoed = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+    for (request, is_second) in requests.iter().flat_map(|one| [(one, false), (one, true)]) {
+        let mut stream = TcpStream::connect(server).await.unwrap();
+        if is_second {
+            stream = begin(server, echoed.len()).await.0;
+            stream.write_all(echoed.as_bytes()).await.unwrap();
+            assert_eq!([status(&mut stream).await, status(&mut stream).await], ["200", "400"]);
+        }
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        assert!(head.contains("content-type: application/problem+json"), "{request:.40}: {head}");
+        let problem: Problem = serde_json::from_str(body).unwrap();
+        assert_eq!((&head[9..12], problem.code), ("400", Code::BadRequest));
+    }
+}

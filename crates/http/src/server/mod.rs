@@ -9,6 +9,7 @@ mod line;
 mod permits;
 mod routes;
 mod serve;
+mod unparsed;
 
 pub use body::{declared_length, receive, receive_on, send};
 pub use events::event_stream;

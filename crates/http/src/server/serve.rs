@@ -1,8 +1,12 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
-use super::{Permit, Permits};
-use crate::Problem;
+use super::{
+    Permit, Permits,
+    unparsed::{Counted, Filter, Owed},
+};
+use crate::{Code, Problem};
 use axum::Router;
+use futures::TryFutureExt;
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -13,6 +17,7 @@ use hyper_util::{
 };
 use std::{
     convert::Infallible,
+    future::poll_fn,
     io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::Arc,
@@ -125,37 +130,58 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
             }
         };
         let _ = stream.set_nodelay(true);
-        let (routes, active) = (TowerToHyperService::new(router.clone()), permit.clone());
-        let service = service_fn(move |mut request: hyper::Request<_>| {
-            request.extensions_mut().insert(caller);
-            request.extensions_mut().insert(Connection(active.clone()));
-            active.renew();
-            routes.call(request)
-        });
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIME)
-            .max_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(transport(stream)), service)
-            .without_shutdown();
-        let life = async move {
-            if let Ok(parts) = connection.await {
-                linger(parts.io.into_inner()).await;
-            }
-        };
+        let life = converse(transport(stream), router.clone(), caller, permit.clone());
         connections.spawn(CALLER.scope(caller, async move { drop(permit.hold(life).await) }));
     }
 }
 
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    caller: Caller,
+    permit: Arc<Permit>,
+) {
+    let (routes, owed) = (TowerToHyperService::new(router), Owed::default());
+    let stream = Filter { stream, owed: owed.clone(), has_held_back: false };
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(caller);
+        request.extensions_mut().insert(Connection(permit.clone()));
+        permit.renew();
+        let _answer = owed.begin();
+        Box::pin(routes.call(request).map_ok(|it| it.map(|body| Counted { body, _answer })))
+    });
+    let mut connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIME)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    let end = poll_fn(|context| connection.poll_without_shutdown(context)).await;
+    let Filter { mut stream, has_held_back, .. } = connection.into_parts().io.into_inner();
+    match end {
+        Ok(()) => {}
+        Err(error) if has_held_back => {
+            let answer = last_answer(&Code::BadRequest.because(error));
+            let _ = tokio::time::timeout(LINGER_TIME, stream.write_all(answer.as_bytes())).await;
+        }
+        Err(_) => return,
+    }
+    linger(stream).await;
+}
+
 /// Says why, as far as that is possible without keeping the connection.
 fn turn_away(stream: TcpStream, problem: &Problem) -> std::io::Result<()> {
-    let body = serde_json::to_string(problem)?;
-    let answer = format!(
-        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/problem+json\r\n\
-         retry-after: 1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+    stream.into_std()?.write_all(last_answer(problem).as_bytes())
+}
+
+/// A problem as it goes over a connection that is then closed.
+fn last_answer(problem: &Problem) -> String {
+    let (status, body) = (problem.code.status(), serde_json::json!(problem).to_string());
+    let retry = if problem.code.is_passing() { "retry-after: 1\r\n" } else { "" };
+    format!(
+        "HTTP/1.1 {status}\r\ncontent-type: application/problem+json\r\n\
+         {retry}connection: close\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
-    );
-    stream.into_std()?.write_all(answer.as_bytes())
+    )
 }
 
 /// Closing on a client that is still sending would reset the connection, and it would never read
