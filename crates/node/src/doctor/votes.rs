@@ -93,12 +93,12 @@ fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStat
             "this takes seconds, unless peers are frozen, or its log says that a third are fenced",
         ),
         "fenced" => (
-            Grade::Warn,
+            Grade::Fail,
             "it lost its record, and signs nothing until its nonce is final (R12)".into(),
             "wait; this needs a quorum of the others to be voting, and its log says if a third are fenced",
         ),
         "behind" => (
-            Grade::Warn,
+            Grade::Fail,
             format!("it is catching up, at height {height}, {lag_s:.0} s behind"),
             "wait; if it gains no ground, look at `disk` and `cpu`",
         ),
@@ -125,4 +125,16 @@ fn duties(status: &NodeStatus, own: &ValidatorStatus) -> Finding {
         (Grade::of(*chunks_missing > 0, false), counts, "it restores them by itself")
     };
     Finding::new("duties", grade, found, advice)
+}
+
+/// Bug 160.
+#[cfg(test)]
+#[test]
+fn only_a_validator_that_votes_passes() {
+    let set = lattice_relay::testing::Net::new(4, 1).validator_set;
+    let status = NodeStatus { genesis: Some(set.hash()), ..NodeStatus::default() };
+    for mode in ["starting", "fenced", "behind", "voting"] {
+        let own = ValidatorStatus { mode: mode.into(), peers: 3, ..ValidatorStatus::default() };
+        assert_eq!(voting(&set, &status, &own).grade == Grade::Fail, mode != "voting", "{mode}");
+    }
 }
