@@ -257,3 +257,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [158](bug-158-padded-proofs.md) | A gateway kept a liar's padded proofs, and served them to every later reader. | fixed |
 | [159](bug-159-bare-errors.md) | A request that could not be parsed got no problem document. | fixed |
 | [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
+| [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |

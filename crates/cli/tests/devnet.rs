@@ -100,3 +100,17 @@ fn a_devnet_does_not_resume_with_other_rules_than_it_is_given() {
     let error = std::io::read_to_string(second.process.stderr.take().unwrap()).unwrap();
     assert!(error.contains("is not the rules that mine was founded with"), "{error}");
 }
+
+/// Bug 161. Each of these would give all validators one and the same value.
+#[test]
+fn a_devnets_validators_ignore_the_settings_that_the_environment_has_for_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut command, other) =
+        (command(&folder.path().join("devnet")), folder.path().join("other"));
+    command.envs(["LATTICE_DATA", "LATTICE_KEYS", "LATTICE_GENESIS"].map(|name| (name, &other)));
+    command.envs(["LATTICE_LISTEN", "LATTICE_API"].map(|name| (name, "127.0.0.1:1")));
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    assert_eq!(Devnet { lines, process }.next_final(), 1);
+    assert!(!other.exists());
+}

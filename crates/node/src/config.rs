@@ -66,6 +66,11 @@ impl Config {
         ([127, 0, 0, 1], 7480).into()
     }
 
+    /// The variables that override files and addresses, which are one validator's own.
+    pub fn own_variables() -> impl Iterator<Item = String> {
+        TEXTS.into_iter().map(variable_of)
+    }
+
     /// Reads `path`, then the environment. Paths in the file are relative to its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         Self::load_with(path, |name| std::env::var(name).ok())
@@ -85,7 +90,7 @@ impl Config {
             }
         }
         for name in TEXTS.into_iter().chain(NUMBERS) {
-            if let Some(text) = variable(&format!("LATTICE_{}", name.to_uppercase())) {
+            if let Some(text) = variable(&variable_of(name)) {
                 let number = text.parse().ok().filter(|_| NUMBERS.contains(&name));
                 table.insert(name.into(), number.map_or(text.into(), toml::Value::Integer));
             }
@@ -118,6 +123,10 @@ impl Config {
         text.and_then(|text| files::replace(path, text.as_bytes(), files::PUBLIC))
             .map_err(|e| ConfigError::File(path.into(), e))
     }
+}
+
+fn variable_of(setting: &str) -> String {
+    format!("LATTICE_{}", setting.to_uppercase())
 }
 
 fn cores() -> usize {

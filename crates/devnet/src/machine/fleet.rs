@@ -63,6 +63,8 @@ impl Fleet {
         let mut command = Command::new(&launch.command[0]);
         // In a group of its own, it does not hear the terminal's Ctrl-C before we do.
         command.args(&launch.command[1..]).process_group(0);
+        // Each has its own settings in its file, and these would give them all the same.
+        lattice_node::Config::own_variables().for_each(|name| _ = command.env_remove(name));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, born) = mpsc::channel();
         self.nursery.send((command, reply))?;
