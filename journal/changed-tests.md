@@ -348,3 +348,15 @@ before its first commit. The reader accepted that, since it still fails without 
 | `a_block_that_was_dropped_with_its_key_does_not_hold_its_gateway_up` | Replaced by `a_dropped_block_that_may_be_saved_is_waited_for…`, which has the same two cases and demands 503 until the block is posted again or forced, and by `a_dropped_block_that_is_not_saved_does_not_hold_its_gateway_up`. | It demanded a sibling from the very disk and lists for which `an_old_disk_signs_no_sibling…` forbids one. [The wait is the safe side](bug-13-gateway-lost-disk.md#a-dropped-block-is-waited-for-after-all). |
 | the two tests of bug 13 that were expected to fail | The mark is gone. | They pass. |
 | `validator/src/held/tests.rs`, `sim/repair`, the gateway's stand-in | The first reads all pages of a list, the second passes the new argument, and the third can give pages. | Lists come in pages. No assertion changed. |
+
+## The check from outside, after bug 62
+
+It still let an answer be 13 s old, although [bug 62](bug-62-stale-no.md#the-rest-certain-by-default) promises that none is older than its question. Every change is stricter.
+
+| check | before | now |
+|---|---|---|
+| 13 | No tip from a validator that has been cut off for 13 s | 2 s, since the cut is recorded before it is made |
+| 39, 52 | No tip lacks, and no 404 denies, a block whose proof was out 13 s before the question | At any time before the question. Two new tamperings are 1 ms late |
+| 43 | A suspension shows in tips, and its end in posts, after 13 s | At once. A post may still be taken for 13 s, since it may be a repeat |
+
+`/readyz` keeps its 13 s, which is its promise. The short form passed with these rules. It suspends no chain, so check 43 has not been played as it is now.

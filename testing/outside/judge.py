@@ -19,6 +19,8 @@ WINDOW, BURST = 16, 16
 SETTLED_S = 10
 # "11 s at the default pace", and 2 s for what was under way.
 STALE_S = 13
+# A cut is recorded just before it is made, and bytes may be under way.
+CUTTING_S = 2
 CHECKS = {}
 
 
@@ -321,7 +323,7 @@ def tips_never_go_back(h, verify):
         tips.append((e["t"], number))
         for name, since, until in h.outages:
             is_cut = any(f["t"] == since and f["action"] == "isolate" for f in h.of["fault"])
-            if is_cut and name == e["at"] and since + STALE_S < e["t0"] and e["t"] < until:
+            if is_cut and name == e["at"] and since + CUTTING_S < e["t0"] and e["t"] < until:
                 yield f"a stale tip from a validator that was cut off at {since} s: {brief(e)}"
 
 
@@ -461,7 +463,7 @@ def the_stale_deny_nothing(h, verify):
     first = h.first_proofs()
     for e in h.asked(r"/v1/blocks/\w+(/proof|/ruling)?"):
         block = block_of(e)
-        if e["status"] == 404 and block in h.finals and first[block] + STALE_S < e["t0"]:
+        if e["status"] == 404 and block in h.finals and first[block] < e["t0"]:
             yield f"final since {first[block]} s, but denied: {brief(e)}"
 
 

@@ -6,7 +6,7 @@ import re
 
 import rules
 from history import block_of
-from judge import LAG_S, STALE_S, brief, promise, validity
+from judge import LAG_S, brief, promise, validity
 from record import SAVED
 
 DEAD = ("refused", "invalid", "orphaned")
@@ -99,21 +99,18 @@ def returns(h):
 
 @promise(52)
 def the_forgetful_catch_up_before_they_answer(h, verify):
-    first, lost = h.first_proofs(), returns(h)
+    first = h.first_proofs()
     finals = collections.defaultdict(list)
     for block, header in h.finals.items():
         finals[header["chain"]].append((first[block], header["number"]))
 
-    def must_know_until(e):
-        return max([e["t0"] - STALE_S] + [t for name, t in lost if name == e["at"] and t < e["t0"]])
-
     for e in h.answers(r"/v1/chains/\w+"):
-        until = must_know_until(e)
+        until = e["t0"]
         known = max((number for t, number in finals[e["got"]["name"]] if t < until), default=0)
         if e["got"]["final"]["number"] < known:
             yield f"#{known} was final by {until} s, but it gives #{e['got']['final']['number']}: {brief(e)}"
     for e in h.asked(r"/v1/blocks/\w+/(proof|ruling)"):
-        if e["status"] == 404 and block_of(e) in h.finals and first[block_of(e)] < must_know_until(e):
+        if e["status"] == 404 and block_of(e) in h.finals and first[block_of(e)] < e["t0"]:
             yield f"final since {first[block_of(e)]} s, but denied: {brief(e)}"
     yield from lacks(h, an_answer_while_catching_up=early_answers(h))
 

@@ -94,17 +94,18 @@ def suspensions(h):
 def a_suspension_stops_a_chain_and_loses_nothing(h, verify):
     spans, posts = suspensions(h), [e for e in h.posts if e["at"] == "g-paused"]
 
-    def surely(e):
-        return any(since + STALE_S < e["t0"] and e["t"] < until for _, since, until, _ in spans)
+    def surely(e, after_s=0):
+        return any(since + after_s < e["t0"] and e["t"] < until for _, since, until, _ in spans)
 
     def perhaps(e):
-        return any(since < e["t"] and e["t0"] < until + STALE_S for since, _, _, until in spans)
+        return any(since < e["t"] and e["t0"] < until for since, _, _, until in spans)
 
     for e in h.posts:
         if e["status"] == 403 and e["got"]["code"] == "suspended" and not (e["at"] == "g-paused" and perhaps(e)):
             yield f"it is not suspended: {brief(e)}"
     for e in posts:
-        if surely(e) and e["status"] not in (0, 403, 503):
+        # A post may repeat one that was taken just before.
+        if surely(e, STALE_S) and e["status"] not in (0, 403, 503):
             yield f"it is suspended: {brief(e)}"
         if e["status"] in (200, 202) and h.of["finished"] and e["got"]["id"] not in h.finals:
             yield f"taken, but never final: {brief(e)}"
@@ -117,7 +118,7 @@ def a_suspension_stops_a_chain_and_loses_nothing(h, verify):
         during = [tip for tip in during if tip["final"]["number"] >= passed]
         if during and max(t["included"]["number"] for t in during) > min(t["final"]["number"] for t in during) + WINDOW:
             yield f"more than {WINDOW} blocks were included in the suspension from {since} s"
-    yield from lacks(h, a_post_to_a_suspended_chain=any(surely(e) and e["status"] == 403 for e in posts))
+    yield from lacks(h, a_post_to_a_suspended_chain=any(surely(e, STALE_S) and e["status"] == 403 for e in posts))
 
 
 @promise(44)

@@ -157,11 +157,23 @@ def final_block_lost(events):
 
 
 def answers_from_an_old_disk(events):
-    """The tip is only a few seconds old, so any other validator might give it."""
     fault = next(e for e in of(events, "fault") if e["action"] == "rollback")
     proof = [e for e in answers(events, "/proof", at="g-.*") if e.get("producer") and e["t"] < fault["t"]][-1]
     tip = {"name": proof["got"]["header"]["chain"], "final": {"number": proof["got"]["header"]["number"] - 1}}
     events.append({**proof, "at": fault["victims"][0], "t0": fault["t"] + 0.001, "path": "/v1/chains/x", "got": tip})
+
+
+def just_after_a_proof(events, **changes):
+    """Adds an answer by a server that nothing has disturbed, to a question just after the last proof."""
+    proof = [e for e in answers(events, "/proof", at="g-.*") if e.get("producer")][-1]
+    events.append({**proof, "at": "another", "t0": proof["t"] + 0.001, **changes})
+    return proof["got"]["header"]
+
+
+def tip_just_passed(events):
+    tip = {}
+    header = just_after_a_proof(events, path="/v1/chains/x", got=tip)
+    tip.update(name=header["chain"], final={"number": header["number"] - 1})
 
 
 TAMPERINGS = [
@@ -199,6 +211,7 @@ TAMPERINGS = [
     (32, "a disabled validator backs", disabled_backer),
     (38, "a failed rebuild passes for gone", lambda r: marked(r, "starved")[-1].update(status=404)),
     (39, "an old final block is denied", old_block_denied),
+    (39, "a block that is just final is denied", lambda r: just_after_a_proof(r, status=404)),
     (41, "too few approvals for the level", lambda r: timelines(r)[-1].update(level=100, approvals=3, votes_valid=0)),
     (42, "a refused block is saved", refused_yet_saved),
     (43, "suspended by nobody", refused_yet_saved),
@@ -210,6 +223,7 @@ TAMPERINGS = [
     (50, "refused without a cause", refused_without_cause),
     (51, "the command says that a final block lost", final_block_lost),
     (52, "an answer from an old disk", answers_from_an_old_disk),
+    (52, "a tip that has just been passed", tip_just_passed),
 ]
 # These need what only the wide form is sure to provoke.
 WIDE_TAMPERINGS = [
