@@ -132,7 +132,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
 | [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
 | [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
-| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | **fixed in part** |
+| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | fixed |
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
 | [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |
@@ -262,3 +262,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
 | [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
+| [157](bug-157-rules-hold-up-posts.md) | A post without a head held up all others while rules were fetched. | fixed |
+| [158](bug-158-padded-proofs.md) | A gateway kept a liar's padded proofs, and served them to every later reader. | fixed |
+| [159](bug-159-bare-errors.md) | A request that could not be parsed got no problem document. | fixed |
+| [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
+| [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |

@@ -260,26 +260,19 @@ impl Ledger {
     }
 
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's
-    /// rules allow. One by a retired key counts, since this gateway may have signed it too, unless
-    /// it [was dropped](Self::has_dropped).
+    /// rules allow. One by a retired key counts, since this gateway may have signed it too.
     pub fn held_children(&self) -> Vec<SignedHeader> {
         let Ok(terms) = &self.terms else { return Vec::new() };
         let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
             return Vec::new();
         };
         let rules = terms.rules_at(tip.number + 1);
-        let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
+        let is_child = |SignedHeader { body, .. }: &&SignedHeader| {
             body.extends(&tip)
                 && body.rules == rules.hash
                 && body.bundle_bytes <= rules.limits.bundle_bytes
-                && (terms.producers.contains(key) || !self.has_dropped(body))
         };
         self.held.iter().filter(is_child).cloned().collect()
-    }
-
-    /// Whether this gateway has told its client that the block's parent is free for another.
-    pub fn has_dropped(&self, header: &Header) -> bool {
-        self.dead.iter().any(|end| end.stage == Stage::Dropped && end.header == *header)
     }
 
     pub fn catch_up(&mut self, terms: ChainInfo, mut held: Vec<SignedHeader>) {
@@ -315,12 +308,17 @@ impl Ledger {
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 
-    /// Takes note of a verified proof.
-    pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
+    /// Takes note of what a verified proof says of the chain's final tip.
+    pub fn raise_by(&mut self, own: &ChainName, proof: &Proof) {
         let header = &proof.header;
         if proof.ruling.kind == RulingKind::Final && header.chain == *own {
             self.raise(header.tip());
         }
+    }
+
+    /// The same, and keeps the proof.
+    pub fn proven(&mut self, own: &ChainName, proof: &Proof) {
+        self.raise_by(own, proof);
         if self.proof(proof.ruling.block).is_none() {
             self.proofs.push_back(proof.clone());
             self.proofs.drain(..self.proofs.len().saturating_sub(REMEMBERED));
