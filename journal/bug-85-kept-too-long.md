@@ -8,7 +8,8 @@
 - A restored chunk gets a whole life, so it stays for up to 25 hours after the others.
 - A new disk takes every ruling for new. So a bundle lives for as long as all disks go on being replaced: with a retention of 24 s, one was served after 327 s.
 - While the last holder of a block that was only saved has yet to prune, and a third are silent, the answer is "try again". It used to be "expired" or "unknown".
-- A pruned chunk stays in the 6 MB cache of `availability/serving.rs` until newer ones push it out. So an idle network can still rebuild a block that has no final ruling. It was seen in the simulator after 52 hours, and has no test.
+- A pruned chunk stayed in the 6 MB cache of `availability/serving.rs` until newer ones pushed it out. So an idle network could still rebuild a block that has no final ruling. **Fixed:** a cached chunk is served only while it is on the disk or being written.
+  `a_pruned_chunk_is_not_served_from_the_cache` fails without that. Whole bundles stay in their own cache, but only checkers of pending blocks ask for those.
 
 **Who found it.** A tester of the promises, and a second reader who saw that the tests which had demanded these things had been rewritten to demand less.
 
@@ -45,7 +46,6 @@ It is not applied, since it changes the protocol and nobody has tried to break i
 
 - Review that patch, and apply it.
 - Prune by vouched ages too. That would help the single holder that was off, and free a final block's restored chunk on time. It deletes on the word of peers, so it needs more care.
-- Serve a cached chunk only while it is on the disk or being written.
 - Let the operator vouch for the length of an outage, or take it from a signed time service.
 
 **The tests** are in `sim/tests/retention/kept_too_long.rs`. They keep the old demands, and are expected to fail. So is the case `expiry_after_an_outage` of `testing/promises/cases.py`, on real processes.

@@ -28,6 +28,13 @@ impl<K: Ord + Clone, V> Recent<K, V> {
         }
     }
 
+    pub fn remove(&mut self, key: &K) {
+        if self.values.remove(key).is_some() {
+            let place = self.order.iter().position(|(one, _)| one == key);
+            self.weight -= place.and_then(|at| self.order.remove(at)).map_or(0, |(_, it)| it);
+        }
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.values.get(key)
     }
@@ -44,5 +51,8 @@ mod tests {
         let mut recent = super::Recent::new(10);
         (0..4).for_each(|key| recent.insert(key, (), 3));
         assert_eq!([0, 1, 3].map(|key| recent.contains(&key)), [false, true, true]);
+        recent.remove(&2);
+        recent.insert(4, (), 3);
+        assert_eq!([1, 2, 4].map(|key| recent.contains(&key)), [true, false, true]);
     }
 }

@@ -141,6 +141,30 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
     .unwrap();
 }
 
+/// In an idle network nothing pushes a chunk out of its holder's cache.
+#[test]
+fn a_pruned_chunk_is_not_served_from_the_cache() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(35, 7) }, async |world| {
+        let truth = saved_only(world).await;
+        world.age(27 * HOUR_MS).await;
+        world.require(holders(world, &truth).is_empty(), "its space is freed");
+        let answers = Arc::new(Mutex::new(0));
+        let counted = answers.clone();
+        world.net().tap(move |_, _, bytes| {
+            *counted.lock() += usize::from(matches!(decode(bytes), Ok(Message::Chunk { .. })));
+        });
+        let want = Message::Want { block: truth.id(), purpose: Purpose::Client(1), whole: false };
+        for to in 1..7 {
+            let bytes = encode(&want).into();
+            assert!(world.net().inject(Packet { from: 0, to, lane: Lane::Duty, bytes }));
+        }
+        world.run_for(1000).await;
+        assert_eq!(*answers.lock(), 0, "chunks were served");
+        assert_eq!(refusal(world, 2, &truth).await, Some(Missing::Unknown));
+    })
+    .unwrap();
+}
+
 /// Two of four restore a saved block after 12 hours. It returns two hours after the day is over.
 async fn restored_at_half_time(world: &mut World) -> (Arc<Truth>, u64) {
     world.run_heights(1).await;

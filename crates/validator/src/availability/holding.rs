@@ -50,6 +50,10 @@ impl Holder {
         self.writing.len()
     }
 
+    pub fn is_writing(&self, block: BlockId) -> bool {
+        self.writing.range((block, 0)..=(block, u64::MAX)).next().is_some()
+    }
+
     /// Gives the chunk back if it is new here and was accepted.
     pub fn on_delivery(
         &mut self,
@@ -77,7 +81,7 @@ impl Holder {
             self.sign_again(ctx, from, (block, period), &backers);
             return None;
         }
-        if self.writing.range((block, 0)..=(block, u64::MAX)).next().is_none() {
+        if !self.is_writing(block) {
             let chain = ctx.state.chain(&header.body.chain)?;
             if self.buckets.wait(ctx.now, chain, &header.key) > 0 {
                 ctx.meters.dropped("chain_over_rate");

@@ -87,6 +87,10 @@ impl PeerServer {
         answer
     }
 
+    pub fn uncache(&mut self, block: &BlockId) {
+        self.answers.remove(block);
+    }
+
     pub fn on_want(
         &mut self,
         ctx: &mut Context,
