@@ -202,7 +202,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
 | [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
 | [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
-| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
+| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **fixed in part** |
 | [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | fixed |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |

@@ -340,3 +340,11 @@ That reader also found that the new default had disarmed `testing/promises/liar.
 
 The stand-in of the payments producer's `cut_off.rs` only gained abilities. The bound of the new test `silent_validators_do_not_get_the_time_of_a_transfer` was raised from a guess of 60 s to the 90 s that its name states,
 before its first commit. The reader accepted that, since it still fails without the limit that it tests.
+
+## Ages that peers vouch for (bug 85)
+
+| test | the change | why |
+|---|---|---|
+| `replacing_the_disks_again_and_again_keeps_no_bundle_alive` | It is no longer expected to fail. | That part of [bug 85](bug-85-kept-too-long.md) is fixed. |
+| `strategies/no-hints.toml` | It also drops and forges `AskAges` and `Ages`. | Every new hint must be in both of its lists. |
+| `the_oldest_go_first` | It also removes an entry. | The cache of chunks now does. |

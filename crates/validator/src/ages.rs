@@ -7,8 +7,10 @@
 //! A new run goes on from the running time at which the milestones were last saved. What a crash
 //! loses of it only keeps data longer, too.
 
+mod hearsay;
 mod milestones;
 
+pub use hearsay::Hearsay;
 pub use milestones::{CERTIFICATE_PERIODS, Milestones};
 
 use lattice_protocol::{Params, Proof};

@@ -2,6 +2,8 @@
 
 #[path = "retention/kept_too_long.rs"]
 mod kept_too_long;
+#[path = "retention/vouched_ages.rs"]
+mod vouched_ages;
 
 use lattice_adversary::Behaviour::{BackInvalid, CorruptChunks, WithholdChunks};
 use lattice_net::Lane;

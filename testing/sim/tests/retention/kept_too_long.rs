@@ -79,7 +79,6 @@ fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() 
 }
 
 #[test]
-#[should_panic(expected = "it has expired")] // Open bug 85.
 fn replacing_the_disks_again_and_again_keeps_no_bundle_alive() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(28, 4) }, async |world| {
         let truth = world.finalize_one(0).await;
