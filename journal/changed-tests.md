@@ -375,3 +375,10 @@ It still let an answer be 13 s old, although [bug 62](bug-62-stale-no.md#the-res
 | 43 | A suspension shows in tips, and its end in posts, after 13 s | At once. A post may still be taken for 13 s, since it may be a repeat |
 
 `/readyz` keeps its 13 s, which is its promise. The short form passed with these rules. It suspends no chain, so check 43 has not been played as it is now.
+## Ages that peers vouch for (bug 85)
+
+| test | the change | why |
+|---|---|---|
+| `replacing_the_disks_again_and_again_keeps_no_bundle_alive` | It is no longer expected to fail. | That part of [bug 85](bug-85-kept-too-long.md) is fixed. |
+| `strategies/no-hints.toml` | It also drops and forges `AskAges` and `Ages`. | Every new hint must be in both of its lists. |
+| `the_oldest_go_first` | It also removes an entry. | The cache of chunks now does. |

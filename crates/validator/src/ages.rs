@@ -8,8 +8,10 @@
 //! loses of it only keeps data longer, too. Beside them are saved the runs that led up to then. What
 //! any other run wrote is from another life of the disk, and gets a whole life when it is found.
 
+mod hearsay;
 mod milestones;
 
+pub use hearsay::Hearsay;
 pub use milestones::CERTIFICATE_PERIODS;
 
 use borsh::{BorshDeserialize, BorshSerialize};
