@@ -1,5 +1,8 @@
 use super::*;
-use crate::{ages::Milestones, harness::Harness};
+use crate::{
+    ages::{Milestones, SavedAges},
+    harness::Harness,
+};
 use lattice_protocol::{Digest, Params};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -17,7 +20,9 @@ impl Time {
     /// One of seven starts with these milestones, at the running time `from_ms`.
     fn start(&self, (milestones, from_ms): (Milestones, u64)) -> Hearsay {
         let time = self.clone();
-        Hearsay::new(Ages::new(&Params::default(), from_ms, milestones, move || time.now_ms()), 2)
+        let saved = SavedAges { milestones, now_ms: from_ms, ..SavedAges::default() };
+        let clock = move || time.now_ms();
+        Hearsay::new(Ages::resume(&Params::default(), saved, 0, Default::default(), clock), 2)
     }
 
     fn pass(&self, ms: u64, running: &[Hearsay]) {
@@ -34,7 +39,7 @@ fn all(height: u64) -> Box<OldHeights> {
 }
 
 fn disk(one: &Hearsay) -> (Milestones, u64) {
-    (one.ages.milestones(), one.ages.now_ms())
+    (one.ages.to_save().milestones, one.ages.now_ms())
 }
 
 /// Five honest validators restart, lose their disks or get old copies in any order, from every few
