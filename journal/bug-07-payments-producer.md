@@ -21,7 +21,7 @@ a sync and power cuts over two commands, on the model of a folder in `lattice_fi
 
 **Cost.** One more synced file for each block, and a lock file. A second command waits for the first.
 
-**Left as it is.** A *copy* of the ledger that is over a day old cannot catch up over blocks that it never made.
+**Left as it is.** A *copy* of the ledger that is over a day old cannot catch up over blocks that it never made. Since [bug 176](bug-176-restored-ledger.md) it can, with the folder of final blocks.
 
 ## The second reading
 

@@ -30,17 +30,6 @@ pub struct Tip {
     pub head: String,
 }
 
-/// What the chain has come to, compared with a store.
-pub struct News {
-    /// The newest final block.
-    pub tip: Tip,
-    /// The state after it.
-    pub ledger: Ledger,
-    /// The state after a block that the store has written down, if that is among the new final
-    /// ones. Whoever made it has not been told.
-    pub own: Option<Ledger>,
-}
-
 /// How far a block has come.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
@@ -65,43 +54,44 @@ impl Gateway {
         Self { http: Client::new(), url, chain: chain.into(), token }
     }
 
-    /// Follows the final blocks that the store's ledger lacks. [`Store::advance`] saves the result.
-    /// The store has those that it made itself, and the network has the last day's. So a producer
-    /// may be stopped at any moment, and for any time.
+    /// The chain's newest final block.
     ///
     /// # Errors
-    /// If the gateway or the disk fails, or the ledger is not this chain's.
-    pub async fn news(&self, store: &Store) -> Result<News, Error> {
+    /// If the gateway fails.
+    pub async fn tip(&self) -> Result<Tip, Error> {
         #[derive(Deserialize)]
         struct Chain {
             r#final: Tip,
         }
-        let tip = self.get(&format!("chains/{}", self.chain)).await?.json::<Chain>().await?.r#final;
-        let known = store.possible_ledgers()?;
+        Ok(self.get(&format!("chains/{}", self.chain)).await?.json::<Chain>().await?.r#final)
+    }
+
+    /// The bundles of the final blocks that the store's ledger lacks, oldest first, for
+    /// [`Store::accept`]. The store has those that it made itself, and the network has the last
+    /// day's. So a producer may be stopped at any moment, and for any time.
+    ///
+    /// # Errors
+    /// If the gateway or the disk fails, or the ledger is not this chain's.
+    pub async fn news(&self, store: &Store) -> Result<Vec<Vec<u8>>, Error> {
+        let Tip { number, mut id, mut head } = self.tip().await?;
+        let mut on_disk = store.reachable()?;
         let mut missing = Vec::new();
-        let mut id = tip.id.clone();
-        let mut start = known.iter().find(|ledger| hex::encode(ledger.head()) == tip.head);
-        let mut ledger = loop {
-            if let Some(ledger) = start {
-                break ledger.clone();
-            }
-            if missing.len() as u64 == tip.number {
-                return Err(Error::OtherChain);
-            }
-            let bundle = self.get(&format!("blocks/{id}/bundle")).await?.bytes().await?;
-            start = known.iter().find(|ledger| ledger.after(&bundle).is_ok());
+        while head != hex::encode(store.ledger().head()) {
+            // The parent of a block on disk is on disk too, or is the ledger. So it needs no id.
+            let bundle = match on_disk.remove(&head) {
+                Some(bundle) => bundle,
+                None if missing.len() as u64 >= number => return Err(Error::OtherChain),
+                None => {
+                    let bundle = self.get(&format!("blocks/{id}/bundle")).await?.bytes().await?;
+                    id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
+                    bundle.into()
+                }
+            };
+            head = hex::encode(Ledger::head_before(&bundle).ok_or(Error::OtherChain)?);
             missing.push(bundle);
-            id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
-        };
-        let mut own = (ledger != *store.ledger()).then(|| ledger.clone());
-        let damaged = store.damaged()?;
-        for bundle in missing.iter().rev() {
-            ledger = ledger.after(bundle)?;
-            if damaged.iter().any(|(_, head)| *head == hex::encode(ledger.head())) {
-                own = Some(ledger.clone());
-            }
         }
-        Ok(News { tip, ledger, own })
+        missing.reverse();
+        Ok(missing)
     }
 
     /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and

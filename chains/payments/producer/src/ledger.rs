@@ -80,6 +80,11 @@ impl Ledger {
         Ok(next)
     }
 
+    /// The head that a bundle starts from.
+    pub(crate) fn head_before(bundle: &[u8]) -> Option<[u8; 32]> {
+        Some(borsh::from_slice::<Bundle>(bundle).ok()?.witness.head())
+    }
+
     /// The head that a valid bundle leads to. Its own witness is enough to tell.
     pub(crate) fn head_after(bundle: &[u8]) -> Option<[u8; 32]> {
         let Bundle { mut witness, transfers } = borsh::from_slice(bundle).ok()?;

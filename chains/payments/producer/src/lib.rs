@@ -12,7 +12,7 @@ mod ledger;
 mod store;
 pub mod wallet;
 
-pub use gateway::{Gateway, News, Status, Tip};
+pub use gateway::{Gateway, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
 pub use store::Store;
@@ -46,6 +46,8 @@ pub enum Error {
     #[error("the block was refused: {0}")]
     Refused(String),
     /// No final block of the chain starts from the ledger's head.
-    #[error("this ledger is not the chain's: was the chain registered with its first head?")]
+    #[error(
+        "this ledger is not the chain's, or the gateway is behind it: was the chain registered with its first head?"
+    )]
     OtherChain,
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use clap::{Args, Parser, Subcommand};
 use hex::FromHex;
 use lattice_payments::rules::{Address, Transfer};
-use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, News, Store, wallet};
+use lattice_payments::{Gateway, Ledger, MODULE, MODULE_V2, Store, wallet};
 use serde_json::json;
 
 /// The payments chain's wallet and producer. An ACCOUNT is an address, or the file of its key.
@@ -152,14 +152,15 @@ fn open(path: &Path) -> Result<Store> {
 
 /// The balance alone cannot show that a transfer has failed, so those in doubt are named.
 async fn sync(path: &Path, connection: Connection) -> Result<Report> {
-    let mut store = open(path)?;
-    let News { ledger, own, .. } = connection.open()?.news(&store).await?;
-    if let Some(own) = own {
-        eprintln!("{} is final", last_transfer(&own));
-        // A damaged file goes only at its own head.
-        store.advance(own)?;
+    let (mut store, gateway) = (open(path)?, connection.open()?);
+    // These need no gateway, so not even one that lags can leave a confirmed transfer out.
+    while let Some(bundle) = store.next_final()? {
+        name_and_accept(&mut store, &bundle)?;
     }
-    store.advance(ledger)?;
+    for bundle in gateway.news(&store).await? {
+        name_and_accept(&mut store, &bundle)?;
+    }
+    store.advance(store.ledger().clone())?;
     let mut undecided = store.possible_ledgers()?;
     undecided.retain(|ledger| ledger != store.ledger());
     for ledger in &undecided {
@@ -168,6 +169,14 @@ async fn sync(path: &Path, connection: Connection) -> Result<Report> {
     let (head, count) =
         (hex::encode(store.ledger().head()), undecided.len() + store.damaged()?.len());
     Ok((head.clone(), json!({ "head": head, "undecided": count })))
+}
+
+fn name_and_accept(store: &mut Store, bundle: &[u8]) -> Result<()> {
+    let next = store.ledger().after(bundle)?;
+    if next != *store.ledger() {
+        eprintln!("{} is final", last_transfer(&next));
+    }
+    Ok(store.accept(bundle)?)
 }
 
 fn last_transfer(ledger: &Ledger) -> String {
@@ -193,19 +202,22 @@ async fn produce(
         return Ok((text, json!({ "file": file, "parent_head": parent_head })));
     }
     let gateway = destination.connection.open()?;
-    let News { tip: parent, ledger, own } = gateway.news(&store).await?;
-    // This command may be its repeat. The ledger stays, so that no further repeat gets past either.
-    if let Some(own) = own {
-        let earlier = last_transfer(&own);
-        bail!("{earlier} is final, so nothing was paid now; run `sync` before the next transfer");
+    let parent = gateway.tip().await?;
+    // This command may repeat any transfer that the ledger lacks, and after a restore no file need
+    // show which. The ledger stays, so that no further repeat gets past either.
+    if parent.head != hex::encode(store.ledger().head()) || store.next_final()?.is_some() {
+        bail!(
+            "the ledger is not at the chain's newest final block, and an earlier transfer may be \
+             final, so nothing was paid now; run `sync` and look at the balance before the next transfer"
+        );
     }
-    store.advance(ledger)?;
+    store.advance(store.ledger().clone())?;
     let (next, bundle) = make_block(&store)?;
     // A double spend leads to no ledger. It is handed in all the same, to be refused.
     let next = next.unwrap_or_else(|| store.ledger().clone());
     eprintln!("waiting for block {} to become final", parent.number + 1);
-    let block = gateway.finalize(&parent, next.head(), bundle).await?;
-    store.advance(next)?;
+    let block = gateway.finalize(&parent, next.head(), bundle.clone()).await?;
+    store.accept(&bundle)?;
     let text = format!("block {} is final: {}", block.number, block.id);
     Ok((text, json!({ "id": block.id, "number": block.number, "head": block.head })))
 }

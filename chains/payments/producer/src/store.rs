@@ -5,7 +5,11 @@
 //! to `LEDGER.HEAD.block` before anybody sees it, and stays until a synced ledger has passed it.
 //! A file that does not lead to the head in its name is damaged. The name still shows whether its
 //! block has become final, so it stays until that is seen.
+//!
+//! The ledger may also be put back from a backup of any age. So every final bundle is kept for
+//! good, as `LEDGER.final/PARENT`, where `PARENT` is the head that it starts from.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -83,22 +87,78 @@ impl Store {
         Ok(damaged.map(|(path, _)| (path.clone(), named_head(&path))).collect())
     }
 
-    /// Saves the ledger after a final block, and only then removes the blocks that cannot follow it.
-    /// It saves an unchanged one too, since a command may have been killed before its sync.
+    /// The bundle that is kept as the final one after the ledger's head, if the ledger is an old one.
+    ///
+    /// # Errors
+    /// If its file cannot be read.
+    pub fn next_final(&self) -> Result<Option<Vec<u8>>, Error> {
+        let moves = |it: &Vec<u8>| self.ledger.after(it).is_ok_and(|next| next != self.ledger);
+        Ok(self.final_after(&self.ledger)?.filter(moves))
+    }
+
+    /// Each later head that the files lead to, in hex, with the bundle that ends there.
+    pub(crate) fn reachable(&self) -> Result<HashMap<String, Vec<u8>>, Error> {
+        let blocks = self.blocks()?;
+        let (mut reached, mut open) = (HashMap::new(), vec![self.ledger.clone()]);
+        while let Some(ledger) = open.pop() {
+            for bundle in blocks.iter().map(|(_, it)| it).chain(&self.final_after(&ledger)?) {
+                if let Ok(next) = ledger.after(bundle)
+                    && next.head() != ledger.head()
+                    && reached.insert(hex::encode(next.head()), bundle.clone()).is_none()
+                {
+                    open.push(next);
+                }
+            }
+        }
+        Ok(reached)
+    }
+
+    /// Keeps a final block for good, and then moves the ledger over it.
+    ///
+    /// # Errors
+    /// If it does not follow the ledger, or cannot be written.
+    pub fn accept(&mut self, bundle: &[u8]) -> Result<(), Error> {
+        let next = self.ledger.after(bundle)?;
+        if next.head() != self.ledger.head() {
+            let path = self.final_path(&self.ledger);
+            lattice_files::make_folder(lattice_files::folder_of(&path)).map_err(at(&path))?;
+            files::write(&path, bundle, Existing::Replace)?;
+        }
+        self.advance(next)
+    }
+
+    /// Saves the ledger after a final block, and only then removes the blocks that this decides.
+    /// Any other may be newer than the ledger, so it stays. An unchanged ledger is saved too, since a
+    /// command may have been killed before its sync. [`Store::accept`] also keeps the block.
     ///
     /// # Errors
     /// If it cannot be written.
     pub fn advance(&mut self, ledger: Ledger) -> Result<(), Error> {
         ledger.save(&self.path)?;
+        let (old, new) = (self.ledger.head(), ledger.head());
         self.ledger = ledger;
         for (path, bundle) in self.blocks()? {
-            let is_passed = is_sound(&path, &bundle) && self.ledger.after(&bundle).is_err();
-            if is_passed || named_head(&path) == hex::encode(self.ledger.head()) {
-                // One that stays does no harm, and is tried again next time.
+            let is_passed =
+                old != new && Ledger::head_before(&bundle) == Some(old) && is_sound(&path, &bundle);
+            if is_passed || named_head(&path) == hex::encode(new) {
+                // One that stays does no harm.
                 let _ = fs::remove_file(path);
             }
         }
         Ok(())
+    }
+
+    fn final_path(&self, parent: &Ledger) -> PathBuf {
+        self.path.with_added_extension("final").join(hex::encode(parent.head()))
+    }
+
+    /// Not yet checked. One that is damaged is fetched and written again, like one that is missing.
+    fn final_after(&self, parent: &Ledger) -> Result<Option<Vec<u8>>, Error> {
+        let path = self.final_path(parent);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).map_err(at(&path)),
+        }
     }
 
     fn blocks(&self) -> Result<Vec<(PathBuf, Vec<u8>)>, Error> {
