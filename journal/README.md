@@ -268,3 +268,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
 | [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |
 | [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
+| [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |

@@ -95,13 +95,14 @@ type Report = (String, serde_json::Value);
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let cli = Cli::parse();
-    let (text, json) = run(&cli.ledger, cli.command).await?;
-    println!("{}", if cli.json { json.to_string() } else { text });
-    Ok(())
+    let say = |(text, json): Report| {
+        println!("{}", if cli.json { json.to_string() } else { text });
+    };
+    run(&cli.ledger, cli.command, say).await
 }
 
-async fn run(path: &Path, command: Command) -> Result<Report> {
-    match command {
+async fn run(path: &Path, command: Command, say: impl Fn(Report)) -> Result<()> {
+    let report = match command {
         Command::Keygen { file } => Ok(value("address", wallet::address(&wallet::create(&file)?))),
         Command::Init { fund } => {
             let ledger = Ledger::found(rand::random(), &fund)?;
@@ -125,16 +126,17 @@ async fn run(path: &Path, command: Command) -> Result<Report> {
                 ledger.after(&ledger.bundle(vec![transfer.clone()]))?;
                 Ok(transfer)
             };
-            produce(path, destination, transfer).await
+            return produce(path, destination, transfer, say).await;
         }
         Command::Replay(destination) => {
             let again = |ledger: &Ledger| {
                 ledger.last_transfer().cloned().context("there has been no transfer to repeat")
             };
-            produce(path, destination, again).await
+            return produce(path, destination, again, say).await;
         }
         Command::Sync(connection) => sync(path, connection).await,
-    }
+    };
+    report.map(say)
 }
 
 /// A damaged block is named first, since catching up may fail for the lack of it.
@@ -189,7 +191,8 @@ async fn produce(
     path: &Path,
     destination: Destination,
     transfer: impl Fn(&Ledger) -> Result<Transfer>,
-) -> Result<Report> {
+    say: impl Fn(Report),
+) -> Result<()> {
     let mut store = open(path)?;
     let make_block = |store: &Store| -> Result<_> {
         let bundle = store.ledger().bundle(vec![transfer(store.ledger())?]);
@@ -199,7 +202,8 @@ async fn produce(
         write(&file, &make_block(&store)?.1)?;
         let parent_head = hex::encode(store.ledger().head());
         let text = format!("wrote {}, for parent head {parent_head}", file.display());
-        return Ok((text, json!({ "file": file, "parent_head": parent_head })));
+        say((text, json!({ "file": file, "parent_head": parent_head })));
+        return Ok(());
     }
     let gateway = destination.connection.open()?;
     let parent = gateway.tip().await?;
@@ -217,9 +221,15 @@ async fn produce(
     let next = next.unwrap_or_else(|| store.ledger().clone());
     eprintln!("waiting for block {} to become final", parent.number + 1);
     let block = gateway.finalize(&parent, next.head(), bundle.clone()).await?;
-    store.accept(&bundle)?;
+    let next = store.keep_final(&bundle)?;
     let text = format!("block {} is final: {}", block.number, block.id);
-    Ok((text, json!({ "id": block.id, "number": block.number, "head": block.head })))
+    // A ledger that has moved lets the next transfer through. So the payer is told first, and
+    // nothing after that is reported as a failure, which would invite a repeat.
+    say((text, json!({ "id": block.id, "number": block.number, "head": block.head })));
+    if let Err(error) = store.advance(next) {
+        eprintln!("the transfer is final, but the ledger needs a `sync`: {error}");
+    }
+    Ok(())
 }
 
 impl Connection {

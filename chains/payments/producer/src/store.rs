@@ -118,13 +118,22 @@ impl Store {
     /// # Errors
     /// If it does not follow the ledger, or cannot be written.
     pub fn accept(&mut self, bundle: &[u8]) -> Result<(), Error> {
+        let next = self.keep_final(bundle)?;
+        self.advance(next)
+    }
+
+    /// Keeps a final block for good, and returns the ledger that follows it.
+    ///
+    /// # Errors
+    /// If it does not follow the ledger, or cannot be written.
+    pub fn keep_final(&self, bundle: &[u8]) -> Result<Ledger, Error> {
         let next = self.ledger.after(bundle)?;
         if next.head() != self.ledger.head() {
             let path = self.final_path(&self.ledger);
             lattice_files::make_folder(lattice_files::folder_of(&path)).map_err(at(&path))?;
             files::write(&path, bundle, Existing::Replace)?;
         }
-        self.advance(next)
+        Ok(next)
     }
 
     /// Saves the ledger after a final block, and only then removes the blocks that this decides.

@@ -212,3 +212,13 @@ fn a_new_ledger_in_place_of_a_lost_one_pays_nothing_and_removes_nothing() {
     team.restore_the_ledger();
     team.sync_shows("20");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_transfer_that_could_not_report_its_success_is_not_paid_again() {
+    let team = Team::new();
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!team.command(PAY).stdout(full).output().unwrap().status.success());
+    team.repeats_are_refused();
+    team.sync_shows("10");
+}
