@@ -64,7 +64,7 @@ So neither a new disk nor one that was switched off serves a bundle for longer t
 
 - Space is freed no sooner. While all disks go on being replaced within a day, their chunks are restored, and within two days their proofs.
 - An age loses up to half an hour each time that it is passed on. If all validators restart at once, they know only what their own disks have seen.
-- Relay time that got ahead runs a little slow until the clocks have caught up, which makes that answer later.
+- Relay time that got ahead runs slow until the clocks have caught up, which makes that answer later.
 
 **Left to try.**
 
