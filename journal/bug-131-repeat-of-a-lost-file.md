@@ -17,4 +17,4 @@ If the write fails too, the answer is 500, since the block may still become fina
 ## A name that was not synced
 
 A tester broke the fix on real processes. If the folder's sync failed while the file was written again, the next repeat could read the file, and got 200. A power cut then lost the block.
-Now a repeat also syncs the folder. `a_repeat_does_not_confirm_a_file_whose_name_is_not_synced` in `gateway/tests/gateway/disks.rs` fails without that. It costs one sync for each repeat.
+Now a repeat also syncs the folder. `a_repeat_does_not_confirm_a_file_whose_name_is_not_synced` in `gateway/tests/gateway/disks.rs` fails without that: with the sync taken out by hand, it gets 200 for 500. It costs one sync for each repeat.

@@ -72,4 +72,4 @@ The figures for 600 are computed, and were not measured.
 **What failed on the way.** Taking that fallback from `Client::block` first took the settled stages with it, which the existing tests caught. `a_network_that_fails` relied on a gateway that takes posts without a quorum, and [was changed](changed-tests.md#with-the-rest-of-bug-62).
 
 At first a reader's question waited for the next tick, so a gateway took at most ten posts a second. The check of the promises found that: four acts broke the 60 s. The question now goes out as soon as its pace allows,
-and 100 posts in a row take 1.8 s among four validators (`questions_in_a_row_do_not_each_wait_for_a_tick`). Among 600 the pace remains, so a gateway takes about one post in 2.4 s.
+and 100 posts in a row take 1.8 s among four validators (`questions_in_a_row_do_not_each_wait_for_a_tick`, which counts 30 answers in 30 ticks with that change taken out, and needs 41). Among 600 the pace remains, so a gateway takes about one post in 2.4 s.
