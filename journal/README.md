@@ -231,7 +231,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
 | [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
 | [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **open** |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | fixed |
 | [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
 | [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
@@ -250,10 +250,14 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [140](bug-140-stray-files.md) | One foreign file in a store's folder stopped a validator. | fixed |
 | [141](bug-141-init-ignores-the-environment.md) | `lattice init` founded another directory than the validator used. | fixed |
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
-| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | **fixed in part** |
+| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
 | [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
+| [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
+| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
+| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
+| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |

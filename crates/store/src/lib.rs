@@ -26,7 +26,7 @@ mod writer;
 pub use index::{Lineage, Run, Timebase};
 pub use opening::Opening;
 pub use register::Register;
-pub use room::{Claim, ListFolder, MeasureSpace, Room, Space, WithRoom};
+pub use room::{Claim, IsDisplaced, ListFolder, MeasureSpace, Room, Space, Starting, WithRoom};
 pub use store::SegmentStore;
 
 /// The name of a record.

@@ -46,16 +46,26 @@ impl<E: Storage> Storage for WithRoom<E> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         self.room.make_way(0).await;
-        let (blob, len, version) = self.inner.open_versioned(partition, name, versions).await?;
+        // Each try is checked, since a start may wait for long between them.
+        let open = || async {
+            match self.room.check_place() {
+                Ok(()) => {
+                    self.inner.open_versioned(partition, name, versions.clone()).await.map(Ok)
+                }
+                Err(displaced) => Ok(Err(displaced)),
+            }
+        };
+        let (blob, len, version) = self.room.read(open).await??;
         Ok((WithRoom::new(blob, self.room.clone()), len, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.room.check_place()?;
         self.inner.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        match (self.inner.scan(partition).await, &self.room.0.list) {
+        match (self.room.read(|| self.inner.scan(partition)).await, &self.room.0.list) {
             (Err(cause @ Error::PartitionCorrupt(_)), Some(list)) => {
                 list(partition).map_err(|_| cause)
             }
@@ -77,7 +87,7 @@ impl<B: Blob> Blob for WithRoom<B> {
     }
 
     async fn read_at(&self, at: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.inner.read_at(at, len, options).await
+        self.room.read(|| self.inner.read_at(at, len, options)).await
     }
 
     async fn read_at_buf(
