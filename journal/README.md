@@ -252,7 +252,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
+| [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |

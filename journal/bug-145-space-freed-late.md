@@ -1,13 +1,22 @@
-# Bug 145: The space of expired chunks is freed late
+# Bug 145: The space of expired chunks was freed late
 
-**Open.** Nothing is lost, and expired bundles get 410.
+**Fixed.** Nothing was lost, and expired bundles got 410.
 
-**How it shows.** The check of the promises found it, and a second tester repeated it. On 5c7dc2a the act `freeing` failed its rule `freed` in four runs of four. Four retention times after the last large bundle,
-validators still had up to 7.4 MB of chunks, against a limit of 0.9 MB. In one run the space came back 4 s later. The act held on ffa79cf.
+**How it showed.** The check of the promises found it, and a second tester repeated it. On 5c7dc2a the act `freeing` failed its rule `freed` in four runs of four. Four retention times after the last large bundle,
+validators still had up to 7.4 MB of chunks, against a limit of 0.9 MB. The act held on ffa79cf.
 
-**The cause is not established.** Each validator copies about 3 MB forward after the last large bundle. By reading, only the oldest segments are retired, so a copy that has died waits for the small chunks that were written before it.
-That costs up to one more life. Why they are copied now is not known. The fixes of bugs 120 and 129 both keep some chunks longer after a start.
+**The cause.** A fifth run failed too, and in it we logged each record of the stores of chunks. Soon after the stall, one validator extended about a hundred chunks, probably for the rulings that had waited. When their neighbours expired, they
+were copied to the end of the log, with about 2 MB. They expired a little later, but only the oldest segments can be removed. Pruning could have copied the small chunks in front of them. It never did, since it
+stopped at the first record that was about to expire anyway, and a steady stream always has one at the front. So the dead copies waited a whole life, however small the rest of the store was.
 
-**What was tried.** Nothing yet.
+We did not find out why the act held on ffa79cf.
 
-**The test.** `python3 testing/promises/check.py freeing` fails. It takes eight minutes, and CI does not play it.
+**The fix.** Pruning goes past such records if that frees twice as much as it copies. So no segment that is mostly waste waits behind less than half its waste in live records.
+
+**The test.** `a_large_copy_is_freed_when_it_expires_and_not_a_life_later` in `store/freeing` fails without the fix, and takes a tenth of a second. It also checks that the copying comes to an end.
+
+**What it cost.** At most one byte is copied for each two that are freed early.
+
+**What we did not take.** With the usual threshold of one half, the small copies would die and cause as many again, for ever. Removing segments from the middle would hide lost files, and could bring replaced values back.
+
+**What is left.** A dead copy behind more live records than that still waits for them, for up to one life.
