@@ -253,6 +253,11 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
+| [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
+| [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
+| [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
+| [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
+| [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
 | [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
 | [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
 | [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
