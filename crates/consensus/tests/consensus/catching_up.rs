@@ -353,3 +353,22 @@ fn with_old_relay_blocks_it_goes_on_only_while_somebody_has_the_new() {
         assert!(net.top() == top && (0..4).all(|validator| net.mode(validator) == Mode::Behind));
     });
 }
+
+/// Bug 154. The failed reads hide the relay blocks from each start, and spare the record of votes.
+#[test]
+fn blocks_that_no_start_could_read_are_used_once_they_read_again() {
+    run(4, 33, async |net| {
+        net.advance(1, 3000).await;
+        work(net, 10).await;
+        net.sleep(1000).await;
+        // Two record the last finalization with a vote to skip, so no later block is pulled.
+        (0..2).for_each(|validator| net.crash(validator));
+        net.sleep(5000).await;
+        (2..4).for_each(|validator| net.crash(validator));
+        net.disks.iter().for_each(|disk| disk.fail_reads(5));
+        (0..4).for_each(|validator| net.start(validator));
+        net.sleep(1000).await;
+        assert!((0..4).all(|one| (net.height(one), net.mode(one)) == (0, Mode::Behind)));
+        net.advance(2, 60_000).await;
+    });
+}
