@@ -258,6 +258,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
 | [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
 | [153](bug-153-unreadable-is-unknown.md) | A saved block was called unknown while the disks could not read it. | fixed |
+| [154](bug-154-a-pull-read-the-disk-once.md) | After failed reads at a start, all validators stayed `behind` until they were restarted. | fixed |
+| [155](bug-155-padded-certificates.md) | A validator stored a liar's padded finality certificates. | fixed |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |

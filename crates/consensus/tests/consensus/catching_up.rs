@@ -372,3 +372,40 @@ fn blocks_that_no_start_could_read_are_used_once_they_read_again() {
         net.advance(2, 60_000).await;
     });
 }
+
+/// Bug 155. Each padded certificate is genuine, and leads to the newest finalization.
+#[test]
+fn a_padded_certificate_is_taken_only_if_nobody_gives_a_shorter() {
+    for all_pad in [false, true] {
+        run(4, 34, async |net| {
+            net.advance(1, 3000).await;
+            net.crash(2);
+            work(net, 100).await;
+            let mut certificates = Vec::new();
+            for height in 1..=100 {
+                certificates.push(net.consensus(0).block(height).await.unwrap().1);
+            }
+            let mut has_padded = false;
+            net.meddle(move |_, _, lane, message| {
+                match ConsensusMessage::decode(&message).filter(|_| lane == Lane::Log) {
+                    Some(ConsensusMessage::Finals { from, mut blocks })
+                        if from < 20 && (all_pad || !std::mem::replace(&mut has_padded, true)) =>
+                    {
+                        for (block, nth) in blocks.iter_mut().zip(from as usize - 1..) {
+                            let between = certificates[nth..99].iter();
+                            let between = between.map(|it| it.headers[0].clone());
+                            block.finality_certificate = certificates[99].clone();
+                            block.finality_certificate.headers.splice(..0, between);
+                        }
+                        Some(ConsensusMessage::Finals { from, blocks }.encode())
+                    }
+                    _ => Some(message),
+                }
+            });
+            net.start(2);
+            net.advance(1, 10_000).await;
+            let (_, stored) = net.consensus(2).block(12).await.unwrap();
+            assert_eq!(stored.headers.len() > 64, all_pad);
+        });
+    }
+}

@@ -224,3 +224,31 @@ fn a_peer_that_forged_a_record_has_none_verified_for_a_while() {
     h.pass(30_000);
     assert!(is_taken(&mut h, 1, &genuine), "it may have been mended");
 }
+
+/// Bug 155.
+#[test]
+fn a_padded_proof_is_taken_only_if_a_sample_of_peers_has_no_shorter() {
+    use lattice_protocol::{RelayHeader, finalize_as};
+    let mut h = Harness::new(VALIDATORS);
+    let short = ruled(&mut h);
+    let (block, mut long) = (short.header.body.id(), short.clone());
+    let certificate = &mut long.proof.as_mut().unwrap().finality_certificate;
+    for _ in 0..1000 {
+        let last = certificate.headers.last().unwrap().clone();
+        let (height, view, parent) = (last.height + 1, last.view + 1, last.digest());
+        certificate.headers.push(RelayHeader { height, view, parent, ..last });
+    }
+    let last = certificate.headers.last().unwrap();
+    certificate.finalization = finalize_as(&h.net.validator_set, &h.net.keys, last).unwrap();
+    for (liars, headers) in [(1, 1), (10, 1), (VALIDATORS, 1001)] {
+        // The liars answer first.
+        let answers = std::cell::Cell::new(0);
+        let peer = |_| {
+            let is_liar = answers.replace(answers.get() + 1) < liars;
+            Some(found(Some(if is_liar { &long } else { &short }.clone())))
+        };
+        let (result, waves) = look_up(&mut h, block, peer);
+        assert_eq!(headers_in(&result.unwrap()), Some(headers), "{liars} liars");
+        assert!(waves.len() <= 2, "everybody is asked");
+    }
+}
