@@ -202,7 +202,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
 | [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
 | [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
-| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **fixed in part** |
+| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
 | [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | fixed |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |
@@ -252,27 +252,23 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
 | [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
 | [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
-| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
-| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
-| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
 | [153](bug-153-unreadable-is-unknown.md) | A saved block was called unknown while the disks could not read it. | fixed |
 | [154](bug-154-a-pull-read-the-disk-once.md) | After failed reads at a start, all validators stayed `behind` until they were restarted. | fixed |
 | [155](bug-155-padded-certificates.md) | A validator stored a liar's padded finality certificates. | fixed |
-| [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
-| [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
-| [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
-| [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
 | [157](bug-157-rules-hold-up-posts.md) | A post without a head held up all others while rules were fetched. | fixed |
 | [158](bug-158-padded-proofs.md) | A gateway kept a liar's padded proofs, and served them to every later reader. | fixed |
 | [159](bug-159-bare-errors.md) | A request that could not be parsed got no problem document. | fixed |
 | [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
 | [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |
+| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
+| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
+| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
 | [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
 | [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
+| [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |

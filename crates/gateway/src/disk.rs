@@ -11,7 +11,7 @@
 use lattice_client::{Draft, describes};
 use lattice_http::wire::BlockStatus;
 use lattice_protocol::{
-    ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
+    BlockId, ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
     format::{GATEWAY_DISK, UnknownVersion},
 };
 use parking_lot::Mutex;
@@ -185,8 +185,8 @@ impl Disk {
             let path = entry.map_err(at(&folder))?.path();
             match path.extension() {
                 Some(extension) if extension == lattice_files::UNFINISHED => remove(&path)?,
-                Some(_) => {}
-                None => whole.push(path),
+                _ if is_a_blocks_name(&path) => whole.push(path),
+                _ => {}
             }
         }
         whole.sort();
@@ -204,6 +204,12 @@ impl Disk {
             whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
         Ok(Draft { header, bundle, chain_updates, key: None })
     }
+}
+
+/// Other programs leave files of their own in any folder.
+fn is_a_blocks_name(path: &Path) -> bool {
+    let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
+    parts.is_some_and(|(number, id)| number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok())
 }
 
 /// Locks the directory, and checks that it is new or has this `owner`.

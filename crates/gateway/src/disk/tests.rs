@@ -41,6 +41,20 @@ impl Machine {
     }
 }
 
+/// Bug 178.
+#[test]
+fn a_strangers_file_in_the_queue_is_no_block() {
+    let machine = Machine::new();
+    let ((disk, _), draft) = (machine.start(), machine.draft("block"));
+    disk.accept(&draft).unwrap();
+    drop(disk);
+    for name in [".DS_Store", "notes", "1-old"] {
+        fs::write(machine.folder("queue").join(name), "something").unwrap();
+    }
+    fs::create_dir(machine.folder("queue").join("lost+found")).unwrap();
+    assert_eq!(machine.start().1.queue, [draft.header.body]);
+}
+
 /// A retry of the post is answered from what the start has found.
 #[test]
 fn a_block_that_is_found_after_a_kill_survives_a_power_cut() {
