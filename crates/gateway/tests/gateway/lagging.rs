@@ -9,6 +9,10 @@ use lattice_client::{
 };
 use lattice_protocol::{BlockId, Digest, Head, Header, Tip};
 use serde_json::Value;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 const FIRST: Tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
 
@@ -103,4 +107,27 @@ async fn a_stage_that_nobody_confirms_is_given_only_as_a_hint() {
         matches!(path, ["blocks", _]).then(|| Json(&included).into_response())
     });
     assert_eq!(stage().await, "included");
+}
+
+/// A producer that waits for each answer gets one block for each round, whatever its chain's rate.
+#[tokio::test]
+#[should_panic(expected = "each post waited for a round of its own")] // Open bug 180.
+async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    assert_eq!(gateway.patiently("", "first").await.0, 200);
+    // Hints then pass the script by, so it counts only the questions that a quorum must answer.
+    change_unseen(&validators, |_| ());
+    let questions = Arc::new(AtomicUsize::new(0));
+    let count = questions.clone();
+    validators.script(move |_, path| {
+        count.fetch_add(matches!(path, ["chains", _]).into(), Relaxed);
+        None
+    });
+    let bundles = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    for bundle in bundles {
+        assert_eq!(gateway.patiently("", bundle).await.0, 200);
+    }
+    let rounds = questions.load(Relaxed) / (validators.set.thresholds().faulty() + 1);
+    assert!(rounds < bundles.len(), "each post waited for a round of its own");
 }
