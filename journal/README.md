@@ -272,4 +272,5 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
 | [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
 | [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |
+| [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
 | [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | **open** |

@@ -170,3 +170,23 @@ fn endless_variants_of_a_candidate_or_a_chain_update_take_one_place_each() {
         assert_eq!(has_newest, origin == Origin::Own, "a client cannot replace what waits");
     }
 }
+
+/// A validator's dispute votes replace each other, and may do so in every view.
+#[test]
+fn an_entry_that_six_leaders_did_not_take_is_overdue_although_it_is_always_replaced() {
+    let mut net = Net::new(4, 1);
+    let block = Box::new(net.candidate(net.header(&chain(0), 0)));
+    let mut outbox = outbox_of([], Origin::Own);
+    let mut overdue = Vec::new();
+    for view in 1..=7 {
+        let mut newer = block.clone();
+        newer.backings[0].body.cost_ms += view as u32;
+        outbox.add(Entry::Candidate(newer), Origin::Own, 0);
+        outbox.flush(&net.validator_set, &net.state, &[(view, 1)]);
+        overdue.push(outbox.overdue(&net.validator_set, &net.state, view).len());
+        assert_eq!(outbox.overdue(&net.validator_set, &net.state, view), [], "once in a view");
+    }
+    assert_eq!(overdue, [0, 0, 0, 0, 0, 1, 1]);
+    net.step(&[Entry::Candidate(block)]);
+    assert_eq!(outbox.overdue(&net.validator_set, &net.state, 8), []);
+}
