@@ -15,6 +15,9 @@ We did not find out why the act held on ffa79cf.
 
 **The test.** `a_large_copy_is_freed_when_it_expires_and_not_a_life_later` in `store/freeing` fails without the fix, and takes a tenth of a second. It also checks that the copying comes to an end.
 
+**The first fix was not enough.** The act failed again with it, with 2.3 MB on two validators. That fix still ignored the waste in a segment that had any record about to expire, and among copies that were made together one always is.
+We found that by reading, since we had not logged that run's records. Now waste is ignored only if all of its segment is about to expire. `a_large_copy_does_not_wait_for_the_small_copies_beside_it` fails without that.
+
 **What it cost.** At most one byte is copied for each two that are freed early.
 
 **What we did not take.** With the usual threshold of one half, the small copies would die and cause as many again, for ever. Removing segments from the middle would hide lost files, and could bring replaced values back.

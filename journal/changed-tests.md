@@ -356,3 +356,8 @@ That rule is gone. Its purpose, that old deadlines neither age young records nor
 
 `some_seeds_play_the_default_block_time` was expected to fail, and only looked at the first 200 plans. Those plans stay as they are, so that no seed changes.
 It now plays three of them at the default block time, and CI plays 48.
+
+## With the second fix of bug 145
+
+`a_large_copy_is_freed_when_it_expires_and_not_a_life_later` demanded that copying ends within four lives, which was a guess. With the second fix it takes five ever smaller rounds, and 4.6 lives.
+The test now allows nine, which follows from the rule, and watches twenty in place of six. Its limit on the space is unchanged.

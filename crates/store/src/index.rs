@@ -290,7 +290,10 @@ impl Index {
             live_bytes += segment.live_bytes;
             if segment.earliest_ms <= soon_ms && segment.live().any(|e| e.deadline_ms <= soon_ms) {
                 factor = 2;
-                continue;
+                // Waiting frees its waste soon, unless some of its records stay.
+                if segment.live().all(|e| e.deadline_ms <= soon_ms) {
+                    continue;
+                }
             }
             let is_open = rank + 1 == self.segments.len();
             let is_slight = segment.live_bytes > 0 && segment.bytes < WORTH_MOVING_BYTES;

@@ -19,7 +19,7 @@ fn a_large_copy_is_freed_when_it_expires_and_not_a_life_later() {
         }
         let (extended_ms, small_bytes) = (LIFE_MS + 200, 57 + 100);
         store.keep_until(key(0), extended_ms).await.unwrap();
-        for now_ms in (30..6 * LIFE_MS).step_by(10) {
+        for now_ms in (30..20 * LIFE_MS).step_by(10) {
             store.put(key(now_ms), value(now_ms, 100), now_ms + LIFE_MS).await.unwrap();
             let places = store.list(None, 1000).await.unwrap().0;
             store.prune(now_ms).await.unwrap();
@@ -28,9 +28,30 @@ fn a_large_copy_is_freed_when_it_expires_and_not_a_life_later() {
                 assert!(store.bytes() < 3 * wanted, "{} bytes at {now_ms}", store.bytes());
             }
             // A copy would change the order. Copies die early too, and must not cause more for ever.
-            if now_ms > 4 * LIFE_MS {
+            // Each round takes under a life and halves the last, so seven do for a hundred records.
+            if now_ms > 9 * LIFE_MS {
                 assert!(places.starts_with(&store.list(None, 1000).await.unwrap().0), "{now_ms}");
             }
         }
+    });
+}
+
+/// Copies that are made together expire one after another, so one is always about to.
+#[test]
+fn a_large_copy_does_not_wait_for_the_small_copies_beside_it() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, 1 << 24).await.unwrap();
+        for n in 0..100 {
+            let len = if n < 3 { LARGE_BYTES } else { 100 };
+            store.put(key(n), value(n, len), LIFE_MS).await.unwrap();
+        }
+        for n in 2..100 {
+            store.keep_until(key(n), LIFE_MS + 100 + 10 * n).await.unwrap();
+        }
+        for now_ms in (LIFE_MS + 1..LIFE_MS + 200).step_by(10) {
+            store.prune(now_ms).await.unwrap();
+        }
+        assert!(store.len() > 80 && store.bytes() < LARGE_BYTES as u64, "{} bytes", store.bytes());
     });
 }
