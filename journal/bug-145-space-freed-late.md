@@ -17,6 +17,7 @@ We did not find out why the act held on ffa79cf.
 
 **The first fix was not enough.** The act failed again with it, with 2.3 MB on two validators. That fix still ignored the waste in a segment that had any record about to expire, and among copies that were made together one always is.
 We found that by reading, since we had not logged that run's records. Now waste is ignored only if all of its segment is about to expire. `a_large_copy_does_not_wait_for_the_small_copies_beside_it` fails without that.
+With it the act held in its one run, on a development build: 0.74 MB on each validator, against a limit of 1.01 MB. That run's records show large and small chunks being copied together, and the small ones moving on 11 s later.
 
 **What it cost.** At most one byte is copied for each two that are freed early.
 
