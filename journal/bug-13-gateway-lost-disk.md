@@ -131,7 +131,7 @@ A header now goes only when its number is final or its chunk is pruned. The list
 A gateway reads each list until a page brings nothing new (`gateway/src/recover/lists.rs`), and rebuilds 16 siblings at a time.
 
 A liar's list need not end. But only lists that have ended count towards the quorum, or for a retired key's block. What a producer has signed is kept once for all lists.
-A list with over 512 headers by other keys is given up, and counts as silence.
+A list with too many headers by other keys counts as silence, and is read again. Among 600 that is 512, and among fewer it is more in proportion.
 
 **Tests.** `failed_siblings_on_both_sides_do_not_displace_a_saved_block` was expected to fail, and passes. Two more in `validator/src/held/tests.rs` show that all are listed, and when they go.
 In `gateway/tests/gateway/long_lists.rs`, two failed before, and the third has endless lists. The case was also played once on real processes, as `cli/tests/lost_gateway.rs` with 70 failed siblings before the saved block and 70 after it.
@@ -141,7 +141,7 @@ The old program signed a sibling, and the new one said 409.
 
 - A chain whose blocks all fail costs each validator some 500 bytes of memory for each, until its chunk expires. By computation that is 8 MB at one block in 6 s, and 480 MB if sixty chains do so for a day. Others cost what they did.
 - A gateway that starts asks once more for each list that is not empty. It runs each failed child of its tip that its disk does not remember, which is slow if there are thousands. That was not measured.
-- If a retired key has left over 512 open blocks with a third of the validators, a start waits for their expiry, or for `--force-block`. One valid block of that key could already cause such a wait.
+- If a retired key has left more open blocks than that with a third of the validators, a start waits for their expiry, or for `--force-block`. One valid block of that key could already cause such a wait.
 
 ## A dropped block is waited for after all
 
@@ -156,5 +156,14 @@ The validators are scripted, and this was not played on real processes.
 
 **Cost.** The wait of two sections ago is back, on purpose. It needs a valid block that was spread under the old key and not included, and a gateway that starts before the chain has passed it.
 That gateway says 503 and names the block, until the same bundle is posted again, `--force-block` is given, or the chunks expire. Blocks that were dropped before they were spread hold nobody up.
+
+## Two holes in those fixes
+
+A tester broke both on four real processes.
+
+- **A backup from before the drop still signed a sibling,** in 2 of 15 starts. The block was alive on that disk when the lists came, so its header was thrown away, and nothing held its place when it was dropped a moment later.
+  Such headers are now kept. `an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_start` fails without that. A gateway that restarts just before a change of key now waits as one that restarts just after.
+- **After 800 failed posts and a change of key, a gateway hung until it was restarted.** Every list was over the limit, then 512 at any size, and none was read again.
+  `many_blocks_of_a_retired_key_hold_a_gateway_up_only_while_they_are_too_many` fails without either change.
 
 **Who found the bug.** The review of commit 5a09828.

@@ -271,12 +271,14 @@ impl Ledger {
             body.extends(&tip)
                 && body.rules == rules.hash
                 && body.bundle_bytes <= rules.limits.bundle_bytes
+                && self.is_foreign(body.id())
         };
         self.held.iter().filter(is_child).cloned().collect()
     }
 
-    pub fn catch_up(&mut self, terms: ChainInfo, mut held: Vec<SignedHeader>) {
-        held.retain(|header| self.is_foreign(header.body.id()));
+    /// The headers of blocks that are alive here are kept too. Such a block may yet be dropped,
+    /// although it was saved after this disk was copied.
+    pub fn catch_up(&mut self, terms: ChainInfo, held: Vec<SignedHeader>) {
         self.held = held;
         self.adopt(terms);
     }

@@ -11,9 +11,11 @@ use tokio::time::sleep;
 
 const PAGE_TIME: Duration = Duration::from_secs(30);
 const PAGE_BYTES: usize = 128 << 10;
-/// Headers in one list that no producer has signed. A liar can invent any number of them. A list
-/// with more is not cut short, but counts as not given.
-const MOST_UNSIGNED: usize = 512;
+/// Headers that no producer has signed, of which each list gets an equal share. A liar can invent any
+/// number of them. A list with more is not cut short, but counts as not given.
+const MOST_UNSIGNED: usize = 600 * 512;
+/// Such a list is read again after this long, since chunks expire.
+const RELIST: Duration = Duration::from_secs(10);
 
 /// The headers that a producer has signed.
 type Signed = Mutex<BTreeMap<BlockId, SignedHeader>>;
@@ -43,7 +45,9 @@ impl Gateway {
             heard += 1;
             if heard >= thresholds.quorum() {
                 let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
-                let matters = |body: &&Header| body.number >= next && is_unsigned(body);
+                let is_alive = |body: &Header| self.ledger.borrow().alive(body.id()).is_some();
+                let matters =
+                    |body: &&Header| (body.number >= next || is_alive(body)) && is_unsigned(body);
                 let Some(id) = doubtful.find(matters).map(Header::id) else { break };
                 let what = format!("more validators to say whether they hold block {id}");
                 self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
@@ -67,7 +71,9 @@ impl Gateway {
         let is_better = |new: &SignedHeader, old: Option<&SignedHeader>| {
             old.is_none_or(|old| may_adopt(new) && !may_adopt(old))
         };
-        let (mut start, mut unsigned) = ((terms.finalized.number, None), Vec::new());
+        let most = MOST_UNSIGNED / self.client.validator_set().thresholds().size();
+        let first = (terms.finalized.number, None);
+        let (mut start, mut unsigned) = (first, Vec::new());
         loop {
             let mut end = None;
             for header in self.page_at(at, start).await {
@@ -86,10 +92,11 @@ impl Gateway {
                     signed.lock().insert(id, header);
                 }
             }
-            if unsigned.len() > MOST_UNSIGNED {
+            if unsigned.len() > most {
                 tracing::warn!(validator = at, "it lists too many blocks that no producer signed");
-                drop(unsigned);
-                return std::future::pending().await;
+                (start, unsigned) = (first, Vec::new());
+                sleep(RELIST).await;
+                continue;
             }
             let Some(end) = end else { return unsigned };
             start = end;

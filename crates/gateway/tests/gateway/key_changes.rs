@@ -20,16 +20,7 @@ fn first_block(validators: &Validators) -> Draft {
     draft(validators, origin, 8)
 }
 
-/// A gateway that has ended [`first_block`] as dropped, and a copy of its disk.
-async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
-    validators.script(|_, path| {
-        no(Code::UnknownProducer).filter(|_| matches!(path, ["hand-in" | "admission"]))
-    });
-    let (gateway, block) = (validators.gateway().await, first_block(validators));
-    let query = format!("head={}&wait=final", block.header.body.head);
-    let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
-    let (_, end) = until(async || Some(post().await).filter(|answer| answer.0 == 410)).await;
-    assert_eq!(end["stage"], "dropped");
+fn copy_of(gateway: &Gateway) -> TempDir {
     let copy = TempDir::new().unwrap();
     let mut cp = std::process::Command::new("cp");
     assert!(
@@ -40,6 +31,20 @@ async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
             .unwrap()
             .success()
     );
+    copy
+}
+
+/// A gateway that has ended [`first_block`] as dropped, and a copy of its disk.
+async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
+    validators.script(|_, path| {
+        no(Code::UnknownProducer).filter(|_| matches!(path, ["hand-in" | "admission"]))
+    });
+    let (gateway, block) = (validators.gateway().await, first_block(validators));
+    let query = format!("head={}&wait=final", block.header.body.head);
+    let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+    let (_, end) = until(async || Some(post().await).filter(|answer| answer.0 == 410)).await;
+    assert_eq!(end["stage"], "dropped");
+    let copy = copy_of(&gateway);
     assert_eq!(fs::read_dir(copy.path().join("dead")).unwrap().count(), 1);
     (gateway, copy)
 }
@@ -60,7 +65,8 @@ async fn a_dropped_block_that_is_not_saved_does_not_hold_its_gateway_up() {
 /// The block is held by all, or by one while another validator is down. The disk may be a backup.
 #[tokio::test]
 async fn a_dropped_block_that_may_be_saved_is_waited_for_until_it_is_posted_again_or_forced() {
-    for (first_holder, down, is_forced) in [(0, None, false), (0, None, true), (2, Some(3), false)]
+    for (first_holder, down, is_forced) in
+        [(0, None, false), (0, None, true), (2, Some(3), false), (2, Some(3), true)]
     {
         let validators = Validators::start(4).await;
         let (_gateway, disk) = dropped(&validators).await;
@@ -104,6 +110,38 @@ async fn an_old_disk_signs_no_sibling_of_a_dropped_block_that_was_posted_again()
     let post = async || gateway.post_as_is(&again, "\0\0\0\0\0\0\0\0").await;
     until(async || (post().await.0 == 200).then_some(())).await;
     waiting_for(&validators.gateway_on(old_disk, None).await, &saved).await;
+}
+
+/// The disk is from before the drop, and the lists come while the block is still alive on it.
+#[tokio::test]
+async fn an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_start() {
+    let validators = Validators::start(4).await;
+    let saved = by_another_key(&validators, first_block(&validators));
+    let refuse = |code, held: Vec<Draft>| {
+        let usual = holding(held, 0, None);
+        validators.script(move |at, path| match path {
+            ["hand-in" | "admission"] => no(code),
+            ["blocks", _] => no(Code::Unavailable),
+            _ => usual(at, path),
+        });
+    };
+    let query = format!("head={}", saved.header.body.head);
+    let is_taken = async |gateway: &Gateway| {
+        let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+        until(async || (post().await.0 == 200).then_some(())).await;
+    };
+    refuse(Code::Busy, Vec::new());
+    let gateway = validators.gateway().await;
+    is_taken(&gateway).await;
+    let old_disk = copy_of(&gateway);
+
+    refuse(Code::Busy, vec![saved.clone()]);
+    let restored = validators.gateway_on(old_disk, None).await;
+    until(async || (restored.get("/readyz").await.0 == 200).then_some(())).await;
+    refuse(Code::UnknownProducer, vec![saved.clone()]);
+    let status = format!("/v1/blocks/{}", saved.id());
+    until(async || (restored.get(&status).await.1["stage"] == "dropped").then_some(())).await;
+    waiting_for(&restored, &saved).await;
 }
 
 #[tokio::test]

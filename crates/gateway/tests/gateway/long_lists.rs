@@ -45,6 +45,26 @@ async fn a_retired_keys_block_is_waited_for_behind_a_page_of_failed_siblings() {
     waiting_for(&validators.gateway().await, &saved).await;
 }
 
+/// All four list a retired key's blocks: 768 for good, or too many until those have expired.
+#[tokio::test]
+async fn many_blocks_of_a_retired_key_hold_a_gateway_up_only_while_they_are_too_many() {
+    for (pages, do_expire) in [(6, false), (601, true)] {
+        let validators = Validators::start(4).await;
+        let origin = validators.chain.lock().included;
+        let retired = by_another_key(&validators, draft(&validators, origin, 8)).header;
+        let asked = [(); 4].map(|()| AtomicU64::new(0));
+        validators.script(move |at, path| {
+            path.last().filter(|last| **last == "held")?;
+            let count = asked[usize::from(at)].fetch_add(1, Relaxed);
+            let page = if do_expire { count } else { count % (pages + 1) };
+            let mut headers = vec![retired.clone(); if page < pages { 128 } else { 0 }];
+            (2..).zip(&mut headers).for_each(|(at, one)| one.body.number = page * 128 + at);
+            Some(Json(headers).into_response())
+        });
+        assert_eq!(validators.gateway().await.patiently("", "next").await.1["parent"], ZEROS);
+    }
+}
+
 /// The liar invents page after page, or repeats one, or falls silent after the first.
 #[tokio::test]
 async fn a_list_without_an_end_does_not_hold_a_gateway_up() {
