@@ -12,6 +12,9 @@ The stores look for such a mark before they open or remove any file, and the pro
 
 **The tests.** `a_validator_that_started_before_its_disk_came_leaves_that_disk_alone` in `cli/tests/watching.rs` compares every byte, and fails without the fix. The tester's script holds with two mounts and with four renames.
 
+A second tester emptied the folder under a running validator. It wrote its stores again but no mark, so at the next late mount that disk passed for a backup.
+The process now leaves its mark again within a second. `a_validator_marks_its_folder_again_if_the_marks_are_removed` fails without that.
+
 **What it cost.** One listing of the data directory for each file that is opened or removed, and up to 32 empty files. A backup that is over 32 starts old is taken for another disk: the validator stops without first writing what it holds.
 
 **What was not kept.** Comparing the two records of votes would have saved the record, but not the segments. A fence also lifts within seconds in a live network, and the empty disk's record is then the newer one.

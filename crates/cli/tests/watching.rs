@@ -181,6 +181,19 @@ fn a_validator_that_started_before_its_disk_came_leaves_that_disk_alone() {
     network.wait_until_synced(0);
 }
 
+/// Bug 174. Without a mark, a validator that starts before this disk comes would overwrite it.
+#[test]
+fn a_validator_marks_its_folder_again_if_the_marks_are_removed() {
+    let network = Network::found();
+    let _running = network.start_all();
+    let marks = || {
+        let files = std::fs::read_dir(&network.configs[0].data).unwrap().flatten();
+        files.filter(|file| file.file_name().to_string_lossy().starts_with("start."))
+    };
+    marks().collect::<Vec<_>>().iter().for_each(|mark| std::fs::remove_file(mark.path()).unwrap());
+    eventually("it has a mark again", || marks().next());
+}
+
 /// Bug 127. The others are down, so the validator does not fill its record and begin another.
 #[test]
 fn a_validator_writes_its_record_of_votes_again_if_that_is_removed_under_it() {

@@ -28,12 +28,22 @@ const STARTS_KEPT: usize = 32;
 pub struct History {
     path: PathBuf,
     starts: BTreeSet<String>,
+    own: String,
 }
 
 impl History {
     /// Whether the path now leads to another disk's data, which must not be touched.
     pub fn is_displaced(&self) -> bool {
         !starts_in(&self.path).is_subset(&self.starts)
+    }
+
+    /// Leaves this start's mark again if the folder lacks it, as after it was emptied. A folder
+    /// without marks would pass for anybody's backup.
+    pub fn keep_mark(&self) {
+        let mark = self.path.join(&self.own);
+        if !mark.exists() && !self.is_displaced() {
+            _ = File::create(mark).and_then(|_| File::open(&self.path)?.sync_all());
+        }
     }
 }
 
@@ -89,11 +99,11 @@ impl DataDir {
         let number = last.map_or(0, |last| last.saturating_add(1));
         let name = format!("{START_PREFIX}{number:010}.{:016x}", rand::random::<u64>());
         _ = File::create(self.path.join(&name)).and_then(|_| self.lock.sync_all());
-        starts.insert(name);
+        starts.insert(name.clone());
         for old in starts.iter().rev().skip(STARTS_KEPT) {
             _ = fs::remove_file(self.path.join(old));
         }
-        History { path: self.path.clone(), starts }
+        History { path: self.path.clone(), starts, own: name }
     }
 
     /// Marks the directory as this validator's, unless it is another's. After another's

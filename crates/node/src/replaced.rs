@@ -53,8 +53,10 @@ pub async fn watch(data: PathBuf, history: Arc<History>, validator: Handle) -> a
     let (mut known, first_inode) = (BTreeMap::new(), inode(&data));
     loop {
         let (folder, history) = (data.clone(), history.clone());
-        let look =
-            move || (inode(&folder), look(&folder, &mut known), known, history.is_displaced());
+        let look = move || {
+            history.keep_mark();
+            (inode(&folder), look(&folder, &mut known), known, history.is_displaced())
+        };
         let (inode, mut replaced, is_displaced);
         (inode, replaced, known, is_displaced) =
             tokio::task::spawn_blocking(look).await.unwrap_or_default();
