@@ -24,3 +24,6 @@ A gateway that lags behind the ledger gets the same refusal as a ledger that lag
 
 **What no fix can reach.** If the ledger, its files and the validators' copies of a block are all gone, nothing holds the state behind the head. `sync` then fails, and nothing is paid.
 A backup on an empty disk, before a gateway that lags by just as much, cannot be told from a current ledger. Its block names an old parent, so it is refused or is the block that is final already.
+
+**A tester's attack.** 150 transfers on real processes, with kills, restores, flipped bits and wiped gateways, paid nothing twice. But a ledger that was put back, and then used for another chain with the same first head,
+caught up over the first chain's blocks. That is the same as a restored backup, and the guide now says that a ledger's name serves one chain.
