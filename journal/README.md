@@ -272,3 +272,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
 | [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
 | [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |
+| [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |

@@ -61,7 +61,7 @@ impl<E: Storage + Spawner + Clock + Metrics> Opening<E> {
             queued: context.gauge("queued", "Requests that wait for the writer"),
         };
         metrics.damaged.inc_by(damage);
-        let (is_scrub_due, is_reread_due) = Default::default();
+        let (is_scrub_due, is_reread_due, is_unread_wanted) = Default::default();
         let shared = Arc::new(Shared {
             name: config.name.clone(),
             damage_at_open: damage,
@@ -69,6 +69,7 @@ impl<E: Storage + Spawner + Clock + Metrics> Opening<E> {
             metrics,
             is_scrub_due,
             is_reread_due,
+            is_unread_wanted,
         });
         let (requests, queue) = mpsc::channel(QUEUE);
         let mut writer = Writer {

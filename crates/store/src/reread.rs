@@ -3,18 +3,22 @@
 use crate::{
     Error, Key, SegmentStore, files::MOST_UNREADABLE, record::HEADER_BYTES, writer::Request,
 };
-use std::ops::Bound;
+use std::{ops::Bound, sync::atomic::Ordering};
 
 /// A bad sector can take the disk seconds, so the pause between tries doubles up to this many of the
 /// writer's looks at its folder, which is about a minute.
 const LONGEST_PAUSE: u32 = 32;
+/// The pause while somebody waits for such a record. Any client can ask, so there still is one.
+const WANTED_PAUSE: u32 = 2;
 
 impl SegmentStore {
     /// Whether a record of `key` may be among what could not be read, and is still being tried.
-    /// Writing the key off does not change that.
+    /// Writing the key off does not change that. Asking brings the next try forward.
     pub fn may_come_back(&self, key: Key) -> bool {
         let index = self.shared.index.lock();
-        index.unread.contains_key(&key) || !index.unread_tails.is_empty()
+        let may = index.unread.contains_key(&key) || !index.unread_tails.is_empty();
+        self.shared.is_unread_wanted.fetch_or(may, Ordering::Relaxed);
+        may
     }
 }
 
@@ -33,7 +37,12 @@ impl Rereader {
         let seen = (store.losses(), store.revivals());
         let is_quiet = std::mem::replace(&mut self.seen, seen) == seen;
         self.quiet_looks = if is_quiet { self.quiet_looks.wrapping_add(1) } else { 0 };
-        if self.quiet_looks.is_power_of_two() || self.quiet_looks.is_multiple_of(LONGEST_PAUSE) {
+        let is_wanted = self.quiet_looks.is_multiple_of(WANTED_PAUSE)
+            && store.shared.is_unread_wanted.swap(false, Ordering::Relaxed);
+        if is_wanted
+            || self.quiet_looks.is_power_of_two()
+            || self.quiet_looks.is_multiple_of(LONGEST_PAUSE)
+        {
             self.reread_records(store).await;
             let tails: Vec<_> = store.shared.index.lock().unread_tails.keys().copied().collect();
             for segment in tails {

@@ -31,6 +31,8 @@ pub struct Shared {
     pub is_scrub_due: AtomicBool,
     /// Set by the writer every few seconds while something is unread.
     pub is_reread_due: AtomicBool,
+    /// Somebody has asked for a record that could not be read.
+    pub is_unread_wanted: AtomicBool,
 }
 
 impl Shared {

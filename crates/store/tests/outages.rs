@@ -44,6 +44,22 @@ async fn end_outage(context: &Context, disk: &SimDisk) {
     context.sleep(Duration::from_secs(70)).await;
 }
 
+/// Bug 181. After 70 s, the next try would be a minute away.
+#[test]
+fn a_record_that_is_asked_for_comes_back_soon_after_a_long_outage() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        disk.fail_reads(u64::MAX);
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        context.sleep(Duration::from_secs(70)).await;
+        disk.fail_reads(0);
+        assert!(store.may_come_back(key(0)));
+        context.sleep(Duration::from_secs(5)).await;
+        expect_all(&store, 0..8).await;
+    });
+}
+
 /// The archive writes off all that it loses, and repair may.
 #[test]
 fn records_that_could_not_be_read_outlast_prunings_and_come_back() {

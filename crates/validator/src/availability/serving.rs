@@ -156,9 +156,10 @@ impl PeerServer {
     /// Repair gives a chunk up once too few others can be read, and the disk is then intact again.
     /// But all those disks may be out for a while only, so a client is told nothing of that block.
     fn may_deny_block(ctx: &Context, block: &BlockId, is_for_repair: bool) -> bool {
-        Self::may_deny(ctx, is_for_repair)
-            && !ctx.chunks.contains(block)
+        // Asking the store also hastens its next try, so that comes before what would spare it.
+        !ctx.chunks.contains(block)
             && (is_for_repair || !ctx.chunks.may_come_back(block))
+            && Self::may_deny(ctx, is_for_repair)
     }
 
     /// A peer's repair learns of a loss only from its final nonce. Until then it would take this
