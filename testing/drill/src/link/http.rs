@@ -1,9 +1,9 @@
-//! A producer's HTTP connections, behind its link.
+//! A producer's HTTP connections, behind its link if it has one.
 //!
 //! `reqwest` does not lend out its sockets. So its requests are handed to the connection pool of
 //! `hyper` on which it is built, and that pool takes sockets of ours.
 
-use super::{Link, Shaped};
+use super::{Link, Shaped, direct::Direct};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use hyper::{
     Uri,
@@ -12,7 +12,7 @@ use hyper::{
 use hyper_util::{
     client::legacy::{
         self,
-        connect::{Connected, Connection},
+        connect::{Connect, Connected, Connection},
     },
     rt::{TokioExecutor, TokioIo, TokioTimer},
 };
@@ -29,7 +29,7 @@ use std::{
 };
 use tokio::{
     net::TcpStream,
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -38,15 +38,26 @@ const NO_LIMIT: Duration = Duration::from_secs(86_400);
 
 /// All producers of a host share one process, and so one limit on open files. Hundreds of them in
 /// trouble would use it up, and the drill could no longer watch. So a quarter is kept from them.
-static FILES: LazyLock<Files> = LazyLock::new(|| {
-    let total = lattice_devnet::machine::raise_file_limit() / 4 * 3;
-    Files { total, free: Semaphore::new(total), rationed: AtomicU64::new(0) }
-});
+static FILES: LazyLock<Files> =
+    LazyLock::new(|| Files::new(lattice_devnet::machine::raise_file_limit() / 4 * 3));
 
-struct Files {
+pub(super) struct Files {
     total: usize,
     free: Semaphore,
     rationed: AtomicU64,
+}
+
+impl Files {
+    pub fn new(total: usize) -> Self {
+        Self { total, free: Semaphore::new(total), rationed: AtomicU64::new(0) }
+    }
+
+    /// The socket counts against these files for as long as the permit lives.
+    pub async fn connect(&self, to: &Uri) -> io::Result<(TcpStream, SemaphorePermit<'_>)> {
+        let address = to.authority().ok_or(io::ErrorKind::InvalidInput)?;
+        let file = self.free.acquire().await.map_err(io::Error::other)?;
+        Ok((TcpStream::connect(address.as_str()).await?, file))
+    }
 }
 
 /// Requests whose connection was not kept, because this process was short of open files.
@@ -62,19 +73,35 @@ pub fn is_out_of_files() -> bool {
 impl Link {
     /// A new pool of connections over this link.
     pub fn carrier(&self) -> Carrier {
-        let pool = legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_max_idle_per_host(IDLE_CONNECTIONS)
-            .pool_idle_timeout(IDLE_TIME)
-            .build(self.clone());
-        Arc::new(move |request| send(pool.clone(), request).boxed())
+        carrier(self.clone(), &FILES)
     }
 }
 
-async fn send(pool: legacy::Client<Link, Body>, mut request: Request) -> Result<Response, Error> {
-    if FILES.free.available_permits() < FILES.total / 4 {
+/// A new pool of connections for a producer that has no link.
+pub fn direct_carrier() -> Carrier {
+    carrier(Direct(&FILES), &FILES)
+}
+
+pub(super) fn carrier(
+    connector: impl Connect + Clone + Send + Sync + 'static,
+    files: &'static Files,
+) -> Carrier {
+    let pool = legacy::Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_max_idle_per_host(IDLE_CONNECTIONS)
+        .pool_idle_timeout(IDLE_TIME)
+        .build(connector);
+    Arc::new(move |request| send(pool.clone(), files, request).boxed())
+}
+
+async fn send(
+    pool: legacy::Client<impl Connect + Clone + Send + Sync + 'static, Body>,
+    files: &Files,
+    mut request: Request,
+) -> Result<Response, Error> {
+    if files.free.available_permits() < files.total / 4 {
         request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        FILES.rationed.fetch_add(1, Ordering::Relaxed);
+        files.rationed.fetch_add(1, Ordering::Relaxed);
     }
     let failed = |cause: &dyn std::fmt::Debug| Error::Unreachable(format!("{cause:?}"));
     // As in `reqwest`, the time limit covers the answer's body too.
@@ -104,9 +131,8 @@ impl tower_service::Service<Uri> for Link {
         Box::pin(async move {
             // TCP's handshake takes a round trip.
             sleep(2 * link.0.delay).await;
-            let address = to.authority().ok_or(io::ErrorKind::InvalidInput)?;
-            let file = FILES.free.acquire().await.map_err(io::Error::other)?;
-            let mut stream = link.attach(TcpStream::connect(address.as_str()).await?);
+            let (socket, file) = FILES.connect(&to).await?;
+            let mut stream = link.attach(socket);
             stream.file = Some(file);
             Ok(TokioIo::new(stream))
         })

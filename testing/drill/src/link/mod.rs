@@ -7,11 +7,12 @@
 //! processes, so this works on top of real links as well. `journal/emulated-links.md` compares it
 //! with a link that the kernel shapes.
 
+mod direct;
 mod http;
 mod slow_start;
 mod stream;
 
-pub(crate) use http::{is_out_of_files, rationed_requests};
+pub(crate) use http::{direct_carrier, is_out_of_files, rationed_requests};
 pub use stream::Shaped;
 
 use crate::scenario::Links;

@@ -13,6 +13,7 @@ pub struct Meter {
     gauges: Vec<Gauge>,
     /// Each validator's sockets are read in one sample of this many.
     stride: usize,
+    samples: usize,
     load: Vec<Load>,
     sampled: Instant,
     own_cpu_s: f64,
@@ -46,6 +47,7 @@ impl Meter {
         Self {
             gauges: validators.iter().map(gauge).collect(),
             stride: (validators.len() * peers).div_ceil(SOCKETS_A_SAMPLE).max(1),
+            samples: 0,
             load: Vec::new(),
             sampled: Instant::now(),
             own_cpu_s: 0.0,
@@ -59,13 +61,14 @@ impl Meter {
         (self.sampled, self.own_cpu_s) = (Instant::now(), cpu_s(std::process::id()));
     }
 
-    pub fn sample(&mut self, fleet: &Fleet) {
+    /// The sample stands for every second up to this one that has none yet.
+    pub fn sample(&mut self, fleet: &Fleet, second: usize) {
         let span_s = std::mem::replace(&mut self.sampled, Instant::now()).elapsed().as_secs_f64();
         let mut load = Load::default();
         for (nth, gauge) in self.gauges.iter_mut().enumerate() {
             let Some(pid) = fleet.pid(gauge.cost.validator) else { continue };
             let Some((cpu_s, rss_mb)) = gauge.read_usage(pid, span_s) else { continue };
-            if (nth + self.load.len()).is_multiple_of(self.stride) {
+            if (nth + self.samples).is_multiple_of(self.stride) {
                 // It fails if the process has just been killed.
                 let _ = gauge.read_sockets(pid);
             }
@@ -78,7 +81,8 @@ impl Meter {
             load.drill_cores = ((cpu_s - self.own_cpu_s) / span_s) as f32;
             self.own_cpu_s = cpu_s;
         }
-        self.load.push(load);
+        self.samples += 1;
+        self.load.resize(second, load);
     }
 
     pub fn finish(mut self, fleet: &Fleet) -> (Vec<Cost>, Vec<Load>) {

@@ -240,19 +240,23 @@ async fn produce(stage: &Arc<Stage>) -> u64 {
 async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
     stage.clock.until(0).await;
     meter.start();
-    for second in 1..=stage.net.plan.duration_ms.div_ceil(1000) {
-        stage.clock.until(second * 1000).await;
+    let (mut second, last) = (0, stage.net.plan.duration_ms.div_ceil(1000));
+    while second < last {
+        stage.clock.until((second + 1) * 1000).await;
+        // On a full machine one sample takes many seconds, and making up for them would never end.
+        let before = second;
+        second = (stage.clock.now_ms() / 1000).clamp(before + 1, last);
         let net = stage.net.clone();
         meter = blocking(move || {
             net.reap();
             if crate::link::is_out_of_files() || is_near_file_limit(machine::raise_file_limit()) {
                 net.handicap("the drill ran out of open files for its producers".into());
             }
-            meter.sample(&net.fleet);
+            meter.sample(&net.fleet, second as usize);
             meter
         })
         .await;
-        if second % 10 == 0 {
+        if second / 10 > before / 10 {
             let finals = stage.sent.lock().values().filter(|sent| sent.final_ms.is_some()).count();
             let state = stage.net.ledger.lock().state().clone();
             let (height, pending) = (state.height(), state.pending().count());

@@ -8,7 +8,7 @@ mod rules;
 pub use rules::{calibrate, registration_for};
 
 use crate::{
-    link::Link,
+    link::{Link, direct_carrier},
     plan::{ChainPlan, Turn},
     play::{Stage, blocking},
     record::{Flaw, Sent},
@@ -33,7 +33,7 @@ pub async fn run(stage: Arc<Stage>, index: usize) {
     let validator_set = stage.net.validator_set.clone();
     let client = match stage.net.plan.links.map(Link::new) {
         Some(link) => Client::over(validator_set, || link.carrier()),
-        None => Client::new(validator_set),
+        None => Client::over(validator_set, direct_carrier),
     };
     let producer = Producer { stage, index, rules, client };
     if producer.plan().is_honest() {
