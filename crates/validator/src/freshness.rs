@@ -8,6 +8,10 @@
 //!
 //! Those signs leave some seconds of doubt, which a "no" cannot bear. So a reader can also have the
 //! question asked. All who wait share the next one, and questions are paced by the network's size.
+//!
+//! A slow relay chain makes all validators doubt at once. If it is slow for want of CPU, their
+//! questions take what is left, and keep it slow. So in a large network a validator whose event loop
+//! is starved *spares* its peers: it asks only once it is no longer current, and repeats itself less.
 
 use crate::{
     context::{Context, HeightAnswer},
@@ -29,6 +33,8 @@ const OPEN_QUESTIONS: usize = 4;
 /// The pause between readers' questions, for each member of a quorum. If strangers keep all
 /// validators asking, each sends about 500 small messages a second, whatever their number.
 const PAUSE_PER_MEMBER_MS: u64 = 6;
+/// With a smaller quorum, questions cost less than the votes do, and nothing is worth sparing.
+const LEAST_SPARED_QUORUM: usize = 32;
 
 #[derive(Clone, Copy)]
 pub struct Moment {
@@ -75,6 +81,8 @@ struct Evidence {
     last_asked: (u64, u64),
     /// Whether a reader waits for the next question.
     is_wanted: bool,
+    /// Whether the event loop is short of CPU.
+    is_starved: bool,
     /// The serial of the question that `vouched` is of.
     settled: watch::Sender<u64>,
 }
@@ -95,6 +103,7 @@ impl Evidence {
             questions: VecDeque::new(),
             last_asked: (0, 0),
             is_wanted: false,
+            is_starved: false,
             settled: watch::Sender::new(0),
         }
     }
@@ -173,16 +182,39 @@ impl Evidence {
             .saturating_sub(now.monotonic_ms)
     }
 
-    /// It asks well before the limit, and not while the relay chain's own stall explains the doubt.
+    fn is_sparing(&self) -> bool {
+        self.is_starved && self.quorum >= LEAST_SPARED_QUORUM
+    }
+
+    /// Whether the last question is open, and too recent to be repeated. Once a quorum has answered,
+    /// it mostly waits for the blocks that they named, and so would another.
+    fn awaits_answers(&self, now: Moment) -> bool {
+        self.questions.back().is_some_and(|last| {
+            let pause_ms = match self.is_sparing() {
+                true if last.heights.len() >= self.quorum => self.stall_ms,
+                true => self.stall_ms / 2,
+                false => self.stall_ms / 4,
+            };
+            now.monotonic_ms < last.asked.monotonic_ms + pause_ms
+        })
+    }
+
+    /// For a reader that never gives up: its question or the answers may have been lost.
+    fn insist(&mut self, serial: u64, now: Moment) {
+        let is_asked = self.last_asked.0 >= serial && self.awaits_answers(now);
+        self.is_wanted |= !(is_asked && self.is_sparing());
+    }
+
+    /// It usually asks well before the limit, and never while the relay chain's own stall explains
+    /// the doubt.
     fn ask(&mut self, nonce: u64, now: Moment) -> bool {
-        let (doubt_ms, still_ms, pause_ms) =
-            (self.doubt_ms(now), self.still_ms(now), self.stall_ms / 4);
-        let is_recent = |last: &Question| now.monotonic_ms < last.asked.monotonic_ms + pause_ms;
-        let is_doubtful = doubt_ms > (self.stall_ms / 2).max(still_ms.saturating_add(pause_ms));
+        let (doubt_ms, still_ms) = (self.doubt_ms(now), self.still_ms(now));
+        let borne_ms = if self.is_sparing() { self.stall_ms } else { self.stall_ms / 2 };
+        let is_doubtful = doubt_ms > borne_ms.max(still_ms.saturating_add(self.stall_ms / 4));
         let is_rested = self.rest_ms(now) == 0;
         let is_due = (is_doubtful || self.is_wanted && is_rested)
             && still_ms <= self.stall_ms
-            && !self.questions.back().is_some_and(is_recent);
+            && !self.awaits_answers(now);
         if is_due {
             if self.questions.len() == OPEN_QUESTIONS {
                 self.questions.pop_front();
@@ -270,8 +302,9 @@ impl Freshness {
         Box::new(move || {
             let mut evidence = this.evidence.lock();
             let is_settled = *evidence.settled.borrow() >= serial;
-            // The question or its answers may be lost, and this reader never gives up.
-            evidence.is_wanted |= !is_settled;
+            if !is_settled {
+                evidence.insist(serial, (this.clocks)());
+            }
             is_settled.then(|| *height.get_or_init(|| evidence.height))
         })
     }
@@ -280,6 +313,7 @@ impl Freshness {
         let now = (self.clocks)();
         // No earlier run of this validator asked at the same time by both clocks.
         let nonce = now.monotonic_ms.rotate_left(32) ^ now.wall_ms;
+        self.evidence.lock().is_starved = ctx.overload.is_starved(ctx.now);
         if ctx.synced() && self.evidence.lock().ask(nonce, now) {
             ctx.send(To::Others, &Message::AskHeight { nonce });
             self.height(ctx).into_iter().for_each(|own| self.on_height(ctx.me, nonce, own));

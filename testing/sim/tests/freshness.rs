@@ -167,3 +167,31 @@ fn the_metric_synced_says_what_readyz_says() {
     })
     .unwrap();
 }
+
+/// For a minute every event loop keeps waking late, and slow syncs make each relay block take seconds.
+#[test]
+fn starved_validators_do_not_all_keep_asking_each_other_while_the_relay_chain_is_slow() {
+    const SIZE: u16 = 49;
+    let (mut questions, mut heights) = (0, 0);
+    simulate(&Setup { quick: true, ..Setup::new(6, SIZE) }, async |world| {
+        let asked = |world: &World| {
+            let flows = world.net().traffic().flows.into_values();
+            flows.filter(|flow| flow.kind == "AskHeight").map(|flow| flow.messages).sum::<u64>()
+        };
+        world.run_heights(3).await;
+        world.run_for(10_000).await;
+        let before = (asked(world), world.handle(0).unwrap().state().height());
+        (0..SIZE).for_each(|validator| world.machine(validator).set_sync_ms(1500));
+        for _ in 0..30 {
+            (0..SIZE).for_each(|validator| world.machine(validator).pause());
+            world.run_for(200).await;
+            (0..SIZE).for_each(|validator| world.machine(validator).resume());
+            world.run_for(1800).await;
+        }
+        questions = (asked(world) - before.0) / u64::from(SIZE * (SIZE - 1));
+        heights = world.handle(0).unwrap().state().height() - before.1;
+        (0..SIZE).for_each(|validator| world.machine(validator).set_sync_ms(3));
+    })
+    .unwrap();
+    assert!(heights >= 5 && questions <= 2, "{questions} questions each, in {heights} heights");
+}

@@ -134,3 +134,59 @@ fn any_number_of_readers_cause_one_question_in_each_pause() {
     bench.feed(100, 1000);
     assert_eq!(bench.asked.len(), 21, "it stops when they do");
 }
+
+/// How many questions it asks in ten minutes in which blocks are final 4 s apart, and 5 s late.
+/// Everybody answers at once, and has voted for two more blocks.
+fn questions_on_a_slow_relay_chain(is_starved: bool) -> usize {
+    let mut bench = Bench::new(0);
+    bench.evidence.is_starved = is_starved;
+    for second in 1..=600 {
+        let Bench { evidence, now, asked } = &mut bench;
+        (now.monotonic_ms, now.wall_ms) = (now.monotonic_ms + 1000, now.wall_ms + 1000);
+        if second % 4 == 0 {
+            evidence.on_state(evidence.height + 1, now.wall_ms - 5000, *now);
+        }
+        if evidence.ask(now.monotonic_ms, *now) {
+            asked.push(now.monotonic_ms);
+            bench.answer(0..600, bench.last_asked(), 2);
+        }
+        assert!(bench.is_current());
+    }
+    bench.asked.len()
+}
+
+#[test]
+fn a_starved_validator_asks_nobody_while_it_is_current_on_a_slow_relay_chain() {
+    assert!(questions_on_a_slow_relay_chain(false) > 100);
+    assert_eq!(questions_on_a_slow_relay_chain(true), 0);
+}
+
+#[test]
+fn a_starved_validator_that_is_not_current_asks_and_repeats_itself_seldom() {
+    let mut bench = Bench::new(DAY_MS);
+    bench.evidence.is_starved = true;
+    bench.feed(25, 500);
+    assert!(!bench.is_current() && bench.asked.len() == 1);
+    bench.feed(6, 500);
+    assert_eq!(bench.asked.len(), 2, "nobody has answered");
+    bench.answer(0..600, bench.last_asked(), 9);
+    bench.feed(8, 500);
+    assert_eq!(bench.asked.len(), 2, "it only waits for the blocks that they named");
+    bench.feed(1, 500);
+    assert!(bench.is_current());
+}
+
+#[test]
+fn a_starved_validators_repair_asks_once_if_that_is_answered() {
+    let mut bench = Bench::new(0);
+    bench.evidence.is_starved = true;
+    let serial = bench.evidence.want();
+    bench.feed(1, 1000);
+    bench.answer(0..600, bench.last_asked(), 5);
+    while *bench.evidence.settled.borrow() < serial {
+        bench.evidence.insist(serial, bench.now);
+        bench.feed(1, 1000);
+    }
+    bench.feed(100, 1000);
+    assert_eq!(bench.asked.len(), 1);
+}
