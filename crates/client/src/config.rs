@@ -34,6 +34,8 @@ pub struct Config {
     pub transfer_time: Duration,
     /// How long a validator may hold a poll.
     pub poll_time: Duration,
+    /// The pause before each poll for a block that backers are too busy to take.
+    pub waiting_poll_gap: Duration,
     /// How long a validator that failed is asked last, unless it makes up for it.
     pub avoid_time: Duration,
     /// Like answers that make an unprovable, but harmless, claim worth repeating.
@@ -63,6 +65,7 @@ impl Default for Config {
             request_time: Duration::from_secs(5),
             transfer_time: Duration::from_secs(90),
             poll_time: Duration::from_secs(4),
+            waiting_poll_gap: Duration::from_secs(45),
             avoid_time: Duration::from_secs(120),
             witnesses: 4,
             most_asked: 24,
