@@ -128,6 +128,25 @@ fn a_backer_that_keeps_waking_late_holds_a_chain_to_its_window() {
     .unwrap();
 }
 
+/// Under load something wakes the event loop all the time, so no two wakings are far apart.
+#[test]
+fn a_backer_whose_ticks_are_late_holds_a_chain_to_its_window_although_requests_keep_waking_it() {
+    simulate(&Setup::new(3, 4), async |world| {
+        world.run_heights(1).await;
+        let (producer, backer) = (world.producers[0].clone(), world.handle(0).unwrap());
+        let second = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
+        for _ in 0..5 {
+            world.run_for(70).await;
+            backer.checks_begun().await;
+            world.machine(0).pause();
+            world.run_for(120).await;
+            world.machine(0).resume();
+        }
+        assert!(backer.may_hand_in(&second.header).is_err());
+    })
+    .unwrap();
+}
+
 #[test]
 fn the_time_that_a_backer_was_paused_does_not_count_against_its_blocks() {
     simulate(&Setup::new(4, 4), async |world| {
