@@ -10,13 +10,21 @@
 
 use crate::context::Context;
 use lattice_protocol::ChainName;
+use lattice_relay::{Pending, State};
 use std::collections::BTreeMap;
 
-/// A rest is this many times what the block took beyond half a span.
+/// A rest is this many times what the block was late by.
 const FACTOR: u64 = 4;
 const MOST_SPANS: u64 = 6;
 /// While no block is late, rests pass this many times as fast, since the CPU may be back.
 const HASTE: u64 = 4;
+
+/// A block's age leaves out the wait for its beacon and the relay chain's gaps. Where even the relay
+/// chain is starved those are most of the wait, and the admission clock counts them.
+fn late_ms(state: &State, block: &Pending, span_ms: u64) -> u64 {
+    let since_the_draw_ms = state.age_ms(block).saturating_sub(span_ms / 2);
+    since_the_draw_ms.max(state.admitted_for_ms(block).saturating_sub(span_ms))
+}
 
 #[derive(Default)]
 pub struct Rests {
@@ -42,7 +50,7 @@ impl Rests {
         let span_ms = u64::from(ctx.validator_set.params().approval_span_ms);
         // Liars can dispute any block, so a disputed one says nothing about the network's capacity.
         let open = ctx.state.pending().filter(|block| !block.approved && !block.is_disputed());
-        let late = open.map(|block| (block, ctx.state.age_ms(block).saturating_sub(span_ms / 2)));
+        let late = open.map(|block| (block, late_ms(&ctx.state, block, span_ms)));
         let late = Vec::from_iter(late.filter(|&(_, late_ms)| late_ms > 0));
         let passed_ms = if late.is_empty() { HASTE * passed_ms } else { passed_ms };
         self.left_ms.retain(|_, left_ms| {
