@@ -158,7 +158,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
 | [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
 | [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | **fixed in part** |
-| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | fixed |
+| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **fixed in part** |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
 | [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
 | [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | **fixed in part** |
@@ -253,6 +253,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
 | [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
+| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
@@ -272,3 +273,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
 | [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
 | [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |
+| [164](bug-164-questions-starve-the-relay-chain.md) | Questions about the height kept a starved relay chain starved. | fixed |
+| [165](bug-165-polls-for-refused-blocks.md) | Producers' polls for refused blocks loaded an overloaded network. | fixed |
+| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
+| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
+| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |

@@ -1,6 +1,6 @@
 # Bug 38: `thin-links` breaks the 60 s
 
-**Fixed.** The simulator now keeps all of the scenario's limits. The drill on real processes has not been played since.
+**Fixed in part.** The simulator keeps all of the scenario's limits. On real processes, with 12 slow cores where it asks for 32, the drill [failed three runs of three](#on-real-processes), and broke the 60 s in two.
 
 **How it showed.** With links of 20 Mbit/s and a quarter of the validators down for 24 s, the longest wait on real processes was 71.8 s at 5a09828. Nobody attacks.
 The simulator gave 97 s, after the fixes of bugs 39 and 40.
@@ -92,8 +92,28 @@ Three liars who get a queued block's one try can keep its child from being hande
 - The window for fetches is often 2 to 4 MB on these links, which carry 2.5 MB a second, and a large block often goes to four to eight backers before it is saved. A shorter `queue_ms` helped on both seeds, but was not tried on other scenarios.
 - With scaled bundles, the simulator counts an inventory as if it were a bundle. So this test charges twelve times the real bytes for each.
 
-**The drill has not been played on real processes since this fix.** No quiet machine was free.
-
 **A false count that this caused.** A tester showed on real processes that `chunks_missing` fell from 871 to 0 with nothing restored, for 28 s. A validator that was whole fell behind within a minute of its start, and was overloaded.
 Its waiting lists then passed for stragglers, whose blocks a whole validator does not count. That time no longer counts against a list.
 `listed_blocks_count_as_missing_for_as_long_as_they_wait` fails without that. Letting lists wait only until a start is proven was tried first, but would have switched the wait off on whole validators, for which it was made.
+
+## On real processes
+
+These are all the runs since the fixes. Each had 12 cores of a machine whose other 20 were busy, and its disks on a shared real disk. Those cores did 49,000 to 55,000 of the toy chain's rounds a millisecond, where our earlier machines did 135,000 to 188,000.
+So the drill had about an eighth of the CPU that the scenario asks for. The limits are 50, 59 and 35 s.
+
+| code | p99 | longest | from acceptance | verdict |
+|---|---|---|---|---|
+| ffa1c23 | 55.2 | 59.5 | 47.9 | failed |
+| ffa1c23, with a profiler for 10 s | 61.8 | 66.9 | 35.4 | failed, and broke the 60 s |
+| ffa1c23 | 64.7 | 69.8 | 54.2 | failed, and broke the 60 s |
+| a trial: `queue_ms` of 40, and no allowance for slow start | 77.7 | 82.0 | 36.8 | worse, so it was dropped |
+| with [the second attempt at bug 45](bug-45-too-little-cpu.md#the-second-attempt) | 64.0 | 72.6 | 35.9 | failed, and broke the 60 s |
+
+Every block became final, and the three runs of ffa1c23 broke no other promise. The last run refused 259 hand-ins for a rest, where two runs of ffa1c23 refused at most one. One run cannot show whether that made it longer.
+
+**The likely cause is the machine's CPU, but that is not proven.** From 40 to 70 s only one of the 12 cores was idle, while the links carried about 60% of what they can. A run used about 1,100 core-seconds, so it could not have ended much before 100 s.
+Backers then count as overloaded, and hold the large chains to one or two blocks at a time. The worst waits are those chains' refused blocks. The window for fetches also takes a wait for a core for a queue on the link.
+
+**The trial** aimed at uploads, which took up to 27 s beside the backers' own fetches. The relay chain made 85 blocks for 51, but the links carried a third less. A *longer* queue is the next thing to try, and a run on 32 quiet cores comes before that.
+
+**No fix has been found.** `thin_links_keeps_its_limits_on_a_machine_that_it_fills` in `sim/late_scenarios` plays the file on three shared cores, and is expected to fail. Its p99 is 104 s, so it is harsher than the drill was.

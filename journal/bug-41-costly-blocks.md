@@ -45,8 +45,10 @@ Each worker is good for 10 s of pending work, because a check is sure of a third
 
 On real processes every run was on a machine with three to six times as much work as cores, where checks get what is left. With our first limit, of five pending blocks for a chain of 6 s,
 the case `costly` and the act `hostile` failed narrowly, at 61 s: one of their runs takes 2.9 s, and they have one worker. So we made it three. Both then held, and the act's longest pending block took 23 s.
-The case `too_slow` and the short outside check passed with the first limit. **The drill `hostile-owners` has not been seen to pass.** It was played twice, and each validator got a fifth of a core or less. With the first limit eight hostile blocks did not end. With the present one all ended in time,
-but an honest block waited 18 s against a limit of 10, nearly all of it in backing. It needs a run on a quiet machine.
+The case `too_slow` and the short outside check passed with the first limit. The drill `hostile-owners` was first played twice, and each validator got a fifth of a core or less. With the first limit eight hostile blocks did not end. With the present one all ended in time,
+but an honest block waited 18 s against a limit of 10, nearly all of it in backing.
+
+**With 12 cores to itself, `hostile-owners` passed three runs of three** at ffa1c23, while the machine's other 20 were busy. Those are all its runs since. The longest honest waits were 2.85, 2.81 and 3.21 s against the limit of 10, and every hostile block ended in time.
 
 The second and third rows play the cap, which is now a tenth of what it was. `no_genesis_allows_a_block_that_could_not_be_run_three_times_in_a_minute` asserts that the old one is refused. These tests were replaced or changed:
 

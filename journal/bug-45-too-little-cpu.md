@@ -1,6 +1,6 @@
 # Bug 45: with too little CPU, accepted blocks wait for minutes
 
-**Fixed in part.** In a small simulated network they now end within 60 s, but not within the scenario's 30. On real processes `six-hundred-overloaded` [still broke the 60 s](#six-hundred-overloaded), and `second-crash` [has not met its limit](#second-crash).
+**Fixed in part.** Accepted blocks now end within 60 s, in a small simulated network and in [the drill `six-hundred-overloaded`](#the-second-attempt), but not within the scenario's 30. That drill also misses its fair service, and `second-crash` [has not met its limit](#second-crash).
 
 **How it showed.** At 5a09828 `second-crash` recovered in 12.5 s against its 10, and `six-hundred-overloaded` took 37.3 s from acceptance against 30. Beside other work, accepted blocks waited 167 s.
 
@@ -53,7 +53,43 @@ The drill also ran out of open files, so its verdict was "not played".
 
 The relay chain itself was starved. It made 26 blocks in the 120 s, mostly 2 to 5 s apart and up to 14 s, and the median block waited 15 s for its beacon and 3 s for its approval.
 Only 16 hand-ins were refused for a rest. A rest goes by the time since the beacon, without the relay chain's gaps, so it hardly sees this kind of delay. The small simulated run does not have it.
-We tried no fix. The next try is to let rests go by the admission clock, which counts a slow relay chain.
+
+### The second attempt
+
+These are all its runs, each on 12 cores of a machine whose other 20 were busy, with the disks in memory. Those cores did about 55,000 of the toy chain's rounds a millisecond, where our earlier machines did 135,000 to 188,000.
+The trial runs skipped the audit's rebuilds to save time. [Their switches](../experiments/starved-relay-chain/README.md) are kept.
+
+| code | from acceptance, p99 and longest (s) | final of 1,200 | service, least and mean |
+|---|---|---|---|
+| ffa1c23, stopped after 115 s once the counters had shown the cause | | 105 by then | |
+| the fix of bug 164 | 64.9, 78.2 | 508 | 0, 4.3 |
+| that, late ticks, rests by the admission clock alone, and two rules that were dropped | 58.6, 68.9 (reported as 158.7) | 296 | 1, 2.9 |
+| bugs 164 and 165, late ticks, and rests by both clocks | 37.0, 44.9 | 476 | 2, 4.2 |
+| **the same as it landed,** with the whole audit | 39.1, 44.3 | 494 | 2, 4.7 |
+
+It found four causes. The runs do not show what each of the last three gives alone.
+
+1. **Questions about the height** were over half of all messages: [bug 164](bug-164-questions-starve-the-relay-chain.md).
+2. **Polls for refused blocks** were over a third of what was left: [bug 165](bug-165-polls-for-refused-blocks.md).
+3. **Some backers did not see the overload.** An event loop counted as late only if two of its wakings were 150 ms apart, but under load some message always wakes it. One such backer is enough, since the others then join it.
+   So 114 blocks were accepted in the first 30 s, where the windows allow about 60. Now the time between two ticks counts, and it was 66 to 106.
+   The higher figures came in faster runs, whose first blocks had been approved by then.
+   The test is `a_backer_whose_ticks_are_late_holds_a_chain_to_its_window_although_requests_keep_waking_it`.
+4. **Rests did not see a slow relay chain.** A block is now also late once the admission clock gives it more than a span since its inclusion. Refusals for a rest rose from 68 to 9,384.
+   The test is `a_block_that_waits_for_a_slow_relay_chain_has_its_chain_rest_at_a_starved_backer`.
+
+**The cost.** A validator whose event loop is busy for 50 ms at a tick, twice in a span, now counts as overloaded, where it took 150 ms if messages kept coming. Starved backers refuse more, so 3 to 6% fewer blocks became final than with bug 164's fix alone.
+
+**Three faults of the drill** were mended on the way. None changes what is offered or when.
+
+- Only producers behind an emulated link had their open files rationed. Now all have, and the drill stayed under 13,000 of its 20,000. It closes connections early for that, and says so under `unchecked`.
+  The test is `a_producer_without_a_link_reaches_more_validators_than_it_has_files`.
+- One sample of the costs took 5 s or more, and the drill still took one for each second, so a run would have lasted ten minutes. A late sample now stands for the seconds that it missed. It has no test.
+- A block whose proof came before a confirmed certificate was never reported as accepted, and so counted from when it was due. We take that to be the 158.7 s above, whose block had no recorded acceptance.
+  The client now reports the first acceptance that was not taken back. The test is `acceptance_is_reported_although_the_proof_comes_before_any_certificate`.
+
+**What is left.** A block needs about eight relay blocks, which take 2 to 4 s each here, and the first burst is accepted before anything shows. So the 30 s are missed.
+The three chains with the largest blocks take longest to check and so rest longest, which leaves them under half the mean service.
 
 ## `second-crash`
 

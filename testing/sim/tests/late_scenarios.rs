@@ -34,6 +34,23 @@ fn thin_links_keeps_its_limits() {
     });
 }
 
+/// The drill misses its limits on a machine that it fills. This is about such a machine.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it misses its limits")] // Open bug 38.
+fn thin_links_keeps_its_limits_on_a_machine_that_it_fills() {
+    const HOST: Hosts = Hosts { count: 1, cores: 3.0, message_us: 35, slow: 0, slowdown: 1.0 };
+    let script = Script::parse(include_str!("../../../scenarios/thin-links.toml")).unwrap();
+    keeps_its_limits(
+        script,
+        |_| {},
+        |setup| {
+            (setup.drill_clock, setup.hosts) = (true, Some(HOST));
+            setup.scale_bundles(12);
+        },
+    );
+}
+
 /// Blocks may be refused in this state, but those that were accepted must end in time.
 #[test]
 #[ignore = "long"]
