@@ -93,7 +93,10 @@ The three chains with the largest blocks take longest to check and so rest longe
 
 ## `second-crash`
 
-The scenario needs 32 cores and we had 12, so **it has not been played as it stands.** We played [a copy with a third of the chains](../experiments/second-crash/README.md), with the disks in memory.
+The scenario needs 32 cores, and **it has not been played on as many.** We played it twice on the 12 slow cores of the second attempt, which cannot carry its load, and tried no further fix. Both runs failed, and broke the 60 s.
+Recovery took 94.7 s at ffa1c23, and 83.6 s with that attempt's fixes. The longest waits were 96.5 and 96.6 s. From acceptance, the outage included, the p99 was 47.1 and 68.8 s, and the longest 79.4 and 86.8. One run of each cannot show whether that rise is chance.
+
+Before that we played [a copy with a third of the chains](../experiments/second-crash/README.md), with the disks in memory.
 The cost of 200 validators does not shrink with the chains, so the copy is harder than the original. Every run missed the 10 s, and broke nothing else. These are all the runs, in order.
 
 | variant | recovery (s) | first relay block after the crash ends at 56 s | chunks restored by 80 s |
