@@ -382,3 +382,8 @@ It still let an answer be 13 s old, although [bug 62](bug-62-stale-no.md#the-res
 | `replacing_the_disks_again_and_again_keeps_no_bundle_alive` | It is no longer expected to fail. | That part of [bug 85](bug-85-kept-too-long.md) is fixed. |
 | `strategies/no-hints.toml` | It also drops and forges `AskAges` and `Ages`. | Every new hint must be in both of its lists. |
 | `the_oldest_go_first` | It also removes an entry. | The cache of chunks now does. |
+
+## With the second fix of bug 145
+
+`a_large_copy_is_freed_when_it_expires_and_not_a_life_later` demanded that copying ends within four lives, which was a guess. With the second fix it takes five ever smaller rounds, and 4.6 lives.
+The test now allows nine, which follows from the rule, and watches twenty in place of six. Its limit on the space is unchanged.
