@@ -13,6 +13,7 @@ Only that block shows how far behind a validator is, so catching up never began.
 
 **What it cost.** One look at the index in each round.
 
-**Its limit,** by reading. The snapshot is still read only once. If its files alone cannot be read as every validator starts, and the first relay blocks have expired, one of them must be restarted.
+**The snapshot** was also read only once. A second tester showed that on real processes, by failing only its reads as all four started, after the first relay blocks had expired.
+A validator that is still at the genesis now takes its own snapshot once that reads again. `a_snapshot_that_the_start_could_not_read_is_used_once_it_reads_again` fails without that.
 
 **What failed on the way.** The first test passed without the fix. Its validators had not recorded the last finalization, so each view began a new pull of a later block.

@@ -168,6 +168,14 @@ impl Archive {
         Ok(())
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshots.contains(SNAPSHOT)
+    }
+
+    pub async fn snapshot(&self) -> Option<Bytes> {
+        self.snapshots.get(SNAPSHOT).await.ok()?
+    }
+
     /// The stored snapshot, or the genesis if there is none. One that is intact but makes no sense
     /// was written by other software, and starting over would only hide that.
     pub async fn newest_snapshot(&self, validator_set: &ValidatorSet) -> Result<Tip, Error> {

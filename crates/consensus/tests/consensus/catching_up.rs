@@ -354,6 +354,24 @@ fn with_old_relay_blocks_it_goes_on_only_while_somebody_has_the_new() {
     });
 }
 
+/// Bug 154. Once the first relay blocks have expired, nothing else leads on from the genesis.
+#[test]
+fn a_snapshot_that_the_start_could_not_read_is_used_once_it_reads_again() {
+    run(4, 34, async |net| {
+        let without_blocks = lattice_store::disk::SimDisk::new(0).copy();
+        net.advance(1, 3000).await;
+        work(net, 300).await;
+        net.sleep(1000).await;
+        (0..4).for_each(|validator| net.crash(validator));
+        net.disks[0].restore(&net.disks[0].copy().with_part_of(&without_blocks, "log-blocks"));
+        net.disks[0].fail_reads(5);
+        net.start(0);
+        net.sleep(1000).await;
+        assert_eq!(net.height(0), 0);
+        net.until("it has its snapshot", 60_000, |net| net.height(0) > 0).await;
+    });
+}
+
 /// Bug 154. The failed reads hide the relay blocks from each start, and spare the record of votes.
 #[test]
 fn blocks_that_no_start_could_read_are_used_once_they_read_again() {
