@@ -231,7 +231,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
 | [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
 | [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | fixed |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **fixed in part** |
 | [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
 | [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
@@ -252,8 +252,7 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | **open** |
+| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | fixed |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
@@ -267,6 +266,8 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [159](bug-159-bare-errors.md) | A request that could not be parsed got no problem document. | fixed |
 | [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
 | [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |
+| [164](bug-164-questions-starve-the-relay-chain.md) | Questions about the height kept a starved relay chain starved. | fixed |
+| [165](bug-165-polls-for-refused-blocks.md) | Producers' polls for refused blocks loaded an overloaded network. | fixed |
 | [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
 | [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
 | [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
@@ -276,8 +277,3 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
 | [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | **open** |
 | [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |
-| [164](bug-164-questions-starve-the-relay-chain.md) | Questions about the height kept a starved relay chain starved. | fixed |
-| [165](bug-165-polls-for-refused-blocks.md) | Producers' polls for refused blocks loaded an overloaded network. | fixed |
-| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
-| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
-| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |

@@ -1,6 +1,6 @@
 # Bug 123: a block that lost to a sibling can get "try again" for as long as its chunks are kept
 
-**Fixed.** No answer was wrong, and the bundle was served.
+**Fixed in part.** No answer was wrong, and the bundle was served.
 
 **How it showed.** It was reported as a lead: the status and the proof of such a block are 503 for good. In the simulator, a loser was `received` while no ruling on an invalid block had expired.
 After one had, it got "try again" at once and after 14 hours, and `no-record` after 28, when its chunks had gone. So it ends, but late.
@@ -21,6 +21,6 @@ At or below that number, the two facts of bug 53 decide as before.
 The peer protocol's version also covers the new field of inventories.
 
 **Its limit.** A loser still gets "try again" if over 64 blocks of its chain were dropped at its number or later, and the chain had no 16 final blocks between the last expired ruling and the loser.
-That takes at least five invalid blocks, each signed by the chain's own producer and backed by two liars.
+That takes at least five invalid blocks, each signed by the chain's own producer and backed by two liars. `a_loser_is_told_from_any_number_of_dropped_siblings` is expected to fail.
 
 **Who found it.** A tester of the clients listed it as a lead, and a developer reproduced it.

@@ -362,7 +362,7 @@ That rule is gone. Its purpose, that old deadlines neither age young records nor
 |---|---|---|
 | `a_block_that_was_dropped_with_its_key_does_not_hold_its_gateway_up` | Replaced by `a_dropped_block_that_may_be_saved_is_waited_for…`, which has the same two cases and demands 503 until the block is posted again or forced, and by `a_dropped_block_that_is_not_saved_does_not_hold_its_gateway_up`. | It demanded a sibling from the very disk and lists for which `an_old_disk_signs_no_sibling…` forbids one. [The wait is the safe side](bug-13-gateway-lost-disk.md#a-dropped-block-is-waited-for-after-all). |
 | the two tests of bug 13 that were expected to fail | The mark is gone. | They pass. |
-| `validator/src/held/tests.rs`, `sim/repair`, the gateway's stand-in | The first reads all pages of a list, the second passes the new argument, and the third can give pages. | Lists come in pages. No assertion changed. |
+| `validator/src/held/tests.rs`, `sim/repair`, the gateway's stand-in | The first reads all pages of a list, the second passes the new argument, and the third can give pages. | Lists come in pages. The block may now be on any page, where one answer had to list it. |
 
 ## The check from outside, after bug 62
 
@@ -387,3 +387,11 @@ It still let an answer be 13 s old, although [bug 62](bug-62-stale-no.md#the-res
 
 `a_large_copy_is_freed_when_it_expires_and_not_a_life_later` demanded that copying ends within four lives, which was a guess. With the second fix it takes five ever smaller rounds, and 4.6 lives.
 The test now allows nine, which follows from the rule, and watches twenty in place of six. Its limit on the space is unchanged.
+
+## The second reading of the changes since ffa1c23
+
+Two testers who wrote none of them read these changes, and found them as strict or stricter, but for the following.
+
+- `a_saved_block_is_served_after_every_holder_has_lost_its_archive` no longer covers the serving of a block that has no stage. That now takes 65 dropped blocks, and no test plays it yet.
+- `a_deadline_that_damage_made_up…` did not show that any time had passed. It does now.
+- The replacement in `key_changes` did not force the case with one validator down. It does now, and the guide says that a post alone does not end that wait.

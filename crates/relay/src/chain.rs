@@ -257,3 +257,16 @@ fn no_dropped_block_is_ever_said_to_have_had_no_ruling() {
     chain.note_drop(1, BlockId([0; 32]));
     assert_eq!((answers(&chain), chain.drops.len()), ([None; 4], DROPS_KEPT));
 }
+
+/// Without an answer, a validator can only say "try again" of the loser.
+#[cfg(test)]
+#[test]
+#[should_panic(expected = "the loser may have been dropped")] // Open bug 123.
+fn a_loser_is_told_from_any_number_of_dropped_siblings() {
+    use crate::testing::{Net, chain};
+    let net = Net::new(4, 1);
+    let (loser, mut chain) =
+        (net.header(&chain(0), 0), net.state.chain(&chain(0)).unwrap().clone());
+    (0..=DROPS_KEPT).for_each(|nth| chain.note_drop(loser.number, BlockId([nth as u8; 32])));
+    assert_eq!(chain.was_dropped(&loser), Some(false), "the loser may have been dropped");
+}
