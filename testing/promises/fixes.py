@@ -1,10 +1,11 @@
 """Acts that aim at the fixes of the bugs in journal/, under load. Each names its bugs."""
 
 import random
+import shutil
 import signal
 
 import power
-from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep, upgrade_often
+from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep, submit, upgrade_often
 from clients import Producer, audit, drain, watch_everything
 from net import Server, at_once, rules
 
@@ -609,8 +610,266 @@ def tips(net):
     finish(net, producers)
 
 
+def lives(net):
+    """A backup from before a wipe is copied over each newer disk. Then a newer disk is copied over a restored backup (bug 146)."""
+    signal.alarm(700)  # Its 32 repairs take longer than the 400 s that other acts get.
+    net.n, net.retention_s = 4, 40
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(55)  # The backups' running time is then over a retention ahead of a new disk's.
+    for share, pattern in ((1, "**/*"), (1, "[ac]*/*"), (0.5, "**/*")):
+        for victim in v:
+            net.step(f"{share} of {pattern} from before its wipe goes over {victim.name}")
+            victim.copy_disk(), victim.wipe(), bring_back([victim]), producers[0].due(5), sleep(4)
+            victim.overlay(share, pattern), bring_back([victim]), sleep(1)
+    each(Server.copy_disk, v), sleep(20)
+    for victim in v:
+        net.step(f"{victim.name} runs on a backup, and then its newer disk is copied over that")
+        victim.kill(), victim.fail("lost", how="rollback")
+        victim.data.rename(newer := victim.home / "newer"), (victim.home / "copy").rename(victim.data), newer.rename(victim.home / "copy")
+        bring_back([victim]), producers[0].due(5), sleep(4), victim.overlay(1), bring_back([victim])
+    sleep(15), drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def mounts(net):
+    """Disks come only after the start, at one, two or all. Then each goes and comes back under its running validator (bug 174)."""
+    net.n = 4
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(8)
+    for late, for_s in ((v[:2], 5), (v, 3), (v[3:], 15), (v[1:] + net.gateways, 0.3), (v[:1] + net.gateways, 8)):
+        net.step(f"after a power cut, the disks of {[server.name for server in late]} are {for_s} s late")
+        producers[0].due(10), sleep(0.3), net.skip(0)
+        for server in late:
+            server.fail("lost", how="unmounted"), server.fail("disk", how="unmounted"), server.exchange()
+        each(Server.start, v + net.gateways), sleep(for_s), each(Server.exchange, late), sleep(5)
+        for server in late:  # One that has not stopped by itself is restarted, as its operator would do.
+            server.kill(), server.mend("disk")
+        bring_back(v + net.gateways), sleep(4)
+    for for_s in (0.5, 4):
+        for victim in v:
+            net.step(f"the disk of {victim.name} is away for {for_s} s")
+            shutil.rmtree(victim.home / "under"), victim.fail("lost", how="unmounted"), victim.fail("disk", how="unmounted")
+            producers[0].due(10), victim.exchange(), sleep(for_s), victim.exchange(), sleep(5)
+            victim.note_exit(), victim.mend("disk"), bring_back([victim])
+        net.step("all restart")
+        net.skip(0), bring_back(v + net.gateways)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def failing_starts(net):
+    """At three of four, reads begin to fail at some read of a start, or fail now and then all through it. No byte is harmed (bugs 143 and 149)."""
+    net.n, net.retention_s = 4, 120
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net)
+    sleep(15)
+    for how, reads in [("reads_fail_after", reads) for reads in (1, 3, 6, 10, 15, 22, 30, 45, 70, 120, 250, 600)] + [("flaky_reads", 0)] * 6:
+        net.step(f"{how} {reads}")
+        victims = net.rng.sample(v, 3)
+        producers[0].due(5), sleep(0.2), each(Server.kill, victims)
+        for i, victim in enumerate(victims):
+            victim.disk(how, reads + i * bool(reads))
+        each(Server.start, victims), sleep(net.rng.choice([2, 4, 12 if how == "flaky_reads" else 3]))
+        each(Server.disk, victims, "sound"), bring_back(victims), sleep(2)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def slow_links(net):
+    """Relay time is an hour ahead of corrected clocks, with round trips of 200 ms and chains at their full rate. Later one of four is down (bug 173)."""
+    signal.alarm(600)
+    net.n = 4
+    net.found(slow_ms=100)
+    producers, v = [Producer(net, f"c{i}", 0, (10, 2000), interval_ms=2000) for i in range(6)], net.v
+    watch_everything(net)
+    each(Server.kill, v), each(Server.clock, v, 3600, False), bring_back(v), each(Server.clock, v, 0), sleep(5)
+    began = net.now()
+    for turn in range(6 * 190):
+        if turn == 6 * 60:
+            net.step("one is down"), v[3].kill()
+        sleep(max(0, began + turn / 3 - net.now())), producers[turn % 6].due()
+    bring_back(v), finish(net, producers)
+
+
+def last_days(net):
+    """Disks are replaced in turn, without a pause, while the clocks run ever further ahead. No bundle may expire early, and old ones must (bug 85)."""
+    net.n, net.retention_s = 4, 30
+    net.found(pace_ms=30)
+    producers, v = load(net), net.v
+    watch_everything(net), net.thread(read_the_edges, net), net.thread(read_the_edges, net)
+    sleep(22)
+    first = [block for chain, _, block in net.saved if chain == "quick"][:4]
+
+    def replace_for(seconds):
+        until = net.now() + seconds
+        while net.now() < until:
+            for victim in v:
+                victim.wipe(), bring_back([victim]), sleep(net.rng.uniform(0, 1.5))
+
+    for days in (1, 2, 3):
+        net.step(f"all restart with clocks {days} days ahead")
+        each(Server.kill, v), each(Server.clock, v, days * DAY, False), bring_back(v), replace_for(35)
+    net.step("the clocks are corrected")
+    each(Server.clock, v, 0), replace_for(80), sleep(3)
+    for server in v:
+        for block in first:
+            net.ask(server, f"/v1/blocks/{block}/bundle", over=True)
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def unreadable(net):
+    """No validator can read for 100 s, while clients ask for blocks that are saved and were never included (bug 153)."""
+    net.n = 4
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(30), net.skip(0), bring_back(v + net.gateways)  # That empties the caches.
+    blocks = [block for chain, _, block in net.saved if chain == "rivals"]
+    assert blocks
+
+    def ask_for(seconds):
+        until = net.now() + seconds
+        while net.now() < until:
+            path = f"/v1/blocks/{net.rng.choice(blocks)}{net.rng.choice(['', '/bundle'])}"
+            net.thread(net.ask, net.rng.choice(v), path), sleep(0.2)
+
+    net.step("no read works")
+    each(Server.disk, v, "reads_fail"), ask_for(100), each(Server.disk, v, "sound"), each(Server.start, v), ask_for(10)
+    each(Server.whole, v), net.step("each disk is replaced, as soon as all say that they lack nothing")
+    for victim in v:
+        victim.wipe(), bring_back([victim])
+    drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
+
+
+def write_offs(net, how="reads_fail", only_losers=False, for_s=80):
+    """As `unreadable`, but on quiet chains, so that the validators give up. Once the reads work, each disk is replaced as operating.md says (bugs 130 and 153)."""
+    net.n = 4
+    net.found()
+    producers, v = [Producer(net, "quick", 0.4)], net.v
+    if only_losers:
+        net.register("rivals")
+        for _ in range(4):
+            at_once(lambda backers: submit(net, "rivals", rules.recipe(net.rng, 30000), "--backers", backers), ["0,1", "2,3"])
+    sleep(15), drain(net, producers)
+    is_loser = lambda chain, block: chain == "rivals" and net.ask(v[0], f"/v1/blocks/{block}")["got"]["stage"] != "final"
+    blocks = [block for chain, _, block in list(net.saved) if not only_losers or is_loser(chain, block)]
+    assert blocks
+    net.skip(0), bring_back(v + net.gateways)  # That empties the caches.
+    net.step(how)
+    each(Server.disk, v, how)
+    began = net.now()
+    for block in blocks:
+        each(lambda server: net.ask(server, f"/v1/blocks/{block}/bundle"), v)
+    while net.now() < began + for_s:
+        each(net.ask, v, "/v1/status"), sleep(1)
+    each(Server.disk, v, "sound"), bring_back(v)
+    net.step("each disk is replaced, as soon as all say that they lack nothing")
+    for victim in v:
+        victim.wipe(), bring_back([victim]), each(Server.whole, v)
+    sleep(10), audit(net, v)
+
+
+def lost_losers(net):
+    """As `write_offs`, but only blocks that were never included are asked for. So no read of a proof fails, which would keep `chunks_missing` above 0."""
+    write_offs(net, only_losers=True)
+
+
+def long_lost(net):
+    """As `lost_losers`, for so long that every chunk has been given up, and a failed read is tried again only once a minute."""
+    write_offs(net, only_losers=True, for_s=220)
+
+
+def lost_chunks(net):
+    """The same with final blocks, where only the reads of chunks fail."""
+    write_offs(net, "chunk_reads_fail")
+
+
+def scars(net):
+    """Under each busy validator the newest segment is damaged twelve times, and later removed. Then all restart (bugs 147 and 148)."""
+    net.n = 4
+    net.found(pace_ms=50)
+    producers, v = [Producer(net, "quick", 0.2, (5000, 20000), interval_ms=50)], net.v
+    watch_everything(net)
+    sleep(5)
+    newest = lambda victim: f"chunks/{max(path.name for path in victim.data.glob('chunks/*'))}"
+    for victim in v:
+        net.step(f"pages rot under {victim.name}")
+        for _ in range(12):
+            seen = len(net.saved)
+            producers[0].due(4), sleep(1), victim.damage("zero", newest(victim))
+            for _, _, block in net.saved[max(0, seen - 10) :]:
+                net.ask(victim, f"/v1/blocks/{block}/bundle")
+        victim.remove(newest(victim)), sleep(5), victim.kill(), bring_back([victim])
+    drain(net, producers), net.step("all restart")
+    net.skip(0), bring_back(v + net.gateways), audit(net, v[2:])
+
+
+def crowds(net):
+    """A gateway loses its disk with a saved block that has 140 failed siblings, or that it once dropped under another key (bug 13)."""
+    net.n = 4
+    net.found(pace_ms=1000)
+    producers, v = [Producer(net, "quick", 2)], net.v
+    net.register("own", interval_ms=20)
+    gateway, parent, key = net.gateway("own"), rules.ZERO, "a"
+    gateway.fail("terms"), watch_everything(net)
+    (net.folder / "failed").write_bytes(b"\0\0failed")
+
+    def post(recipe, wait=""):
+        return net.ask(gateway, f"/v1/chains/own/blocks?parent={parent}{wait}", rules.bundle(recipe), chain="own", recipe=recipe, parent=parent)
+
+    def until_taken(recipe, wait):
+        deadline = net.now() + 40
+        while (answer := post(recipe, wait))["status"] != 200:
+            assert net.now() < deadline, f"a block is not taken: {answer['got']}"
+            sleep(0.3)
+        return answer["got"]["id"]
+
+    def save(recipe):
+        """A power cut makes its backers forget it. Gives whether that came before its inclusion."""
+        block = until_taken(recipe, "&wait=saved")
+        each(Server.kill, v + [gateway]), bring_back(v), sleep(2)
+        return net.ask(v[0], "/v1/chains/own")["got"]["included"]["id"] != block
+
+    def fail_often():
+        options = lambda: ("--key", f"{key}.key", "--head", net.rng.randbytes(32).hex())
+        at_once(lambda _: net.cli("submit", "own", "failed", *options(), timeout=8, chain="own", forged=True), range(70), 2)
+
+    def among_failures(recipe):
+        fail_often()
+        if is_open := save(recipe):
+            fail_often(), net.ask(v[0], "/v1/chains/own/held"), gateway.wipe()
+        return is_open
+
+    def once_dropped(recipe):
+        nonlocal key
+        if not save(recipe):
+            return False
+        old, key = key, "b" if key == "a" else "a"
+        net.cli("chain", "producers", "own", net.keys[key], "--key", "owner.key", chain="own", update=True)
+        gateway.start(), sleep(8), gateway.kill(), gateway.copy_disk()
+        gateway.command = [part.replace(f"/{old}.key", f"/{key}.key") for part in gateway.command]
+        gateway.start()
+        if is_open := save(recipe):
+            gateway.roll_back()
+        return is_open
+
+    for harm in (among_failures, once_dropped) * 2:
+        net.step(harm.__name__)
+        is_open = harm(recipe := rules.recipe(net.rng, 5000))
+        net.add("open", harm=harm.__name__, is_open=is_open), gateway.start()
+        for _ in range(50):
+            assert post(rules.recipe(net.rng, 100))["status"] not in (200, 202), "the gateway took a sibling of its saved block"
+            sleep(0.2)
+        parent = until_taken(recipe, "&wait=final")
+        gateway.whole()
+    finish(net, producers)
+
+
 # The flood gets the cores to itself.
 TURNS = [
     [ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [removals, replacements, starts, vouching],
-    [moves, overlays, deadlines, outages, unread_starts, swaps, queues, tips], [flood],
+    [moves, overlays, deadlines, outages, unread_starts, swaps, queues, tips],
+    [lives, mounts, failing_starts, slow_links], [last_days, unreadable, write_offs, lost_losers, long_lost, lost_chunks, scars, crowds], [flood],
 ]

@@ -1,6 +1,7 @@
 """A network in which every validator and gateway is a process, the faults that strike them, and the record."""
 
 import concurrent.futures
+import ctypes
 import hashlib
 import http.client
 import json
@@ -22,7 +23,7 @@ sys.path.append(str(HERE.parent / "outside"))
 import rules  # noqa: E402  The project's test chain, and its twin.
 from wires import Wires  # noqa: E402
 
-DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7)
+DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7, flaky_reads=8, chunk_reads_fail=9, reads_fail_after=100)
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 # A tied process dies with the thread that started it, so one lasting thread starts them all.
 STARTER = concurrent.futures.ThreadPoolExecutor(1)
@@ -120,10 +121,10 @@ class Server:
         if not (seconds and faulty):
             self.mend("clock")
 
-    def disk(self, how):
+    def disk(self, how, reads=0):
         if how != "sound":
             self.fail("disk", how=how)
-        self.poke(8, DISKS[how])
+        self.poke(8, DISKS[how] + reads)
         if how == "sound":
             time.sleep(0.5)  # Time to stop, if it has just met the fault.
             self.note_exit()
@@ -182,6 +183,12 @@ class Server:
         while self.process and time.monotonic() < deadline:
             time.sleep(0.1)
         self.mend("disk"), shutil.rmtree(self.home / "swapped")
+
+    def exchange(self):
+        """The data directory and the folder under it change places in one step, as when a disk is mounted or unmounted."""
+        (under := self.home / "under").mkdir(exist_ok=True)
+        here, both_ways = -100, 2
+        assert not ctypes.CDLL(None).renameat2(here, bytes(self.data), here, bytes(under), both_ways)
 
     def damage(self, how, pattern="*/*", flips=20, only=("",)):
         """Flips bits in, cuts, zeroes a page of, or deletes each file that fits the pattern, and has one of these endings."""
@@ -338,13 +345,15 @@ class Net:
         self.note_saved(result["got"])
         return self.add("cli", t0=t0, at="cli", arguments=arguments, **result, **notes)
 
-    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False, named=False):
+    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False, named=False, slow_ms=0):
         """By the ceremony. It has no option for the retention, so that is then set in the genesis, as `devnet` sets it."""
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.folder / "faults.so", HERE / "faults.c", "-ldl"], check=True)
         everyone, api = range(self.n), 17900 if far else 18100
         if far:
             command = [*TIED, sys.executable, HERE / "far.py", self.host, "17900", "18100", str(self.n)]
             self.far = STARTER.submit(subprocess.Popen, command).result()
+        if slow_ms:
+            self.run("far.py", self.host, 17800, 18000, self.n, slow_ms)
         if named:
             self.env = dict(LD_PRELOAD=str(self.folder / "faults.so"), NAMES=str(self.folder), NAMES_HOST=self.host)
         for i in everyone:
@@ -368,6 +377,8 @@ class Net:
             config = home / "config.toml"
             relayed = [(18400 + i * self.n + j, 18000 + seats[j], (i, j)) for j in everyone if i != j and {i, j} & set(cuttable)]
             peers = "".join(f'{j} = "{self.host}:{port}"\n' for port, _, (_, j) in relayed)
+            if slow_ms:
+                peers = "".join(f'{j} = "{self.host}:{17800 + seats[j]}"\n' for j in everyone if i != j)
             config.write_text(f"checkers = {self.checkers}\nthreads = 2\n{config.read_text()}\n[peers]\n{peers}")
             routes += relayed
             command = [LATTICE, "validator", "--config", str(config)]
