@@ -163,6 +163,8 @@ A tester broke both on four real processes.
 
 - **A backup from before the drop still signed a sibling,** in 2 of 15 starts. The block was alive on that disk when the lists came, so its header was thrown away, and nothing held its place when it was dropped a moment later.
   Such headers are now kept. `an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_start` fails without that. A gateway that restarts just before a change of key now waits as one that restarts just after.
+  Another tester then had the block dropped *while* the lists came, with one holder paused and one lying. The doubt about it was passed over. It now counts if the block was alive when the reading began
+  (`an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come`).
 - **After 800 failed posts and a change of key, a gateway hung until it was restarted.** Every list was over the limit, then 512 at any size, and none was read again.
   `many_blocks_of_a_retired_key_hold_a_gateway_up_only_while_they_are_too_many` fails without either change.
 

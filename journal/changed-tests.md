@@ -395,3 +395,10 @@ Two testers who wrote none of them read these changes, and found them as strict 
 - `a_saved_block_is_served_after_every_holder_has_lost_its_archive` no longer covers the serving of a block that has no stage. That now takes 65 dropped blocks, and no test plays it yet.
 - `a_deadline_that_damage_made_up…` did not show that any time had passed. It does now.
 - The replacement in `key_changes` did not force the case with one validator down. It does now, and the guide says that a post alone does not end that wait.
+
+A third tester accepted the new bound of `freeing`, since four lives was no promise and the bound on space is unchanged. Nothing bounds the bytes that are copied.
+The new act `lives` got 700 s in place of the 400 s watchdog, which its plan did not fit. A maintainer who did not write it checked that no rule has changed.
+
+**A drill's wait "from acceptance".** If the proof comes before any certificate, that wait used to count from when the block was ready, and so included the time for which it was refused.
+With bug 45 it counted from the first backer that did not turn the block down. That tester showed that this could be after the inclusion, and so too kind. It now counts from the first agreement of any backer, which is never too late.
+The 44 and 45 s of `six-hundred-overloaded` were measured before that correction, and may be too low.

@@ -23,7 +23,8 @@ use tokio::time::Instant;
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Progress {
     /// When a backer that did not turn it down later first agreed to take it. That is only known
-    /// once the block is saved, so it is reported just before, or else just before the proof.
+    /// once the block is saved, so it is reported just before. If the proof comes first, it is when
+    /// any backer first agreed.
     Accepted(Instant),
     /// Why it is not saved yet, every few seconds. Backers may lie, so this ends nothing.
     Delayed(String),

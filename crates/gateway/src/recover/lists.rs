@@ -28,7 +28,12 @@ impl Gateway {
         terms: &ChainInfo,
         force_block: Option<u64>,
     ) -> Vec<SignedHeader> {
-        let next = self.ledger.borrow().newest(terms).unwrap_or(terms.included).number + 1;
+        // Any of the blocks that are alive now may be dropped while the lists come, which frees its place.
+        let (next, alive) = {
+            let ledger = self.ledger.borrow();
+            let alive = Vec::from_iter(ledger.alive.values().map(|block| block.id));
+            (ledger.newest(terms).unwrap_or(terms.included).number + 1, alive)
+        };
         if force_block == Some(next) {
             tracing::warn!(number = next, "forced: the next block may be a sibling of a saved one");
             return Vec::new();
@@ -45,7 +50,7 @@ impl Gateway {
             heard += 1;
             if heard >= thresholds.quorum() {
                 let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
-                let is_alive = |body: &Header| self.ledger.borrow().alive(body.id()).is_some();
+                let is_alive = |body: &Header| alive.contains(&body.id());
                 let matters =
                     |body: &&Header| (body.number >= next || is_alive(body)) && is_unsigned(body);
                 let Some(id) = doubtful.find(matters).map(Header::id) else { break };

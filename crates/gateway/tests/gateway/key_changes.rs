@@ -6,7 +6,13 @@ use crate::{
 };
 use lattice_client::{Code, Draft};
 use lattice_protocol::Head;
-use std::fs;
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 use tempfile::TempDir;
 
 /// The first answer that is not "try again" to the bundle of [`first_block`].
@@ -142,6 +148,42 @@ async fn an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_st
     let status = format!("/v1/blocks/{}", saved.id());
     until(async || (restored.get(&status).await.1["stage"] == "dropped").then_some(())).await;
     waiting_for(&restored, &saved).await;
+}
+
+/// One holder is down, one lists the block, one never got it, and a liar denies it once it is dropped.
+#[tokio::test]
+async fn an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come() {
+    let validators = Validators::start(4).await;
+    let saved = by_another_key(&validators, first_block(&validators));
+    let gateway = validators.gateway().await;
+    let query = format!("head={}", saved.header.body.head);
+    let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+    until(async || (post().await.0 == 200).then_some(())).await;
+    let old_disk = copy_of(&gateway);
+
+    let (is_listed, is_dropped) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
+    let (usual, flags) =
+        (holding(vec![saved.clone()], 3, None), [&is_listed, &is_dropped].map(Arc::clone));
+    validators.script(move |at, path| match path {
+        ["hand-in" | "admission"] if flags[0].load(Relaxed) => no(Code::UnknownProducer),
+        ["chains", _, "held"] if at == 0 || at == 1 && !flags[1].load(Relaxed) => no(Code::Busy),
+        ["chains", _, "held"] => {
+            flags[0].store(true, Relaxed);
+            usual(at, path)
+        }
+        ["blocks", _] => no(Code::Unavailable),
+        _ => None,
+    });
+    let restored = validators.gateway_on(old_disk, None).await;
+    let status = format!("/v1/blocks/{}", saved.id());
+    until(async || (restored.get(&status).await.1["stage"] == "dropped").then_some(())).await;
+    is_dropped.store(true, Relaxed);
+    until(async || {
+        let (status, body) = restored.post("", "next").await;
+        assert_eq!(status, 503, "it signed a sibling: {body}");
+        body["detail"].as_str()?.contains(&saved.id().to_string()).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
