@@ -19,6 +19,8 @@ We did not find out why the act held on ffa79cf.
 We found that by reading, since we had not logged that run's records. Now waste is ignored only if all of its segment is about to expire. `a_large_copy_does_not_wait_for_the_small_copies_beside_it` fails without that.
 With it the act held in its one run, on a development build: 0.74 MB on each validator, against a limit of 1.01 MB. That run's records show large and small chunks being copied together, and the small ones moving on 11 s later.
 
+Two more runs had failed with the first fix alone. With both it held in two further runs, on a release build of e57e02f.
+
 **What it cost.** At most one byte is copied for each two that are freed early.
 
 **What we did not take.** With the usual threshold of one half, the small copies would die and cause as many again, for ever. Removing segments from the middle would hide lost files, and could bring replaced values back.

@@ -8,6 +8,6 @@
 
 **The fix,** in `store/src/reread.rs`. When a client's search asks a holder for a block that may be among those records, the next try comes within 4 s.
 
-**The test.** `a_record_that_is_asked_for_comes_back_soon_after_a_long_outage` in `store/outages` fails without the fix.
+**The test.** `a_record_that_is_asked_for_comes_back_soon_after_a_long_outage` in `store/outages` fails without the fix. With it the act holds.
 
 **What it cost.** Clients can make a validator try its bad sectors every 4 s, and not every minute. Each try ends after a few failures, as before.

@@ -6,6 +6,7 @@
 [A second check from outside](../testing/promises/README.md) is in the tree, and CI plays six of its cases. Each open bug has a test that is expected to fail, and that turns CI red once it passes.
 
 With `--default-pace` a seed's storm is played at the default block time. CI plays 48 seeds so, which takes about three minutes of one core. They found nothing.
+Nor did 2,000 new seeds on ffa1c23, from 100,000, or 1,000 on f7e8981, from 200,000.
 
 **What is left.** The seeds' liars turn honest when a quorum needs them. CI plays one scenario. The drill's audit asks again after "unknown".
 Most attacks have been played only in the simulator, and the search limits its hostile chains.

@@ -22,11 +22,6 @@ pub trait Index: Send + Sync {
         0
     }
 
-    /// A number that rises whenever records that could not be read come back.
-    fn revivals(&self) -> u64 {
-        0
-    }
-
     /// Whether the record may be among what the disk cannot read just now.
     fn may_come_back(&self, _key: Key) -> bool {
         false
@@ -49,10 +44,6 @@ impl Index for SegmentStore {
 
     fn losses(&self) -> u64 {
         self.losses()
-    }
-
-    fn revivals(&self) -> u64 {
-        self.revivals()
     }
 
     fn may_come_back(&self, key: Key) -> bool {
@@ -110,11 +101,6 @@ impl ChunkIndex {
     /// A number that rises with each chunk that is found damaged.
     pub fn losses(&self) -> u64 {
         self.index.losses()
-    }
-
-    /// A number that rises whenever chunks that could not be read come back.
-    pub fn revivals(&self) -> u64 {
-        self.index.revivals()
     }
 
     /// Whether a chunk is here, and will be for the retention time from now.

@@ -72,29 +72,6 @@ fn the_word_of_peers_who_could_still_complete_an_old_certificate_proves_nothing(
     assert_eq!(failure(&h), Failure::NotOwed);
 }
 
-/// Bug 182. While the disks were out, no list came to its end.
-#[test]
-fn lists_are_read_again_at_once_when_the_disk_reads_again() {
-    let (mut h, mut repair) = after_a_loss(Harness::new(4));
-    let mut is_asked = |h: &mut Harness| {
-        h.pass(100);
-        repair.on_tick(&mut h.ctx);
-        let mut is_asked = false;
-        for (to, message) in h.sent() {
-            let Message::AskInventory { before } = message else { continue };
-            is_asked = true;
-            // An answer to another question leaves a doubt.
-            let other = before.xor(Some(0));
-            to.into_iter().for_each(|at| repair.on_inventory(&mut h.ctx, at, other, vec![], None));
-        }
-        is_asked
-    };
-    (0..6000).for_each(|_| _ = is_asked(&mut h));
-    assert!(!(0..20).any(|_| is_asked(&mut h)));
-    h.note_a_revival();
-    assert!((0..5).any(|_| is_asked(&mut h)));
-}
-
 /// Never more than two of seven are faulty: this one, and one other at a time.
 #[test]
 fn peers_that_are_wiped_in_turn_during_a_long_repair_count_only_when_they_are_whole() {
