@@ -1,6 +1,6 @@
 # Bug 38: `thin-links` breaks the 60 s
 
-**Fixed in part.** The simulator keeps all of the scenario's limits. On real processes, with 12 slow cores where it asks for 32, the drill [failed three runs of three](#on-real-processes), and broke the 60 s in two.
+**Fixed in part.** The simulator keeps all of the scenario's limits. On real processes, with 12 slow cores where it asks for 32, the drill [failed three runs of three](#on-real-processes), and broke the 60 s in two. On 32 it kept the 60 s, and [missed its p99](#on-all-32-cores) by 2 s.
 
 **How it showed.** With links of 20 Mbit/s and a quarter of the validators down for 24 s, the longest wait on real processes was 71.8 s at 5a09828. Nobody attacks.
 The simulator gave 97 s, after the fixes of bugs 39 and 40.
@@ -117,3 +117,8 @@ Backers then count as overloaded, and hold the large chains to one or two blocks
 **The trial** aimed at uploads, which took up to 27 s beside the backers' own fetches. The relay chain made 85 blocks for 51, but the links carried a third less. A *longer* queue is the next thing to try, and a run on 32 quiet cores comes before that.
 
 **No fix has been found.** `thin_links_keeps_its_limits_on_a_machine_that_it_fills` in `sim/late_scenarios` plays the file on three shared cores, and is expected to fail. Its p99 is 104 s, so it is harsher than the drill was.
+
+### On all 32 cores
+
+It was then played once on 8cf63c0, with the whole machine quiet. It kept the 60 s, with a longest wait of 53.7 s, and 32.5 s from acceptance against 35. **It failed its p99, with 52.2 s against 50.**
+It used 12.5 cores on average, so the runs on 12 were short of CPU. The worst blocks spent 47 s before they were saved.

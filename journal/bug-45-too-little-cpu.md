@@ -56,6 +56,8 @@ Only 16 hand-ins were refused for a rest. A rest goes by the time since the beac
 
 ### The second attempt
 
+Its waits from acceptance [may be too low](changed-tests.md#the-second-reading-of-the-changes-since-ffa1c23).
+
 These are all its runs, each on 12 cores of a machine whose other 20 were busy, with the disks in memory. Those cores did about 55,000 of the toy chain's rounds a millisecond, where our earlier machines did 135,000 to 188,000.
 The trial runs skipped the audit's rebuilds to save time. [Their switches](../experiments/starved-relay-chain/README.md) are kept.
 
@@ -93,7 +95,9 @@ The three chains with the largest blocks take longest to check and so rest longe
 
 ## `second-crash`
 
-The scenario needs 32 cores, and **it has not been played on as many.** We played it twice on the 12 slow cores of the second attempt, which cannot carry its load, and tried no further fix. Both runs failed, and broke the 60 s.
+On 8cf63c0 it was played once as it stands, on 32 quiet cores. It kept the 60 s, with a longest wait of 39.0 s. **It failed its recovery, with 13.0 s against 10.** The rest of this section is older.
+
+The scenario needs 32 cores. We played it twice on the 12 slow cores of the second attempt, which cannot carry its load, and tried no further fix. Both runs failed, and broke the 60 s.
 Recovery took 94.7 s at ffa1c23, and 83.6 s with that attempt's fixes. The longest waits were 96.5 and 96.6 s. From acceptance, the outage included, the p99 was 47.1 and 68.8 s, and the longest 79.4 and 86.8. One run of each cannot show whether that rise is chance.
 
 Before that we played [a copy with a third of the chains](../experiments/second-crash/README.md), with the disks in memory.
