@@ -50,6 +50,15 @@ fn past(list: &List, place: Place) -> impl Iterator<Item = &SignedHeader> {
     list.range((Bound::Excluded(place), Bound::Unbounded)).map(|(_, header)| header)
 }
 
+/// It looks only at the lowest header, since a producer can put any number of open ones above.
+fn forget_final(list: &mut List, is_number_final: impl Fn(&Header) -> bool) {
+    while list.len() > PAGE
+        && let Some(lowest) = list.first_entry().filter(|it| is_number_final(&it.get().body))
+    {
+        lowest.remove();
+    }
+}
+
 /// How far the chunks of an earlier run have been read, newest first.
 #[derive(Default)]
 struct Reading {
@@ -98,24 +107,7 @@ impl Chunks {
         if matches!(age, Age::Newest) || !list.contains_key(&place) {
             list.insert(place, header.clone());
         }
-        if list.len() > PAGE
-            && let Some(passed) = self.highest_final(list)
-        {
-            while list.len() > PAGE
-                && let Some(lowest) = list.first_entry().filter(|it| it.key().0 <= passed)
-            {
-                lowest.remove();
-            }
-        }
-    }
-
-    /// It looks from the top, where only a window of numbers is open.
-    fn highest_final(&self, list: &List) -> Option<u64> {
-        let mut last = list.values().next_back()?;
-        while !self.is_number_final(&last.body) {
-            last = list.range(..(last.body.number, BlockId::ZERO)).next_back()?.1;
-        }
-        Some(last.body.number)
+        forget_final(list, |header| self.is_number_final(header));
     }
 
     /// Forgets the headers of those of `blocks` whose chunks are gone.

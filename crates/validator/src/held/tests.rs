@@ -199,3 +199,30 @@ fn failed_blocks_are_forgotten_once_their_numbers_are_final() {
 fn a_saved_block_whose_chunk_could_not_be_read_for_a_while_is_listed() {
     assert!(is_listed_after(&[Step::Saved, Step::Restart, Step::AskedInAnOutage]));
 }
+
+/// Bug 187. A producer may sign any number, and a lying backer spreads it.
+#[test]
+fn headers_with_far_numbers_cost_one_lookup_each_and_all_stay() {
+    let mut net = Net::new(4, 1);
+    let serial = net.include(&chain(0));
+    let (mut list, lookups) = (List::new(), std::cell::Cell::new(0));
+    for number in 1..=1000 {
+        let mut header = net.block(serial).header.clone();
+        header.body.number = number;
+        list.insert((number, header.body.id()), header);
+        forget_final(&mut list, |header| {
+            lookups.set(lookups.get() + 1);
+            header.number <= 10
+        });
+    }
+    assert!(list.keys().map(|place| place.0).eq(11..=1000));
+    assert!(lookups.get() <= 1000, "{} lookups", lookups.get());
+}
+
+#[test]
+fn headers_with_far_numbers_do_not_displace_a_saved_block() {
+    let far = Step::Failed { above: 1000, numbers: 2 * PAGE as u64 };
+    for last in [Step::Asked, Step::Restart] {
+        assert!(is_listed_after(&[Step::Asked, Step::Saved, far, last]));
+    }
+}
