@@ -194,6 +194,31 @@ fn a_validator_marks_its_folder_again_if_the_marks_are_removed() {
     eventually("it has a mark again", || marks().next());
 }
 
+/// Bug 188. It writes its record of votes there again, which no other validator may take for its own.
+#[test]
+fn a_folder_that_was_emptied_under_a_validator_is_still_refused_to_another() {
+    let mut network = Network::found();
+    let mut running = network.start_all();
+    let data = network.configs[0].data.clone();
+    let marks = |prefix: &'static str| {
+        let files = std::fs::read_dir(&data).unwrap().flatten();
+        files.filter(move |file| file.file_name().to_string_lossy().starts_with(prefix))
+    };
+    for mark in Vec::from_iter(marks("belongs-to.").chain(marks("start."))) {
+        std::fs::remove_file(mark.path()).unwrap();
+    }
+    eventually("it has a start's mark again", || marks("start.").next());
+    running.clear();
+    network.configs[1].data = data;
+    let mut other = network.start(1);
+    eventually("it stops", || {
+        assert!(network.status(1).is_none(), "it runs on another's data");
+        other.0.try_wait().unwrap()
+    });
+    let log = std::fs::read_to_string(network.log(1)).unwrap();
+    assert!(log.contains("belongs to another validator"), "{log}");
+}
+
 /// Bug 127. The others are down, so the validator does not fill its record and begin another.
 #[test]
 fn a_validator_writes_its_record_of_votes_again_if_that_is_removed_under_it() {

@@ -28,7 +28,8 @@ const STARTS_KEPT: usize = 32;
 pub struct History {
     path: PathBuf,
     starts: BTreeSet<String>,
-    own: String,
+    /// The marks of the directory's owner, and then that of this start.
+    own: Vec<String>,
 }
 
 impl History {
@@ -37,20 +38,24 @@ impl History {
         !starts_in(&self.path).is_subset(&self.starts)
     }
 
-    /// Leaves this start's mark again if the folder lacks it, as after it was emptied. A folder
-    /// without marks would pass for anybody's backup.
+    /// Leaves its marks again if the folder lacks any, as after it was emptied. A folder without
+    /// marks would pass for anybody's backup, and any validator could start on it.
     pub fn keep_mark(&self) {
-        let mark = self.path.join(&self.own);
-        if !mark.exists() && !self.is_displaced() {
-            _ = File::create(mark).and_then(|_| File::open(&self.path)?.sync_all());
+        let marks = || self.own.iter().map(|name| self.path.join(name));
+        if marks().any(|mark| !mark.exists()) && !self.is_displaced() {
+            marks().for_each(|mark| _ = File::create(mark));
+            _ = File::open(&self.path).and_then(|folder| folder.sync_all());
         }
     }
 }
 
-fn starts_in(path: &Path) -> BTreeSet<String> {
+fn names_in(path: &Path) -> impl Iterator<Item = String> + use<> {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-    names.filter(|name| number_of_start(name).is_some()).collect()
+    entries.filter_map(|entry| entry.file_name().into_string().ok())
+}
+
+fn starts_in(path: &Path) -> BTreeSet<String> {
+    names_in(path).filter(|name| number_of_start(name).is_some()).collect()
 }
 
 fn number_of_start(name: &str) -> Option<u32> {
@@ -93,6 +98,7 @@ impl DataDir {
     }
 
     /// Leaves the mark of one more start. A full disk may refuse it, and must still start.
+    /// Call it after [`Self::claim`], so that the owner's mark is kept too.
     pub fn note_start(&self) -> History {
         let mut starts = starts_in(&self.path);
         let last = starts.last().and_then(|name| number_of_start(name));
@@ -103,7 +109,8 @@ impl DataDir {
         for old in starts.iter().rev().skip(STARTS_KEPT) {
             _ = fs::remove_file(self.path.join(old));
         }
-        History { path: self.path.clone(), starts, own: name }
+        let owners = names_in(&self.path).filter(|name| name.starts_with(OWNER_PREFIX));
+        History { path: self.path.clone(), starts, own: owners.chain([name]).collect() }
     }
 
     /// Marks the directory as this validator's, unless it is another's. After another's
