@@ -280,3 +280,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stays at 1 for minutes. | **open** |
 | [187](bug-187-far-numbers.md) | One chain's headers with far numbers cost every validator quadratic work. | fixed |
 | [188](bug-188-an-emptied-folder-has-no-owner.md) | A data directory that was emptied under its validator could be taken by another. | fixed |
+| [189](bug-189-attending-again.md) | `lattice ceremony attend`, run again, undid the moves of validators. | fixed |

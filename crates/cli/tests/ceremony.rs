@@ -327,3 +327,21 @@ fn a_file_of_holes_is_not_read() {
     let read = room.folder().named("choice-0").unwrap().map(|(_, bytes)| bytes.len());
     assert_eq!(Vec::from_iter(read), [4]);
 }
+
+/// Bug 189.
+#[test]
+fn attending_again_keeps_the_addresses_of_validators_that_have_moved() {
+    let room = Room::new(4);
+    let running: Vec<_> = (0..4).map(|n| room.attend(n, 120, 120)).collect();
+    let hashes: Vec<_> = running.into_iter().map(|c| printed(c.wait_with_output())).collect();
+    let path = room.path("1/genesis.json");
+    let first = fs::read_to_string(&path).unwrap();
+    let moved = first.replace("\"h:2\"", "\"elsewhere:2\"");
+    assert_ne!(moved, first);
+    // A file that is not this network's genesis is replaced.
+    for (before, after) in [(&*moved, &moved), ("{", &first)] {
+        fs::write(&path, before).unwrap();
+        assert_eq!(printed(room.attend(1, 120, 120).wait_with_output()), hashes[1]);
+        assert!(fs::read_to_string(&path).unwrap() == *after, "it left the wrong file");
+    }
+}

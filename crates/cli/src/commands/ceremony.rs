@@ -3,7 +3,7 @@ use anyhow::{Context, ensure};
 use lattice_files as files;
 use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
-    keyfile, logs,
+    keyfile, logs, read_genesis,
 };
 use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
 use std::{
@@ -147,8 +147,13 @@ fn attend(args: Attend) -> anyhow::Result<Digest> {
     } else {
         keyfile::write(&path, &keys, passphrase.as_deref())?;
     }
-    let json = outcome.genesis.to_json() + "\n";
-    files::replace(&home.join("genesis.json"), json.as_bytes(), files::PUBLIC)?;
+    let path = home.join("genesis.json");
+    // The hash leaves out only the addresses, which the operator edits when a validator moves.
+    if read_genesis(&path).is_ok_and(|old| old.hash() == outcome.genesis.hash()) {
+        eprintln!("kept {} with its addresses; remove it to get the plan's", path.display());
+    } else {
+        files::replace(&path, (outcome.genesis.to_json() + "\n").as_bytes(), files::PUBLIC)?;
+    }
     describe(&outcome);
     Ok(outcome.genesis.hash())
 }
