@@ -137,3 +137,16 @@ fn a_module_is_never_refused_for_want_of_memory() {
     let (status, said) = end_of("a_module_is_never_refused", BadModule(complaint));
     assert!(status.code().is_none() && said.contains("memory allocation"), "{status}: {said}");
 }
+
+/// Bug 190. The runtime locks this file, and panics if it cannot.
+#[test]
+fn a_disk_error_at_the_runtimes_lock_is_not_called_a_bug() {
+    let network = Network::found();
+    let lock = network.configs[0].data.join(".hold");
+    fs::remove_file(&lock).unwrap();
+    fs::create_dir(&lock).unwrap();
+    let output = network.command("validator", 0).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert!(said.contains("cannot use the data directory") && !said.contains("a bug"), "{said}");
+}
