@@ -4,7 +4,7 @@ mod common;
 
 use common::{Network, Running, eventually};
 use lattice_net::{Urgency, Workers};
-use lattice_node::{Config, Seams, keyfile};
+use lattice_node::{Config, Seams, keyfile, tape::Tape};
 use lattice_protocol::ValidatorKeys;
 use lattice_validator::Handle;
 use std::{
@@ -149,4 +149,21 @@ fn a_disk_error_at_the_runtimes_lock_is_not_called_a_bug() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(1), "{said}");
     assert!(said.contains("cannot use the data directory") && !said.contains("a bug"), "{said}");
+}
+
+/// Bug 191. Opening a pipe waits for its reader, which stands in for a disk that holds up the start.
+#[test]
+fn a_validator_whose_start_is_held_up_says_that_it_lives() {
+    let mut network = Network::found();
+    let (api, pipe) = (network.configs[0].api, network.dir.path().join("pipe"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    network.configs[0].tape = Some(Tape { file: pipe.clone(), senders: Vec::new() });
+    let _running = network.start(0);
+    eventually("it listens", || std::net::TcpStream::connect(api).ok());
+    let early = std::thread::spawn(move || common::get(api, "/v1/status"));
+    let health = common::get(api, "/healthz");
+    let _reader = fs::File::open(pipe).unwrap();
+    assert_eq!(health.as_deref(), Some("ok\n"));
+    // Any other request waits for the start.
+    assert!(early.join().unwrap().unwrap().contains("\"synced\":false"));
 }

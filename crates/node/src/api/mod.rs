@@ -16,12 +16,14 @@ pub use problems::declined;
 
 use axum::{
     Router,
-    http::HeaderValue,
+    extract::Request,
+    handler::Handler,
+    http::{HeaderValue, Method},
     middleware::map_response,
-    response::Response,
-    routing::{get, post},
+    response::{IntoResponse, Response},
+    routing::{any_service, get, post},
 };
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use lattice_http::{
     server::{Limits, Site},
     wire::GENESIS_HEADER,
@@ -113,6 +115,25 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         std::future::ready(response)
     });
     Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi()).layer(stamp)
+}
+
+/// Serves the router that `started` gives. A start can wait for its disk for any time, and a
+/// supervisor must not take it for dead. So until then `/healthz` answers, and all else waits.
+pub(crate) fn from_the_start(
+    started: impl Future<Output = Option<Router>> + Send + 'static,
+) -> Router {
+    let started = started.shared();
+    tokio::spawn(started.clone());
+    Router::new().fallback(async move |request: Request| {
+        let is_probe = request.uri().path() == "/healthz"
+            && [Method::GET, Method::HEAD].contains(request.method());
+        if is_probe && started.peek().is_none() {
+            return "ok\n".into_response();
+        }
+        // If the start has failed, the process is about to end.
+        let Some(router) = started.await else { return std::future::pending().await };
+        any_service(router).call(request, ()).await
+    })
 }
 
 async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
