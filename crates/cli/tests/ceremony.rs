@@ -345,3 +345,20 @@ fn attending_again_keeps_the_addresses_of_validators_that_have_moved() {
         assert!(fs::read_to_string(&path).unwrap() == *after, "it left the wrong file");
     }
 }
+
+/// Bug 194. Founders are different users, who must all add letters, and remove only their own.
+#[test]
+fn the_guide_makes_a_folder_that_founders_can_share() {
+    let room = Room::new(4);
+    fs::remove_dir_all(room.path("shared")).unwrap();
+    let guide = include_str!("../../../docs/operating.md");
+    let before = guide.split("lattice ceremony plan").next().unwrap();
+    for line in before.lines().filter(|line| line.starts_with("       mkdir ")) {
+        printed(Command::new("sh").args(["-c", line]).current_dir(room.dir.path()).output());
+    }
+    let run = |line: &str| printed(lattice(room.dir.path(), line).output());
+    let terms = format!("--registrar {} 0.card 1.card 2.card 3.card", run("keygen other.key"));
+    let plan = run(&format!("ceremony plan --folder shared {terms}"));
+    let mode = fs::metadata(room.path("shared").join(plan)).unwrap().permissions().mode();
+    assert_eq!(mode & 0o1777, 0o1777);
+}

@@ -115,6 +115,32 @@ fn a_devnet_does_not_resume_with_other_rules_than_it_is_given() {
     assert!(error.contains("is not the rules that mine was founded with"), "{error}");
 }
 
+/// Bug 192.
+#[test]
+fn a_devnet_that_resumes_ignores_none_of_its_settings() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = |options: &str| {
+        let mut command = command(folder.path());
+        command.args(options.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut process = command.spawn().unwrap();
+        Devnet { lines: BufReader::new(process.stdout.take().unwrap()).lines(), process }
+    };
+    let mut first = start("--retention-ms 600000 --checkers 2");
+    first.next_final();
+    Command::new("sh").args(["-c", &format!("kill {}", first.process.id())]).status().unwrap();
+    first.process.wait().unwrap();
+
+    for options in ["--retention-ms 86400000", "--pace-ms 1234", "--patience-ms 12345"] {
+        let mut next = start(options);
+        assert!(!next.lines.by_ref().any(|line| line.unwrap().starts_with("final")), "it resumed");
+        let error = std::io::read_to_string(next.process.stderr.take().unwrap()).unwrap();
+        assert!(error.contains("was founded with --retention-ms 600000"), "{error}");
+    }
+    start("--retention-ms 600000 --checkers 3").next_final();
+    let config = fs::read_to_string(folder.path().join("validators/0/config.toml")).unwrap();
+    assert!(config.contains("checkers = 3"), "{config}");
+}
+
 /// Bug 161. Each of these would give all validators one and the same value.
 #[test]
 fn a_devnets_validators_ignore_the_settings_that_the_environment_has_for_another() {

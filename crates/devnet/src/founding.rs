@@ -121,6 +121,17 @@ impl Founding {
              or give another --dir",
             site.root.display()
         );
+        let (tuning, params) = (&options.tuning, &genesis.params);
+        ensure!(
+            tuning.retention_ms.is_none_or(|ms| ms == params.retention_ms)
+                && tuning.block_time_ms.is_none_or(|ms| ms == params.block_time_ms)
+                && tuning.leader_timeout_ms.is_none_or(|ms| ms == params.leader_timeout_ms),
+            "this devnet was founded with --retention-ms {} --pace-ms {} --patience-ms {}, which \
+             cannot change; resume it without these options, or give another --dir",
+            params.retention_ms,
+            params.block_time_ms,
+            params.leader_timeout_ms
+        );
         for (name, file) in &options.chains {
             let module = user_chain(name, file)?.0.rules.module;
             let is_same =
@@ -145,7 +156,9 @@ impl Founding {
             let config = Config::load_with(&file, |_| None)?;
             let [listen, api] = sockets(&ports, validator);
             // The folder may be a copy, whose files still name the original's.
-            let here = site.rehome(validator, config.clone());
+            let mut here = site.rehome(validator, config.clone());
+            here.checkers = tuning.checkers.or(here.checkers);
+            here.threads = tuning.threads.or(here.threads);
             if ports.numbers != manifest.ports || config.listen != listen || here != config {
                 Config { listen, api, ..here }.save(&file)?;
             }

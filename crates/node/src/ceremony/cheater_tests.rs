@@ -146,3 +146,17 @@ fn a_letter_outlives_a_strangers_copy_that_was_there_first() {
     fs::remove_file(copy).unwrap();
     assert_eq!(room.folder().new_letters(&room.plan).unwrap(), [letter]);
 }
+
+/// Bug 193. Only one of its names is read, and that is hardly ever the letter's own.
+#[test]
+fn a_letter_arrives_under_whatever_other_names_a_stranger_gives_it() {
+    let room = Room::new();
+    let letter = room.cheaters(Body::Log(vec![1]));
+    room.folder().post(&letter).unwrap();
+    let folder = room.shared().join(room.plan.fingerprint().to_string());
+    let mut paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
+    let own = paths.find(|path| path.to_string_lossy().contains("/letter-")).unwrap();
+    (0..100).for_each(|n| fs::hard_link(&own, folder.join(format!("letter-{n}"))).unwrap());
+    assert_eq!(room.folder().new_letters(&room.plan).unwrap(), [letter]);
+    assert_eq!(room.folder().named("letter-").unwrap().count(), 1, "it is read for each name");
+}

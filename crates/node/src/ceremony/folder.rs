@@ -11,7 +11,7 @@ use std::{
     collections::HashSet,
     fs::{self, OpenOptions},
     io::{self, Read, Seek},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -20,11 +20,20 @@ const MAX_FILE_BYTES: u64 = 160 << 20;
 
 /// Reads a stranger's file, which may really be a pipe, a link or endless.
 pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
+    read_once(path, &mut HashSet::new())
+}
+
+/// Further names for a file cost their maker nothing, so this fails for a file that is in `seen`.
+fn read_once(path: &Path, seen: &mut HashSet<(u64, u64)>) -> io::Result<Vec<u8>> {
     let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
     let mut file = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
     let metadata = file.metadata()?;
     if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
+    }
+    // Some mounted buckets have no true inode numbers, but they have no links either.
+    if metadata.nlink() > 1 && !seen.insert((metadata.dev(), metadata.ino())) {
+        return Err(io::ErrorKind::AlreadyExists.into());
     }
     // Holes cost their maker nothing, and nothing that founders write has any.
     if seek(&file, SeekFrom::Hole(0)).is_ok_and(|hole| hole < metadata.len()) {
@@ -64,15 +73,18 @@ impl Folder {
 
     /// The signed letters that have appeared since the last call.
     pub fn new_letters(&mut self, plan: &Plan) -> io::Result<Vec<Letter>> {
-        let mut letters = Vec::new();
-        for (name, path) in self.list("letter-")? {
-            if self.read.contains(&name) {
+        let (mut letters, mut seen, files) = (Vec::new(), HashSet::new(), self.list("letter-")?);
+        let names: HashSet<_> = files.iter().map(|(name, _)| name).collect();
+        for (name, path) in &files {
+            if self.read.contains(name) {
                 continue;
             }
-            // A file that is still being copied in is read again next time.
-            if let Some(bytes) = read(&path).ok().filter(|bytes| letter_name(bytes) == name) {
+            let Ok(bytes) = read_once(path, &mut seen) else { continue };
+            // A stranger's name for a letter may come before its own. A file that is still being
+            // copied in fits no name, and is read again next time.
+            let name = letter_name(&bytes);
+            if names.contains(&name) && self.read.insert(name) {
                 letters.extend(Letter::verified(plan, &bytes));
-                self.read.insert(name);
             }
         }
         Ok(letters)
@@ -88,8 +100,8 @@ impl Folder {
         &self,
         prefix: &str,
     ) -> io::Result<impl Iterator<Item = (String, Vec<u8>)> + use<>> {
-        let files = self.list(prefix)?.into_iter();
-        Ok(files.filter_map(|(name, path)| Some((name, read(&path).ok()?))))
+        let (files, mut seen) = (self.list(prefix)?.into_iter(), HashSet::new());
+        Ok(files.filter_map(move |(name, path)| Some((name, read_once(&path, &mut seen).ok()?))))
     }
 
     /// The names that begin with `prefix`, without their endings, and their files.

@@ -137,12 +137,30 @@ impl Recovery {
         else {
             return self.repair.on_outcome(ctx, block, Outcome::Held);
         };
-        if !self.allowances.has_room(ctx, header, !ctx.is_whole()) {
-            ctx.meters.dropped("repair_over_rate");
+        if !self.may_store(ctx, block, header) {
             return self.repair.on_outcome(ctx, block, Outcome::Failed(Failure::Scarce));
         }
-        self.allowances.charge(ctx, header);
+        self.charge(ctx, &block, header);
         ctx.job(Job::Renew(block, period));
+    }
+
+    /// Holders forget their count at each restart, so more can be saved than a chain has room for.
+    fn may_store(&mut self, ctx: &Context, block: BlockId, header: &SignedHeader) -> bool {
+        if self.allowances.has_room(ctx, header, !ctx.is_whole()) {
+            return true;
+        }
+        self.repair.note_over_rate(block);
+        let is_widely_held = self.repair.is_widely_held(ctx, &block);
+        if !is_widely_held {
+            ctx.meters.dropped("repair_over_rate");
+        }
+        is_widely_held
+    }
+
+    fn charge(&mut self, ctx: &Context, block: &BlockId, header: &SignedHeader) {
+        if !self.repair.is_widely_held(ctx, block) {
+            self.allowances.charge(ctx, header);
+        }
     }
 
     /// Takes on to its next step each of repair's blocks whose lookup or rebuild has ended.
@@ -178,11 +196,8 @@ impl Recovery {
         {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
-        if self.is_hearsay(&block, &known)
-            && !self.allowances.has_room(ctx, &known.header, !ctx.is_whole())
-        {
+        if self.is_hearsay(&block, &known) && !self.may_store(ctx, block, &known.header) {
             // It may have been saved all the same, so it stays in doubt.
-            ctx.meters.dropped("repair_over_rate");
             return self.repair.on_outcome(ctx, block, Outcome::Failed(Failure::Scarce));
         }
         let nonce = self.next_nonce();
@@ -195,7 +210,7 @@ impl Recovery {
         let failure = match result {
             Ok(bundle) => {
                 if self.is_hearsay(&block, &known) {
-                    self.allowances.charge(ctx, &known.header);
+                    self.charge(ctx, &block, &known.header);
                 }
                 let period = self.repair.saving_of(&block).unwrap_or(0);
                 return ctx.job(Job::Restore(Box::new(known), bundle, period));

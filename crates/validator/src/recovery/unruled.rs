@@ -2,7 +2,7 @@
 //!
 //! Nothing proves that such a block was ever saved. Liars can invent one and serve its chunks, and a
 //! producer can give each holder a different one, which all the others would then copy. So repair
-//! takes them no faster than holders take the chain's new blocks.
+//! takes them no faster than holders take the chain's new blocks, unless two thirds hold them.
 
 use crate::{
     ages::{life_ms, slack_ms},

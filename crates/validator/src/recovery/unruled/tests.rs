@@ -110,3 +110,34 @@ fn a_liar_renews_no_chunk_on_a_whole_disk_and_after_a_start_only_within_its_chai
         assert!(!is_renewed(&mut h, &mut recovery, other));
     }
 }
+
+/// A new disk among `size` validators has used up a chain's room. So many peers then list one more
+/// block of that chain, each when repair has dealt with the list before. Whether it is stored.
+fn is_stored_without_room(size: u16, listers: u16) -> bool {
+    let (mut h, mut recovery) = (Harness::new(size), Recovery::new(0));
+    h.facts().is_disk_intact = Box::new(|| false);
+    let header = h.block(&chain(0), 100).header;
+    while recovery.allowances.has_room(&h.ctx, &header, true) {
+        recovery.allowances.charge(&h.ctx, &header);
+    }
+    (1..=listers).any(|peer| {
+        recovery.repair.on_listed_again(&h.ctx, peer, header.body.id());
+        is_stored(&mut h, &mut recovery, header.clone())
+    })
+}
+
+/// Bug 198.
+#[test]
+fn a_block_that_two_thirds_hold_is_restored_although_its_chain_has_no_room() {
+    for (size, others) in [(4, 2), (6, 3), (600, 399)] {
+        assert!(is_stored_without_room(size, others), "among {size}");
+        assert!(!is_stored_without_room(size, others - 1), "too few among {size} will do");
+    }
+}
+
+/// Of the 400 who signed for it, one has lost its disk and 200 lie.
+#[test]
+#[should_panic(expected = "it stays in doubt")] // Open bug 198.
+fn a_saved_block_without_room_is_restored_although_a_third_deny_it() {
+    assert!(is_stored_without_room(600, 199), "it stays in doubt");
+}
