@@ -13,6 +13,7 @@ All seven then held their chunks and said `chunks_missing` 0, but answered 503 f
 
 **The test.** `a_saved_block_is_served_after_every_holder_has_lost_its_archive`, in `sim/durability`, fails without the fix. It asks a holder, and a validator that has no chunk.
 So does `a_bundle_is_fetched_although_nobody_gives_its_blocks_stage`, in `client/thirds`.
+Since bug 123 the first of these gets a stage, so `a_saved_block_is_served_although_its_stage_is_not_known` covers a block that has none.
 
 **What failed on the way.** With that alone, validators served the bundle and `lattice fetch` still failed. The library took the header, which it needs to check a bundle, from the block's status.
 It now falls back on `GET /v1/blocks/{id}/header`, which is new and claims nothing.

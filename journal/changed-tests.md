@@ -392,7 +392,7 @@ The test now allows nine, which follows from the rule, and watches twenty in pla
 
 Two testers who wrote none of them read these changes, and found them as strict or stricter, but for the following.
 
-- `a_saved_block_is_served_after_every_holder_has_lost_its_archive` no longer covers the serving of a block that has no stage. That now takes 65 dropped blocks, and no test plays it yet.
+- `a_saved_block_is_served_after_every_holder_has_lost_its_archive` no longer covers the serving of a block that has no stage. `a_saved_block_is_served_although_its_stage_is_not_known` now does, at a holder and at a validator without a chunk. There the stage is unknown because nobody has learnt which rulings are over. The other way to that state takes 65 dropped blocks, and no test plays it.
 - `a_deadline_that_damage_made_up…` did not show that any time had passed. It does now.
 - The replacement in `key_changes` did not force the case with one validator down. It does now, and the guide says that a post alone does not end that wait.
 

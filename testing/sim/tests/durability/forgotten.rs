@@ -67,6 +67,36 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
     .unwrap();
 }
 
+/// No holder learns which rulings are over, so none can rule out that the block had one.
+#[test]
+fn a_saved_block_is_served_although_its_stage_is_not_known() {
+    simulate(&setup(83, 7, PERIOD), async |world| {
+        forget_a_ruling(world, &invalid(world)).await;
+        world.machine(6).kill();
+        let truth = orphan(world);
+        save(world, &truth, &[2, 3, 4]).await;
+        world.net().surrender(|packet| match message_of(packet) {
+            Some(Message::Expired(_)) => Fate::Lose,
+            Some(Message::Inventory { .. } | Message::ChunkDelivery(_)) if packet.to == 6 => {
+                Fate::Lose
+            }
+            _ => Fate::Deliver,
+        });
+        for validator in (0..7).rev() {
+            world.machine(validator).kill();
+            world.machine(validator).disk.remove("archive", None).await.unwrap();
+            world.machine(validator).start();
+            world.run_for(20_000).await;
+        }
+        assert!(world.holds(5, &truth) && !world.holds(6, &truth));
+        for validator in [5, 6] {
+            assert_eq!(fetch(world, validator, &truth).await, None, "at {validator}");
+            assert_eq!(stage(world, validator, &truth).await, Err(Missing::Unavailable));
+        }
+    })
+    .unwrap();
+}
+
 #[test]
 fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
     simulate(&setup(80, 10, PERIOD), async |world| {
