@@ -12,6 +12,7 @@ use crate::{
     extensions::Extensions,
     files::Source,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position},
+    writer::Outage,
 };
 use hashbrown::HashTable;
 use std::{
@@ -70,7 +71,7 @@ pub struct Found {
 pub enum Suspicion {
     Due,
     UnderWay,
-    /// The disk failed, so it waits for the next pruning.
+    /// The disk failed, so it waits for the next pruning or for the end of the outage.
     Stuck,
 }
 
@@ -91,6 +92,7 @@ pub struct Index {
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The segments whose names now lead to other files than the open ones.
     pub replaced: BTreeSet<u32>,
+    pub outage: Outage,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
     /// How many records have been lost since the opening.
@@ -143,6 +145,7 @@ impl Index {
     /// Forgets a damaged record, and remembers that it is lost.
     pub fn lose(&mut self, key: &Key) {
         self.losses += 1;
+        self.outage.note_failure();
         self.lost.extend(self.deadline_ms(key).map(|deadline_ms| (*key, deadline_ms)));
         self.note_unread(key);
         self.forget(key);

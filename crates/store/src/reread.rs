@@ -1,7 +1,10 @@
 //! Reading again what could not be read, since the disk may have been out for a moment only.
 
 use crate::{
-    Error, Key, SegmentStore, files::MOST_UNREADABLE, record::HEADER_BYTES, writer::Request,
+    Error, Key, SegmentStore,
+    files::MOST_UNREADABLE,
+    record::HEADER_BYTES,
+    writer::{Outage, Request},
 };
 use std::{ops::Bound, sync::atomic::Ordering};
 
@@ -19,6 +22,12 @@ impl SegmentStore {
         let may = index.unread.contains_key(&key) || !index.unread_tails.is_empty();
         self.shared.is_unread_wanted.fetch_or(may, Ordering::Relaxed);
         may
+    }
+
+    /// Whether the disk may be reading nothing at all. That holds from a failed read until another
+    /// has worked, and after an outage until all that could not be read has been tried again.
+    pub fn may_be_out(&self) -> bool {
+        self.shared.index.lock().outage != Outage::None
     }
 }
 
@@ -39,7 +48,9 @@ impl Rereader {
         self.quiet_looks = if is_quiet { self.quiet_looks.wrapping_add(1) } else { 0 };
         let is_wanted = self.quiet_looks.is_multiple_of(WANTED_PAUSE)
             && store.shared.is_unread_wanted.swap(false, Ordering::Relaxed);
+        let was_ending = store.shared.index.lock().outage == Outage::Ending;
         if is_wanted
+            || was_ending
             || self.quiet_looks.is_power_of_two()
             || self.quiet_looks.is_multiple_of(LONGEST_PAUSE)
         {
@@ -48,6 +59,11 @@ impl Rereader {
             for segment in tails {
                 _ = reread_tail(store, segment).await;
             }
+        }
+        let mut index = store.shared.index.lock();
+        if was_ending && index.outage == Outage::Ending {
+            // The disk may have gone out again during those tries.
+            index.outage = Outage::Suspected;
         }
     }
 

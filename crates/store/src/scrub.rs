@@ -112,7 +112,11 @@ async fn examine(shared: &Shared, store: Option<&SegmentStore>, segment: u32) {
             shared.index.lock().suspects.remove(&segment);
             _ = store.ask(|reply| Request::Settle { reply }).await;
         }
-        Some(_) if !is_safe => _ = shared.index.lock().suspects.insert(segment, Suspicion::Stuck),
+        Some(_) if !is_safe => {
+            let mut index = shared.index.lock();
+            index.suspects.insert(segment, Suspicion::Stuck);
+            index.outage.note_failure();
+        }
         // It was never suspect, or has been suspected again meanwhile.
         _ => {}
     }

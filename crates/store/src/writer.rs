@@ -1,7 +1,10 @@
 //! The one task that changes a segment store's files. Whatever queues up during a sync shares the
 //! next.
 
+mod outage;
 mod rescue;
+
+pub use outage::Outage;
 
 use crate::{
     Config, Error, Key,
@@ -267,8 +270,10 @@ impl<E: Storage + Clock> Writer<E> {
     async fn look(&mut self, removed: &mut BTreeSet<u32>) {
         self.suspect_removed_segments(removed).await;
         _ = self.attempt(async |writer| writer.leave_doubted_segment().await).await;
-        let has_unread = self.shared.index.lock().has_unread();
-        self.shared.is_reread_due.store(has_unread, Ordering::Relaxed);
+        _ = self.attempt(async |writer| writer.follow_outage().await).await;
+        let index = self.shared.index.lock();
+        let is_due = index.has_unread() || index.outage == Outage::Ending;
+        self.shared.is_reread_due.store(is_due, Ordering::Relaxed);
     }
 
     async fn serve(&mut self, request: Request, batch: &mut Batch) {

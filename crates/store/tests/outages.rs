@@ -234,3 +234,42 @@ fn a_long_outage_does_not_begin_a_segment_for_each_failed_read() {
         expect_all(&store, 0..100).await;
     });
 }
+
+/// Bug 182. An examination gives up after 16 failed reads. If all that it dropped is put again, no
+/// record comes back to start another.
+#[test]
+fn a_store_is_whole_soon_after_an_outage_without_a_pruning() {
+    for is_put_again in [true, false] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 30).await.unwrap();
+            store.mark_whole(true).await.unwrap();
+            fill(&store, 0..40, 100).await;
+            disk.fail_reads(u64::MAX);
+            assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+            context.sleep(Duration::from_secs(140)).await;
+            for n in (0..40).filter(|&n| is_put_again && !store.contains(key(n))) {
+                fill(&store, n..n + 1, 100).await;
+            }
+            disk.fail_reads(0);
+            context.sleep(Duration::from_secs(5)).await;
+            assert!(store.is_whole(), "put again: {is_put_again}");
+            expect_all(&store, 0..40).await;
+        });
+    }
+}
+
+/// Bug 183. The bad sector is under the last byte that was written, and nothing is put afterwards.
+#[test]
+fn a_bad_sector_does_not_pass_for_an_outage() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        store.put(key(0), value(0, 200), 100).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 100));
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        assert!(store.may_be_out());
+        context.sleep(Duration::from_secs(10)).await;
+        assert!(!store.may_be_out());
+    });
+}

@@ -96,7 +96,7 @@ impl<E: Storage + Clock> Writer<E> {
     }
 
     /// Tells bad sectors from an outage, by the last byte of the oldest and the two newest segments.
-    async fn reads_anything(&self) -> bool {
+    pub(super) async fn reads_anything(&self) -> bool {
         let oldest = self.shared.index.lock().oldest_segment().unwrap_or_default();
         let open = self.open.number;
         for number in BTreeSet::from([oldest, open.saturating_sub(1), open]).into_iter().rev() {
