@@ -277,4 +277,5 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
 | [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | **open** |
 | [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |
-| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stays at 1 for minutes. | **open** |
+| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stayed at 1 for minutes. | fixed |
+| [183](bug-183-done-while-the-disk-is-out.md) | `chunks_missing` was 0 while the disk read nothing. | fixed |

@@ -26,6 +26,11 @@ pub trait Index: Send + Sync {
     fn may_come_back(&self, _key: Key) -> bool {
         false
     }
+
+    /// Whether the disk may be reading nothing at all.
+    fn may_be_out(&self) -> bool {
+        false
+    }
 }
 
 impl Index for SegmentStore {
@@ -48,6 +53,10 @@ impl Index for SegmentStore {
 
     fn may_come_back(&self, key: Key) -> bool {
         self.may_come_back(key)
+    }
+
+    fn may_be_out(&self) -> bool {
+        self.may_be_out()
     }
 }
 
@@ -78,6 +87,11 @@ impl ChunkIndex {
     /// Whether its chunk may be on the disk, which cannot read it just now.
     pub fn may_come_back(&self, block: &BlockId) -> bool {
         self.index.may_come_back(block.0)
+    }
+
+    /// Whether the disk of the chunks or of the proofs may be reading nothing at all.
+    pub fn may_be_out(&self) -> bool {
+        self.index.may_be_out() || self.archive.may_be_out()
     }
 
     /// Whether a chunk of this block is here, or one of a block that cannot be final without it.

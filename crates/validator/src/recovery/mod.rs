@@ -106,7 +106,9 @@ impl Recovery {
 
     pub fn progress(&self, ctx: &Context) -> Progress {
         let chunks = self.repair.progress(ctx);
-        Progress { missing: chunks.missing + self.proofs.missing(ctx), ..chunks }
+        let missing = chunks.missing + self.proofs.missing(ctx);
+        // What was written off or restored in an outage is not back until the disk reads.
+        Progress { missing: missing.max(ctx.chunks.may_be_out().into()), ..chunks }
     }
 
     /// `record` is what the disk has on a block that repair wants.
