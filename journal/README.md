@@ -277,14 +277,10 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
 | [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | **open** |
 | [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |
-<<<<<<< HEAD
-| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stays at 1 for minutes. | **open** |
+| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stayed at 1 for minutes. | fixed |
+| [183](bug-183-done-while-the-disk-is-out.md) | `chunks_missing` was 0 while the disk read nothing. | fixed |
 | [187](bug-187-far-numbers.md) | One chain's headers with far numbers cost every validator quadratic work. | fixed |
 | [188](bug-188-an-emptied-folder-has-no-owner.md) | A data directory that was emptied under its validator could be taken by another. | fixed |
 | [189](bug-189-attending-again.md) | `lattice ceremony attend`, run again, undid the moves of validators. | fixed |
 | [190](bug-190-a-disk-error-called-a-bug.md) | A disk error at the very start was reported as a bug in the program. | fixed |
 | [191](bug-191-silent-while-starting.md) | `/healthz` gave no answer while a start waited for its disk. | fixed |
-=======
-| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stayed at 1 for minutes. | fixed |
-| [183](bug-183-done-while-the-disk-is-out.md) | `chunks_missing` was 0 while the disk read nothing. | fixed |
->>>>>>> s4-f-repair

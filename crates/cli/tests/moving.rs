@@ -66,3 +66,13 @@ fn a_gateway_starts_after_half_of_the_validators_have_moved() {
         || http.get(format!("http://{address}/readyz")).send().ok()?.error_for_status().ok();
     eventually("the gateway is ready", ready);
 }
+
+/// Bug 207. A validator is ready long before its chunks are back.
+#[test]
+fn the_guide_has_operators_wait_for_repair_between_two_disks() {
+    let is_about_disks = |line: &&str| line.contains("at a time") || line.contains("next disk");
+    let rows = OPERATING.lines().filter(|line| line.starts_with("| ")).filter(is_about_disks);
+    let advice = Vec::from_iter(rows.map(|row| row.rsplit(" | ").next().unwrap()));
+    assert!(advice.len() >= 2);
+    advice.iter().for_each(|it| assert!(it.contains("`chunks_missing`"), "{it}"));
+}

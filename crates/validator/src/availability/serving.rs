@@ -150,7 +150,8 @@ impl PeerServer {
     /// For a client, an old disk that nobody has noticed is one of the faulty third. A repair can
     /// last long enough to meet any number of them in turn, so it gets only a proven disk's word.
     fn may_deny(ctx: &Context, is_for_repair: bool) -> bool {
-        ctx.may_sign() && if is_for_repair { ctx.is_whole() } else { (ctx.is_disk_intact)() }
+        let is_sound = if is_for_repair { ctx.is_whole() } else { (ctx.is_disk_intact)() };
+        ctx.may_sign() && is_sound && !ctx.chunks.may_be_out()
     }
 
     /// Repair gives a chunk up once too few others can be read, and the disk is then intact again.
@@ -164,8 +165,10 @@ impl PeerServer {
 
     /// A peer's repair learns of a loss only from its final nonce. Until then it would take this
     /// validator's short inventory, or its "I lack it", for that of one it has allowed for.
+    ///
+    /// What a disk lacks while it reads nothing may all come back, and no peer would ask again.
     fn hides_a_loss(ctx: &Context) -> bool {
-        !ctx.is_whole() && !ctx.is_loss_announced
+        !ctx.is_whole() && !ctx.is_loss_announced || ctx.chunks.may_be_out()
     }
 
     /// The relay chain's state says what is urgent, since a peer can name any purpose.

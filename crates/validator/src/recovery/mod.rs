@@ -187,15 +187,18 @@ impl Recovery {
         known.stage < Stage::Included && !self.repair.is_own(block)
     }
 
-    fn on_known(&mut self, ctx: &mut Context, block: BlockId, known: Known) {
+    fn on_known(&mut self, ctx: &mut Context, block: BlockId, mut known: Known) {
         // A new disk takes every ruling for new, and liars may have kept every block since genesis.
         let is_outlived = known.proof.as_ref().is_some_and(|proof| ctx.proofs.has_outlived(proof));
+        let is_over = is_outlived && known.stage == Stage::Final;
+        if is_outlived && !is_over {
+            // A block that was dropped can be saved again, so its old ruling says nothing either way.
+            known = Known::unruled(known.header, Stage::Received);
+        }
         let is_saved_again =
             self.repair.saving_of(&block).is_some_and(|period| !ctx.ages.is_period_over(period));
         let may_have_forgotten = is_saved_again || !(ctx.is_disk_intact)();
-        if is_outlived
-            || !retention(ctx, &known).is_worth_restoring(&ctx.chunks, may_have_forgotten)
-        {
+        if is_over || !retention(ctx, &known).is_worth_restoring(&ctx.chunks, may_have_forgotten) {
             return self.repair.on_outcome(ctx, block, Outcome::TooOld);
         }
         if self.is_hearsay(&block, &known) && !self.may_store(ctx, block, &known.header) {

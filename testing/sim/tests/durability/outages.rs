@@ -62,3 +62,24 @@ fn repair_is_done_soon_after_an_outage_in_which_peers_restored_the_chunks() {
     })
     .unwrap();
 }
+
+/// Bug 206. The others used to write their chunks off, and then to list and deny as whole disks do.
+#[test]
+fn a_new_disk_is_not_done_while_no_other_reads() {
+    simulate(&Setup::new(206, 4), async |world| {
+        let truth = begin_outage(world, &[0, 1, 2, 3]).await;
+        world.run_for(20_000).await;
+        world.machine(0).disk.fail_reads(0);
+        wipe(world, 0);
+        for _ in 0..150 {
+            world.run_for(1000).await;
+            let status = world.handle(0).unwrap().status();
+            let is_proven = status.synced && status.repair.in_doubt == 0;
+            assert!(!is_proven, "it has proven that nothing is missing");
+        }
+        (1..4).for_each(|at| world.machine(at).disk.fail_reads(0));
+        world.expect("repair is done", 90_000, |world| is_done(world, 0)).await;
+        assert!(world.holds(0, &truth), "done without the chunk");
+    })
+    .unwrap();
+}

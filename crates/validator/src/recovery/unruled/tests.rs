@@ -66,6 +66,30 @@ fn liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over() {
     assert_eq!(stored, [false, true]);
 }
 
+/// Bug 199. One peer that still has the old ruling is enough for a lookup to bring it.
+#[test]
+fn a_dropped_block_whose_ruling_is_over_is_restored_like_one_that_never_had_any() {
+    let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
+    let serial = h.net.include(&chain(0));
+    let header = h.net.block(serial).header.clone();
+    let voters = h.net.everyone().filter(|&voter| !h.net.block(serial).has_voted(voter));
+    let verdict = [(serial, lattice_protocol::Verdict::Invalid)];
+    let votes = Vec::from_iter(voters.map(|voter| h.net.votes(voter, &verdict)));
+    let applied = h.net.step(&votes);
+    let proof = Some(h.net.proof(&applied, 0));
+    let record = BlockRecord { header: header.clone(), proof, timeline: None };
+    h.follow();
+    h.ctx.proofs.note_over(&crate::wire::Series::Dropped, 1);
+    assert!(h.ctx.proofs.has_outlived(record.proof.as_ref().unwrap()));
+    let known = record.known(None);
+    assert!(is_known_stored(&mut h, &mut recovery, known.clone()), "it is given up");
+
+    while recovery.allowances.has_room(&h.ctx, &header, true) {
+        recovery.allowances.charge(&h.ctx, &header);
+    }
+    assert!(!is_known_stored(&mut h, &mut recovery, known), "nobody pays for it");
+}
+
 #[test]
 fn blocks_that_were_saved_before_their_chain_was_slowed_are_restored() {
     let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
