@@ -48,8 +48,8 @@ It built the whole system, and ran it with 600 validators.
 | [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. | |
 | [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. | |
 | [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. | |
-| [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers both rounds. |
-| [review](review.md) | Newcomers read the code, and we list what they found and [what is still open](review.md#still-open). | |
+| [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
+| [review](review.md) | Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then). | The README has the [known issues](../README.md#known-issues). |
 
 ## The second round
 
@@ -116,6 +116,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 ## The bugs
 
 The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first. Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
+A bug that is fixed only in part is still open, and is among the README's [known issues](../README.md#known-issues).
 
 | bug | what happened | now |
 |---|---|---|

@@ -55,7 +55,7 @@ Someone who wrote none of them compared each old test with its new form.
 | **Health allows inventories in doubt** (59bf841). | Yes, where liars are silent. | As strict as before in its arithmetic, but **no seed required "done" any more**, which is the figure that an operator waits for. | Every seed without liars now requires it. |
 | **A planted bug moved with the record of votes** (59bf841). | Yes. | Yes, it drops the same sync and expects the same words. It was not run again for this check. | Nothing. |
 | **A thin link's first upload ends at 390 to 440 ms** (9e4ac0d). | Yes, two copies now share the link and not three. | Yes, the window is as narrow. | Nothing. |
-| **The memory hogs' share** (9e4ac0d), after it failed on its seed. | In part. It failed on 7 of 24 seeds before the change too, which is [a weakness of the system](review.md#still-open). | **No.** It tried seeds until one passed. | Six seeds now all run, and must reach the old figure on average (45c0d60). That is stricter for the honest chain, and still weaker for any one run of the hogs. |
+| **The memory hogs' share** (9e4ac0d), after it failed on its seed. | In part. It failed on 7 of 24 seeds before the change too, which is [a weakness of the system](review.md#what-was-open-then). | **No.** It tried seeds until one passed. | Six seeds now all run, and must reach the old figure on average (45c0d60). That is stricter for the honest chain, and still weaker for any one run of the hogs. |
 | **Tests of leaders and deadlines** (9b835d1). | Yes, the mechanism was replaced. | The 1.2 s deadline, the bound of 10 s and the certificate's assertions are kept. **Retries may take 13 tries to reach 100 validators, not 10,** which we have only from its author's account. | Nothing. |
 | **The backing test's outsider** (13c6b26), after it failed under a new genesis hash. | Yes: its "outsider" was in the last period's group, which may back. | Yes, no assertion changed. | Nothing. |
 
@@ -255,7 +255,7 @@ A reader who wrote none of them compared 5a09828 with 125200a.
 Five reproducers of bugs 28 and 34 were ignored because they read the wall clock. On crowded cores both tests of `false_pieces` did fail, with 42 and 46 s of the 30 allowed.
 CI now runs all five, and `nor_does_it_among_120_validators`, which is unchanged. It leaves out two ignored tests: `cost_at_600_validators`, a measurement, and
 `the_default_genesis_ends_sixty_hostile_chains_blocks…`, whose first half alone takes over five minutes of one core.
-**Nobody else has checked these changes yet.**
+[A second reader](#with-the-fixes-of-bugs-38-to-120) has since checked these changes.
 
 | the change | is the new one as strict? | without the fix |
 |---|---|---|
@@ -400,5 +400,38 @@ A third tester accepted the new bound of `freeing`, since four lives was no prom
 The new act `lives` got 700 s in place of the 400 s watchdog, which its plan did not fit. A maintainer who did not write it checked that no rule has changed.
 
 **A drill's wait "from acceptance".** If the proof comes before any certificate, that wait used to count from when the block was ready, and so included the time for which it was refused.
-With bug 45 it counted from the first backer that did not turn the block down. That tester showed that this could be after the inclusion, and so too kind. It now counts from the first agreement of any backer, which is never too late.
+With bug 45 it counted from the first backer that did not turn the block down. That tester showed that this could be after the inclusion, and so too kind. It now counts from the first agreement of any backer. [It can still be late.](#the-time-of-acceptance-in-a-drill)
 The 44 and 45 s of `six-hundred-overloaded` were measured before that correction, and may be too low.
+
+## The remaining changes since 5a09828
+
+A reader who wrote none of them compared 5a09828 with db2bcde, for the tests and checkers that had lost lines and had no second reader on record. This was by reading only.
+
+| the change | is the new one as strict? |
+|---|---|
+| **`cli/clients/devnet.rs`** draws a free port and holds its UDP twin. | Yes. No assertion or wait changed, and the search for a port has an end. |
+| **`client/denials`** reads with `certain_chain`. So do `cli/clients/warmth` and the client's fuzzer. | Yes. `chain` is gone, and it passed a doubtful denial on to `certain_chain`. The same lies must still give `Unavailable`. |
+| **`consensus/formats`** lengthens the record of votes through `Register`. | Yes. That is where the record now lives. It adds the same byte, and the assertions are the same. |
+| **`store/one_key`** and the test of a double put are now in `store/register`. | Stricter. The 2,000 torn writes keep their bounds. Two bad bytes at any place, garbage and heavy damage must be reported at two openings, now when both files have them. Damage to one file must be mended. |
+| **`consensus/restarts`,** the damaged record | Stricter. It has twelve rounds for six, and each of the six that spoil both files must fence, where one of any had to. |
+| **`relay/disputes`:** an approved block can be accused. **`absence.rs`:** a disabled validator's silence is no denial. **`serving`:** a chunk past its deadline is not denied. | Each old test required a bug (23, 17 and 1), and the new one demands the opposite as exactly. |
+| **`sim/answers`** pauses the network where it switched it off. | Its assertions are the same. What it no longer demands, that time switched off counts, is [bug 85](bug-85-kept-too-long.md). |
+| **The steady clock's unit test** is gone. | So is that clock ([bug 1](bug-01-clocks-ahead-at-a-start.md)). |
+| **The client's fuzzer** demands a true certificate of every hand-in, reads no body after `HEAD`, and its stand-in drops a request that is begun ahead. | The first is stricter. An answer to `HEAD` has no body, and the stand-in had taken padding for requests. |
+| **The outside check's rules 13, 39, 43 and 52** | Stricter, as their section above says. |
+| **The simulator's checker** no longer forgives votes after a rollback, and **`new_seeds…`** takes its seeds from the commit. | The first is stricter. The second plays as many seeds, but a rerun no longer plays others. |
+| **The drill's audit** treats `no-record` as it does `unknown-block`, and a late sample of the costs stands for those that it missed. | Yes. Both answers count as a loss within the retention, and the samples only measure costs. |
+| **The planted bugs** that drop a sync or the fence | The two syncs are the same, in their new places. The fence's patch also takes out the rule that would hide it, and expects the same words. |
+| **The planted stalls** get 3,000 runs and `--unpatched`. | **No,** as [bug 48](bug-48-slow-ci.md) says itself. They test the search less sharply. No check of the unpatched system changed, but for a stall that such a search used to find by chance. |
+| Files that only follow a new field, argument, version or message: `protocol/proofs`, `protocol/signatures`, `store/store`, `sim/search`, `sim/http`, `sim/repair`, `sim/early_expiry`, `cli/offences`, `consensus/leaders`, `client/deliveries` | Yes. No assertion is looser. |
+
+### The time of acceptance in a drill
+
+**It can still be later than the acceptance was,** so a wait "from acceptance" is a lower bound. 74e3a5e corrected only the case in which the proof comes before a certificate.
+
+- When a certificate comes first, as it usually does, the time is the first agreement among the backers whose hand-ins have not failed since. A broken connection and the answer `already-included` count as failures, though neither turns the block down.
+  If the first two backers save the block and their answers break off, the wait counts from a third backer's agreement. This rule is the same as at 5a09828.
+- In both cases the producer dates an agreement when it hears of it. A small or warm bundle can be backed although the answer never comes, and a later backer's agreement is then the first.
+  Where the proof comes first, 5a09828 counted from when the block was ready, so there the present rule is kinder.
+
+The waits that count from when a block is due are not affected, and they decide the 60 s in every scenario that is not `overloaded`. The rule was not changed, and the gap belongs to [bug 49](bug-49-mild-checkers.md).

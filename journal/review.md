@@ -49,9 +49,9 @@ At 600 a true denial now costs about 215 requests, not 12 (a count, not a measur
 yet", which only means "ask again", is still taken from twelve, and deliveries and polls, which act
 only on what they find, do not confirm.
 
-## Still open
+## What was open then
 
-This list is of its time, and is no longer kept up. The README has the [known issues](../README.md#known-issues).
+This list is of its time, and is no longer kept up. It was not complete, and later reviews did find wrong answers within the fault bound. The README has the [known issues](../README.md#known-issues).
 
 Six items of this list could give a wrong answer, lose data or fill a disk. [answers.md](answers.md) tells
 how each was reproduced and fixed. A seventh, that no-shows could put off more checkers for 28 s, concerned
