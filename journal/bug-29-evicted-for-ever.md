@@ -77,6 +77,6 @@ Now the next place goes to the chain that has waited longest for the length of i
 Counting the wait in places given did not pass it. It is now counted in the workers' time.
 
 The sum of hostile work, the lower cap on fuel and the cost in memory are in [bug 41](bug-41-costly-blocks.md). Headers declare no fuel, so eviction and the last pool stay.
-By reading, nearly forty slow chains can still keep out another slow chain's hand-ins, if its bundles are as large as theirs. No test shows that, and it was not tried.
+By reading, nearly forty slow chains can still keep out another slow chain's hand-ins, if its bundles are as large as theirs. No test shows that, and it was not tried. The known issues list it with bug 41.
 
 **Who found it.** The review of commit 5a09828.

@@ -40,6 +40,8 @@ Each further liar at the head of the order costs about three times as many tries
 - So the seed must be a value that nobody can compute until the genesis is fixed, such as the beacon's signature on the genesis's hash. That needs shares of it to be exchanged, in the ceremony or among the running validators, which is a new message.
   It also changes the leaders of every seeded test, unless the genesis has a setting for it.
 
+The leader of the block that sets a later seed can pick among the few beacons that are waiting. No test shows that.
+
 A disputed block may still exceed the 60 s once in 240 times, if an attack wastes every allowance. That has not been measured by simulation.
 
 **Who found it.** The review of commit 5a09828.

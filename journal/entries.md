@@ -22,6 +22,7 @@ for pieces. Its schedule follows only from the view's deadline and from whether 
 another. This changes R7's reach, so here is the argument. By R6 an invalid block gets a certificate with odds under 2⁻³⁰, whatever the network does.
 Before, a certificate made a block final at once if its parent was final, so an attacker who could forge one never had to give a late accuser time. The promise thus
 never rested on accusations after approval. They are still taken in the relay block that has the certificate. A validator that finds an approved block invalid raises the alarm.
+*That last sentence was false: the alarm came only once the block was final. [Bug 23](bug-23-late-accusations.md) has since undone this decision.*
 
 ## What an attack on the design found, before it was built
 
