@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 table = Path(sys.argv[1]).read_text()
-rows = re.findall(r"^\| `(\w+)` \|.*\| `(\w+)` \|$", table, re.M)
+rows = re.findall(r"^\| `([\w,]+)` \|.*\| `(\w+)` \|$", table, re.M)
 targets = "--lib --test consensus --test machine --test deliveries --test denials --test fuzz --test lag"
 build = f"cargo test --workspace --no-run --message-format json {targets}"
 tests = {}

@@ -16,6 +16,20 @@ pub fn lead(net: &mut Net, pool: &mut Pool) -> (Vec<Entry>, lattice_relay::Appli
 }
 
 #[test]
+fn a_run_of_blocks_from_senders_in_any_order_goes_into_one_block() {
+    for senders in [[0, 1, 2], [2, 1, 0], [1, 2, 0], [1, 0, 2]] {
+        let mut net = Net::new(4, 1);
+        let mut pool = Pool::new(net.validator_set.clone());
+        let mut header = net.header(&chain(0), 0);
+        for from in senders {
+            pool.add(&net.state, from, entry(net.candidate(header.clone())));
+            header = net.child(&chain(0), header.tip(), 0);
+        }
+        assert_eq!(lead(&mut net, &mut pool).0.len(), 3, "{senders:?}");
+    }
+}
+
+#[test]
 fn entries_that_come_in_any_order_go_into_one_block() {
     let mut net = Net::new(4, 1);
     let mut pool = Pool::new(net.validator_set.clone());
