@@ -25,7 +25,6 @@ fn every_planted_bug_still_finds_its_line() {
 
 /// `docs/mechanisms.md` says that each mechanism was switched off by this patch, to show its test.
 #[test]
-#[should_panic(expected = "the switches need the line")] // Open bug 50.
 fn the_switches_of_the_mechanisms_still_find_their_lines() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let patch = fs::read_to_string(root.join("experiments/mechanisms/switches.patch")).unwrap();
