@@ -1,13 +1,17 @@
 """Acts that aim at the fixes of the bugs in journal/, under load. Each names its bugs."""
 
+import collections
+import http.client
 import random
 import shutil
 import signal
+import subprocess
 
 import power
+import signer
 from acts import DAY, bring_back, each, finish, forge, hurry, load, restart_loop, rivals, sleep, submit, upgrade_often
 from clients import Producer, audit, drain, watch_everything
-from net import Server, at_once, rules
+from net import TIED, Server, at_once, rules
 
 
 def read_the_edges(net):
@@ -867,9 +871,124 @@ def crowds(net):
     finish(net, producers)
 
 
+def zeros(net, how="reads_fail", only_losers=True):
+    """A disk is replaced while no other can be read, and the others' reads come back one by one. Nobody may say that it lacks nothing
+    while a saved block cannot be rebuilt, and everybody must say so soon after (bug 182)."""
+    net.n = 4
+    net.found()
+    producers, v = [Producer(net, "quick", 0.4)], net.v
+    net.register("rivals")
+    for _ in range(4):
+        at_once(lambda backers: submit(net, "rivals", rules.recipe(net.rng, 30000), "--backers", backers), ["0,1", "2,3"])
+    sleep(15), drain(net, producers)
+    is_loser = lambda chain, block: chain == "rivals" and net.ask(v[0], f"/v1/blocks/{block}")["got"]["stage"] != "final"
+    blocks = [block for chain, _, block in list(net.saved) if not only_losers or is_loser(chain, block)]
+    net.skip(0), bring_back(v + net.gateways)  # That empties the caches.
+    net.step(how)
+    each(Server.disk, v, how)
+    answers = at_once(lambda server: at_once(lambda block: net.ask(server, f"/v1/blocks/{block}/bundle")["status"], blocks, 8), v)
+    assert any(200 not in statuses for statuses in zip(*answers)), "no bundle is out of reach"
+
+    def watch(lacking, seconds):
+        since = net.now()
+        while net.now() < since + seconds:
+            each(net.ask, v, "/v1/status"), sleep(0.5)
+        for server in lacking:
+            net.add("lacks", at=server.name, since=since)
+
+    sleep(3), watch(v, 20)
+    net.step("one gets a new disk")
+    v[0].wipe(), v[0].disk("sound"), v[0].start(), watch(v, 110)
+    net.step("one other can read again, and a bundle takes two chunks")
+    v[1].disk("sound"), v[1].start(), watch([v[0], *v[2:]], 25)
+    each(Server.disk, v[2:], "sound"), bring_back(v)
+    net.step("each other disk is replaced, as soon as all say that they lack nothing")
+    for victim in v[1:]:
+        victim.wipe(), bring_back([victim]), each(Server.whole, v)
+    audit(net, v[:2])
+
+
+def chunk_zeros(net):
+    """The same with final blocks too, where only the reads of chunks fail."""
+    zeros(net, "chunk_reads_fail", False)
+
+
+def hand_in(net, to, backers, header, bundle):
+    """Too many to record one by one. Gives the status."""
+    connection = http.client.HTTPConnection(net.host, net.v[to].port, timeout=10)
+    try:
+        connection.request("POST", f"/v1/hand-in?backers={backers[0]},{backers[1]}", bundle, {"lattice-header": signer.signed(net, header)})
+        (answer := connection.getresponse()).read()
+        return answer.status
+    except (OSError, http.client.HTTPException):
+        return 0
+    finally:
+        connection.close()
+
+
+def litters(net):
+    """A producer has thousands of blocks saved that no chain extends, and tries huge numbers. Then strangers list them, while all restart
+    and the gateway loses its disk (bug 187). Honest backers take no number beyond the window, and `lattice-rogue` spreads none either."""
+    net.n = 4
+    net.found()
+    producers, v = [Producer(net, "quick", 0.8), p := Producer(net, "own", 2, (10, 100), interval_ms=10)], net.v
+    watch_everything(net), p.due(), sleep(5)
+    piece, until = p.finished[0], net.now() + 70
+    header, bundle = net.ask(v[0], f"/v1/blocks/{piece['id']}")["got"]["header"], rules.bundle(piece["recipe"])
+
+    def litter(lane):
+        rng, answers = random.Random(lane), collections.Counter()
+        while net.now() < until:
+            is_far, backers = rng.random() < 0.1, rng.sample(range(4), 2)
+            number = rng.choice([rng.randrange(2**20, 2**64), 2**63, 2**64 - 1]) if is_far else p.base_number + rng.randrange(3, 14)
+            child = {**header, "number": number, "parent": rng.randbytes(32).hex()}
+            answers.update(f"{'far' if is_far else 'near'} {status}" for status in at_once(lambda to: hand_in(net, to, backers, child, bundle), backers))
+            sleep(0.05)
+        return answers
+
+    def list_all(server):
+        while not net.over.wait(0.3):
+            net.ask(server, f"/v1/chains/own/held?after={random.choice([0, p.base_number + 8, 2**63, 2**64 - 1])}", timeout=5)
+
+    net.add("litter", answers=(answers := sum(at_once(litter, range(4)), collections.Counter())))
+    p.gap_s = 20  # So that their numbers stay open.
+    assert answers["near 200"] > 1000, f"too few were taken: {answers}"
+    for server in v:
+        net.thread(list_all, server)
+    for harm in (Server.kill, Server.wipe, Server.kill):
+        net.step("all restart")
+        net.skip(0), harm(p.gateway), bring_back(v + net.gateways), p.due(), sleep(12)
+    v[0].wipe(), bring_back(v[:1]), p.due(20)
+    finish(net, producers, v[:2])
+
+
+def marks(net):
+    """A running validator's marks are removed, or its whole folder emptied. Another validator must still refuse what it then holds (bug 188)."""
+    net.n = 4
+    net.found()
+    producers, v = load(net), net.v
+    watch_everything(net)
+    sleep(6)
+    for i, patterns in enumerate((["belongs-to.*", "start.*"], ["belongs-to.*"], ["*"], ["start.*"])):
+        victim, other = v[i], v[i - 1]
+        net.step(f"{patterns} go under {victim.name}, and {other.name} is started on a copy of that folder")
+        victim.remove(*patterns), sleep(6), victim.copy_disk(), victim.kill(), bring_back([victim])
+        other.kill(), other.fail("lost", how="another's folder")
+        other.data.rename(own := other.home / "own"), (victim.home / "copy").rename(other.data)
+        try:
+            said = subprocess.run(TIED + other.command, capture_output=True, text=True, timeout=8).stderr[-400:]
+        except subprocess.TimeoutExpired:
+            said = "it still ran after 8 s"
+        net.add("trespass", at=other.name, said=said, after=patterns)
+        shutil.rmtree(other.data), own.rename(other.data), bring_back([other]), sleep(2)
+    net.step("all restart")
+    net.skip(0), bring_back(v + net.gateways), finish(net, producers, v[2:])
+
+
 # The flood gets the cores to itself.
 TURNS = [
     [ageing, losses, rot, rollbacks, liars], [freeing, forgetful, backers, names, blackouts], [removals, replacements, starts, vouching],
     [moves, overlays, deadlines, outages, unread_starts, swaps, queues, tips],
-    [lives, mounts, failing_starts, slow_links], [last_days, unreadable, write_offs, lost_losers, long_lost, lost_chunks, scars, crowds], [flood],
+    [lives, mounts, failing_starts, slow_links], [last_days, unreadable, write_offs, lost_losers, long_lost, lost_chunks, scars, crowds],
+    [zeros, chunk_zeros, litters, marks], [flood],
 ]

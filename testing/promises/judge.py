@@ -537,6 +537,22 @@ def unfenced(h):
             yield f"{show(e)} is fenced after a power cut"
 
 
+@rule
+def counted(h):
+    """An act notes the times in which a validator certainly lacked a saved block's chunk."""
+    for lack in h.of["lacks"]:
+        zeros = [e for e in statuses(h) if e["at"] == lack["at"] and lack["since"] <= e["t0"] and e["t"] <= lack["t"]]
+        if zeros := [e for e in zeros if e["got"]["synced"] and (e["got"]["validator"] or {}).get("chunks_missing") == 0]:
+            yield f"{lack['at']} said {len(zeros)} times that it lacked nothing, from {zeros[0]['t']:.1f} to {zeros[-1]['t']:.1f} s"
+
+
+@rule
+def owned(h):
+    for e in h.of["trespass"]:
+        if "belongs to another validator" not in e["said"]:
+            yield f"{e['at']} did not refuse another's folder, after {e['after']} went: {e['said']}"
+
+
 KINDS = dict(object=dict, array=list, string=str, integer=int, number=(int, float), boolean=bool, null=type(None))
 
 

@@ -1,0 +1,45 @@
+"""A hostile producer's own signer, for headers that `lattice submit` would not make. It is for tests only: its signatures give the key away."""
+
+import hashlib
+import json
+import struct
+
+IV = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
+NEXT = (2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8)
+LANES = ((0, 4, 8, 12), (1, 5, 9, 13), (2, 6, 10, 14), (3, 7, 11, 15), (0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
+ORDER = 2**252 + 27742317777372353535851937790883648493
+
+
+def blake3(data):
+    """Of 1 to 1,024 bytes."""
+    turn, state = lambda word, by: (word >> by | word << 32 - by) & 0xFFFFFFFF, IV
+    for at in range(0, len(data), 64):
+        block = data[at : at + 64]
+        words = struct.unpack("<16I", block.ljust(64, b"\0"))
+        s = [*state, *IV[:4], 0, 0, len(block), (at == 0) | 10 * (at + 64 >= len(data))]
+        for _ in range(7):
+            for i, (a, b, c, d) in enumerate(LANES):
+                for word, first, second in ((words[2 * i], 16, 12), (words[2 * i + 1], 8, 7)):
+                    s[a] = s[a] + s[b] + word & 0xFFFFFFFF
+                    s[d] = turn(s[d] ^ s[a], first)
+                    s[c] = s[c] + s[d] & 0xFFFFFFFF
+                    s[b] = turn(s[b] ^ s[c], second)
+            words = [words[i] for i in NEXT]
+        state = [s[i] ^ s[i + 8] for i in range(8)]
+    return struct.pack("<8I", *state)
+
+
+def text(value):
+    return struct.pack("<I", len(value)) + value.encode()
+
+
+def signed(net, header):
+    """The hex that a hand-in carries, signed with the key `a`. The nonce is the key itself, which spares the arithmetic of the curve."""
+    hashes = lambda *names: b"".join(bytes.fromhex(header[name]) for name in names)
+    body = text(header["chain"]) + struct.pack("<Q", header["number"]) + hashes("parent", "parent_head", "head", "rules")
+    body += struct.pack("<I", header["bundle_bytes"]) + hashes("chunk_root")
+    genesis, public = bytes.fromhex(next(net.v[0].data.glob("belongs-to.*")).name.split(".")[1]), bytes.fromhex(net.keys["a"])
+    number = lambda data: int.from_bytes(hashlib.sha512(data).digest(), "little")
+    secret = number(bytes.fromhex(json.loads((net.folder / "a.key").read_text())["secret"])) % 2**254 // 8 * 8 + 2**254
+    challenge = number(2 * public + b"\x0dlattice-relay" + blake3(text("header") + genesis + body))
+    return (body + 2 * public + (secret * (1 + challenge) % ORDER).to_bytes(32, "little")).hex()
