@@ -285,3 +285,10 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [189](bug-189-attending-again.md) | `lattice ceremony attend`, run again, undid the moves of validators. | fixed |
 | [190](bug-190-a-disk-error-called-a-bug.md) | A disk error at the very start was reported as a bug in the program. | fixed |
 | [191](bug-191-silent-while-starting.md) | `/healthz` gave no answer while a start waited for its disk. | fixed |
+| [192](bug-192-ignored-settings.md) | A resumed devnet ignored `--retention-ms` and its other settings. | fixed |
+| [193](bug-193-many-names.md) | A stranger stalled the ceremony with many hard links to one file. | fixed |
+| [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
+| [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
+| [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
+| [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
+| [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |

@@ -13,4 +13,4 @@ Since [bug 87](bug-87-slow-choices.md), every file has a random ending, and none
 
 **The cost.** One more read for each letter.
 
-Whoever may write to the folder can still fill it, with real bytes or with links to them, and so slow the founders down. Only the folder's owner can stop that, with a quota.
+Whoever may write to the folder can still fill it, with real bytes, and so slow the founders down. Only the folder's owner can stop that, with a quota.
