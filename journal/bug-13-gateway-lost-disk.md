@@ -52,7 +52,7 @@ Three roads to a sibling needed no liar. Each has a test that failed first.
   That costs up to 256 MiB more of reading, once after a start. The test is in `validator/src/held/tests.rs`.
 - **A chunk that repair restored was not listed.** Every chunk of a block that is not final is now noted where it is stored. So a replayed final block displaces nothing either.
 
-These held, by reading. A replayed header is passed over unless it is a child of the newest block, and valid. A loser that is alive on an old disk ends first, and the saved block is then rebuilt.
+These held, by reading. A replayed header is passed over unless it is a child of the newest block, and valid. A loser that is alive on an old disk ends first, and the saved block is then rebuilt. That was wrong of one that has not lost yet: see [bug 197](bug-197-a-queued-sibling.md).
 A stranger can cause the reading of old chunks only once, and later answers come from memory. A gateway starts whenever a quorum answers, so liars can hold it up only if they could stop the relay chain too.
 But with 199 of them silent, it needs the API of every honest validator. The three scripted validators only gained an answer for the new route, and assert what they did.
 
@@ -164,7 +164,7 @@ A tester broke both on four real processes.
 - **A backup from before the drop still signed a sibling,** in 2 of 15 starts. The block was alive on that disk when the lists came, so its header was thrown away, and nothing held its place when it was dropped a moment later.
   Such headers are now kept. `an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_start` fails without that. A gateway that restarts just before a change of key now waits as one that restarts just after.
   Another tester then had the block dropped *while* the lists came, with one holder paused and one lying. The doubt about it was passed over. It now counts if the block was alive when the reading began
-  (`an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come`).
+  (`an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come`, replaced with [bug 197](bug-197-a-queued-sibling.md)).
 - **After 800 failed posts and a change of key, a gateway hung until it was restarted.** Every list was over the limit, then 512 at any size, and none was read again.
   `many_blocks_of_a_retired_key_hold_a_gateway_up_only_while_they_are_too_many` fails without either change.
 

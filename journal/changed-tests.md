@@ -402,3 +402,9 @@ The new act `lives` got 700 s in place of the 400 s watchdog, which its plan did
 **A drill's wait "from acceptance".** If the proof comes before any certificate, that wait used to count from when the block was ready, and so included the time for which it was refused.
 With bug 45 it counted from the first backer that did not turn the block down. That tester showed that this could be after the inclusion, and so too kind. It now counts from the first agreement of any backer, which is never too late.
 The 44 and 45 s of `six-hundred-overloaded` were measured before that correction, and may be too low.
+
+## With bug 197
+
+`an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come` needed the gateway to hand a queued block in before it had the lists, which is [the bug](bug-197-a-queued-sibling.md).
+`an_old_disk_signs_no_sibling_of_a_queued_block_that_only_one_list_names` replaces it. It has the same disk, and again one holder is down and one list names the block. It demands the same 503 that names the block.
+The holder then comes back, the block is dropped, and the gateway must still wait for it.

@@ -1,9 +1,9 @@
 //! Seeing accepted blocks to their ends.
 
-use super::{DiskError, Gateway};
+use super::{DiskError, Gateway, ledger::Alive};
 use lattice_client::{Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{Header, Proof, WINDOW};
+use lattice_protocol::{BlockId, Header, Proof, WINDOW};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The pause before something that must not be given up is tried again.
@@ -13,6 +13,10 @@ impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
     pub(super) fn start_deliveries(self: &Arc<Self>, mut fresh: Option<Draft>) {
         self.change(|ledger| {
+            // Until the lists are in, a queued block may be the sibling of a saved one.
+            if ledger.terms.is_err() {
+                return;
+            }
             let window = ledger.alive.values_mut().take(WINDOW as usize);
             for block in window.filter(|block| block.task.is_none()) {
                 let draft = fresh.take_if(|draft| draft.header.body == block.header);
@@ -100,8 +104,7 @@ impl Gateway {
         let _ = self.stages.send(BlockStatus::new(header, stage));
     }
 
-    /// Ends a block, and the descendants that end with it. Their parent is free only once that is on
-    /// disk, or a restart would deliver them beside their replacements.
+    /// Ends a block, and the descendants that end with it.
     async fn bury(self: &Arc<Self>, header: &Header, why: Undelivered) {
         let (block, number) = (header.id(), header.number);
         tracing::warn!(target: "lattice::block", %block, number, %why, "ended without a proof");
@@ -116,6 +119,22 @@ impl Gateway {
                 family.push(end);
             }
         }
+        self.record_deaths(family).await;
+    }
+
+    /// Gives up a block that has no delivery, and its descendants, in favour of its sibling `rival`.
+    pub(super) async fn give_way(self: &Arc<Self>, block: BlockId, rival: BlockId) {
+        tracing::warn!(target: "lattice::block", %block, %rival, "dropped for a held sibling");
+        let _writing = self.writing.lock().await;
+        let why = format!("block {block} is not saved, and its sibling {rival} may be");
+        let end = |one: &Alive| ended(&one.header, Stage::Dropped, why.clone());
+        let family = self.ledger.borrow().family(block).into_iter().map(end).collect();
+        self.record_deaths(family).await;
+    }
+
+    /// The family's parent is free only once this is on disk, or a restart would deliver them beside
+    /// their replacements. The caller holds `writing`.
+    async fn record_deaths(self: &Arc<Self>, family: Vec<BlockStatus>) {
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;
         let forgotten = self.change(|ledger| ledger.bury(&family));
         family.into_iter().for_each(|status| drop(self.stages.send(status)));

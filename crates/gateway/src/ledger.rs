@@ -222,6 +222,11 @@ impl Ledger {
         self.alive(id).is_none() && !self.status(id).is_some_and(|own| own.stage.is_dead())
     }
 
+    /// The blocks that have ended here, and cannot come back.
+    pub fn never_final(&self) -> impl Iterator<Item = BlockId> {
+        self.dead.iter().filter(|own| own.stage.is_dead()).map(|own| own.id)
+    }
+
     /// The newest block on the relay chain, unless that is one of those alive here.
     fn foundation(&self, terms: &ChainInfo) -> Tip {
         let finalized = self.final_tip(terms);

@@ -109,7 +109,6 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
         limits: Arc::default(),
         fetches: tokio::sync::Semaphore::new(reads::FETCHES),
     });
-    gateway.start_deliveries(None);
     tokio::select! {
         never = server::serve(listener, routes::router(&gateway, token)) => match never {},
         never = gateway.follow(force_block) => match never {},

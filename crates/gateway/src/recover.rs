@@ -13,6 +13,7 @@
 
 mod lists;
 mod retired;
+mod rivals;
 
 use super::{Gateway, accept::Post, ledger::Ledger};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -161,7 +162,8 @@ impl Gateway {
         let (client, input, start) = (self.client.clone(), bundle.clone(), header.parent_head);
         match blocking(move || client.runner().run(&rules, start, input)).await {
             Ok(ran) if ran.head == header.head => {
-                let chain_updates = Some(self.ledger.borrow().terms.clone()?.chain_updates());
+                let chain_updates =
+                    self.ledger.borrow().terms.as_ref().ok().map(ChainInfo::chain_updates);
                 Ok(Some(Draft { header: signed.clone(), bundle, chain_updates, key: None }))
             }
             Ok(_) | Err(RunError::Invalid(_)) => flawed(),

@@ -1,12 +1,12 @@
 //! Asking a quorum which of the chain's blocks they hold.
 
-use super::{RETRY, retired::Retired};
+use super::{RETRY, retired::Retired, rivals::Queued};
 use crate::{Gateway, ledger::waits_for};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::wire::ChainInfo;
 use lattice_protocol::{BlockId, Header, SignedHeader, ValidatorIndex};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const PAGE_TIME: Duration = Duration::from_secs(30);
@@ -22,13 +22,13 @@ type Signed = Mutex<BTreeMap<BlockId, SignedHeader>>;
 
 impl Gateway {
     /// The headers above the final tip that any of a quorum holds and a producer has signed, and
-    /// those by other keys that may be saved.
+    /// those by other keys that may be saved. Queued blocks that must give way to one are dropped.
     pub(crate) async fn held_headers(
-        &self,
+        self: &Arc<Self>,
         terms: &ChainInfo,
         force_block: Option<u64>,
     ) -> Vec<SignedHeader> {
-        // Any of the blocks that are alive now may be dropped while the lists come, which frees its place.
+        // Any of the blocks that are alive now may be dropped later, which frees its place.
         let (next, alive) = {
             let ledger = self.ledger.borrow();
             let alive = Vec::from_iter(ledger.alive.values().map(|block| block.id));
@@ -41,11 +41,19 @@ impl Gateway {
         let lists = "a quorum of validators with whole disks to list the blocks that they hold";
         self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
         let (thresholds, signed) = (self.client.validator_set().thresholds(), Signed::default());
-        let list = async |at| (at, self.list_at(at, terms, &signed).await);
+        let queued = Queued::of(&self.ledger.borrow(), terms);
+        let retired = Mutex::new(Retired::new(thresholds));
+        let count = |header: &SignedHeader, at| {
+            if queued.has_place_of(&header.body) {
+                retired.lock().note(header.clone(), at);
+            }
+        };
+        let list = async |at| (at, self.list_at(at, terms, &signed, &count).await);
         let mut lists: FuturesUnordered<_> = thresholds.indices().map(list).collect();
-        let (mut retired, mut heard) = (Retired::new(thresholds), 0);
+        let (mut contests, mut heard) = (Vec::new(), 0);
         let is_unsigned = |header: &Header| !signed.lock().contains_key(&header.id());
         while let Some((at, unsigned)) = lists.next().await {
+            let mut retired = retired.lock();
             unsigned.into_iter().for_each(|header| retired.note(header, at));
             heard += 1;
             if heard >= thresholds.quorum() {
@@ -53,23 +61,30 @@ impl Gateway {
                 let is_alive = |body: &Header| alive.contains(&body.id());
                 let matters =
                     |body: &&Header| (body.number >= next || is_alive(body)) && is_unsigned(body);
-                let Some(id) = doubtful.find(matters).map(Header::id) else { break };
+                let doubt;
+                (contests, doubt) = queued.contests(&retired, heard, is_unsigned);
+                let Some(id) = doubtful.find(matters).map(Header::id).or(doubt) else { break };
                 let what = format!("more validators to say whether they hold block {id}");
                 self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
             }
         }
+        drop(lists);
         let mut found: Vec<_> = signed.lock().values().cloned().collect();
-        found.extend(retired.held().filter(|header| is_unsigned(&header.body)).cloned());
+        found.extend(retired.lock().held().filter(|header| is_unsigned(&header.body)).cloned());
+        // A liar may list a loser, and serve its bundle.
+        let losers = self.settle(contests, next).await;
+        found.retain(|header| !losers.contains(&header.body.id()));
         found
     }
 
     /// Reads one validator's list to its end. What a producer has signed goes to `signed`, so that
-    /// it is kept once for all lists. Returns the headers by other keys.
+    /// it is kept once for all lists, and to `count`. Returns the headers by other keys.
     async fn list_at(
         &self,
         at: ValidatorIndex,
         terms: &ChainInfo,
         signed: &Signed,
+        count: &(impl Fn(&SignedHeader, ValidatorIndex) + Sync),
     ) -> Vec<SignedHeader> {
         // The gateway's own key may be no producer's.
         let may_adopt = |header: &SignedHeader| terms.producers.contains(&header.key);
@@ -91,11 +106,14 @@ impl Gateway {
                 end = end.max(Some((number, Some(id))));
                 if header.key != self.key.public() && !may_adopt(&header) {
                     unsigned.push(header);
-                } else if is_better(&header, signed.lock().get(&id)) {
+                    continue;
+                }
+                if is_better(&header, signed.lock().get(&id)) {
                     // A liar gets one forgery checked.
                     let Ok(()) = header.check(self.client.validator_set()) else { return unsigned };
-                    signed.lock().insert(id, header);
+                    signed.lock().insert(id, header.clone());
                 }
+                count(&header, at);
             }
             if unsigned.len() > most {
                 tracing::warn!(validator = at, "it lists too many blocks that no producer signed");

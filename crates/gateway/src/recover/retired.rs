@@ -4,6 +4,8 @@
 //! listed under a key that is now retired. But a liar can sign any number of headers with a key of
 //! its own, so the signature says nothing. The number of lists does: the honest holders of a saved
 //! block are at least `data_chunks`, and each of them lists it.
+//!
+//! The same count tells which of a queued block and its siblings may be saved, whoever signed them.
 
 use lattice_protocol::{BlockId, SignedHeader, Signers, Thresholds, ValidatorIndex};
 use std::collections::BTreeMap;
@@ -27,7 +29,7 @@ impl Retired {
     }
 
     /// The blocks that may be saved, now that `lists` lists are in, and how many list each.
-    fn possible(&self, lists: usize) -> impl Iterator<Item = (&SignedHeader, usize)> {
+    pub fn possible(&self, lists: usize) -> impl Iterator<Item = (&SignedHeader, usize)> {
         let unheard = self.thresholds.size() - lists;
         let counted = self.listed.values().map(|(header, listers)| (header, listers.len()));
         counted.filter(move |(_, listers)| listers + unheard >= self.thresholds.data_chunks())
@@ -46,7 +48,7 @@ impl Retired {
     }
 
     /// Liars who are that many could stop the relay chain too.
-    fn enough(&self) -> usize {
+    pub fn enough(&self) -> usize {
         self.thresholds.size() - self.thresholds.quorum() + 1
     }
 }

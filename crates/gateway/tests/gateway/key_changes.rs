@@ -6,13 +6,7 @@ use crate::{
 };
 use lattice_client::{Code, Draft};
 use lattice_protocol::Head;
-use std::{
-    fs,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::fs;
 use tempfile::TempDir;
 
 /// The first answer that is not "try again" to the bundle of [`first_block`].
@@ -26,7 +20,7 @@ fn first_block(validators: &Validators) -> Draft {
     draft(validators, origin, 8)
 }
 
-fn copy_of(gateway: &Gateway) -> TempDir {
+pub fn copy_of(gateway: &Gateway) -> TempDir {
     let copy = TempDir::new().unwrap();
     let mut cp = std::process::Command::new("cp");
     assert!(
@@ -150,9 +144,10 @@ async fn an_old_disk_signs_no_sibling_of_a_held_block_that_it_drops_after_its_st
     waiting_for(&restored, &saved).await;
 }
 
-/// One holder is down, one lists the block, one never got it, and a liar denies it once it is dropped.
+/// One holder is down, one lists the block, one never got it, and a liar denies it. Backers would
+/// have it dropped at any time. The holder that was down comes back in the end.
 #[tokio::test]
-async fn an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come() {
+async fn an_old_disk_signs_no_sibling_of_a_queued_block_that_only_one_list_names() {
     let validators = Validators::start(4).await;
     let saved = by_another_key(&validators, first_block(&validators));
     let gateway = validators.gateway().await;
@@ -161,29 +156,27 @@ async fn an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_c
     until(async || (post().await.0 == 200).then_some(())).await;
     let old_disk = copy_of(&gateway);
 
-    let (is_listed, is_dropped) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
-    let (usual, flags) =
-        (holding(vec![saved.clone()], 3, None), [&is_listed, &is_dropped].map(Arc::clone));
-    validators.script(move |at, path| match path {
-        ["hand-in" | "admission"] if flags[0].load(Relaxed) => no(Code::UnknownProducer),
-        ["chains", _, "held"] if at == 0 || at == 1 && !flags[1].load(Relaxed) => no(Code::Busy),
-        ["chains", _, "held"] => {
-            flags[0].store(true, Relaxed);
-            usual(at, path)
-        }
-        ["blocks", _] => no(Code::Unavailable),
-        _ => None,
-    });
+    let script = |down: Option<u16>| {
+        let usual = holding(vec![saved.clone()], 2, None);
+        validators.script(move |at, path| match path {
+            ["hand-in" | "admission"] => no(Code::UnknownProducer),
+            ["chains", _, "held"] if Some(at) == down => no(Code::Busy),
+            ["blocks", _] => no(Code::Unavailable),
+            _ => usual(at, path),
+        });
+    };
+    script(Some(2));
     let restored = validators.gateway_on(old_disk, None).await;
-    let status = format!("/v1/blocks/{}", saved.id());
-    until(async || (restored.get(&status).await.1["stage"] == "dropped").then_some(())).await;
-    is_dropped.store(true, Relaxed);
     until(async || {
         let (status, body) = restored.post("", "next").await;
-        assert_eq!(status, 503, "it signed a sibling: {body}");
+        assert_eq!(status, 503, "it went on: {body}");
         body["detail"].as_str()?.contains(&saved.id().to_string()).then_some(())
     })
     .await;
+    script(None);
+    let status = format!("/v1/blocks/{}", saved.id());
+    until(async || (restored.get(&status).await.1["stage"] == "dropped").then_some(())).await;
+    waiting_for(&restored, &saved).await;
 }
 
 #[tokio::test]

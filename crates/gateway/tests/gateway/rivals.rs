@@ -1,0 +1,132 @@
+//! A gateway that starts with a block queued, while validators hold a sibling of it.
+
+use crate::{
+    key_changes::copy_of,
+    lost_disks::{by_another_key, draft, holding, waiting_for},
+    stand_in::{Gateway, Validators, no, until},
+};
+use axum::{Json, response::IntoResponse};
+use lattice_client::{Code, Draft};
+use lattice_protocol::Head;
+use std::sync::Arc;
+use tempfile::TempDir;
+
+struct Case {
+    validators: Arc<Validators>,
+    /// It has `own` queued, and `child` on top of that.
+    disk: TempDir,
+    own: Draft,
+    child: String,
+    rival: Draft,
+    _earlier: Gateway,
+}
+
+async fn case() -> Case {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let (own, rival) = (draft(&validators, origin, 8), draft(&validators, origin, 9));
+    let gateway = validators.gateway().await;
+    let query = format!("head={}", own.header.body.head);
+    let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+    until(async || (post().await.0 == 200).then_some(())).await;
+    let child = gateway.patiently("", "child").await.1["id"].as_str().unwrap().to_owned();
+    Case { disk: copy_of(&gateway), validators, own, child, rival, _earlier: gateway }
+}
+
+/// Each block is listed by the validators from its number on, and its bundle is served. Validator
+/// `down` gives no list.
+fn hold(validators: &Validators, blocks: &[(&Draft, u16)], down: Option<u16>) {
+    let blocks = Vec::from_iter(blocks.iter().map(|&(block, first)| (block.clone(), first)));
+    let usual = holding(blocks.iter().map(|(block, _)| block.clone()).collect(), 0, None);
+    validators.script(move |at, path| match path {
+        ["chains", _, "held"] if Some(at) == down => no(Code::Unavailable),
+        ["chains", _, "held"] => {
+            let held = blocks.iter().filter(|(_, first)| at >= *first);
+            Some(Json(Vec::from_iter(held.map(|(block, _)| &block.header))).into_response())
+        }
+        _ => usual(at, path),
+    });
+}
+
+async fn next_parent(gateway: &Gateway) -> String {
+    gateway.patiently("", "next").await.1["parent"].as_str().unwrap().to_owned()
+}
+
+/// Returns once the gateway names `block` as what it waits for, with its queue as it was.
+async fn names(gateway: &Gateway, block: &Draft) {
+    until(async || {
+        let (status, body) = gateway.post("", "next").await;
+        assert_eq!(status, 503, "it went on: {body}");
+        let queued = std::fs::read_dir(gateway.data.path().join("queue")).unwrap().count();
+        assert_eq!(queued, 2, "it has handed its blocks in");
+        let reason = body["detail"].as_str()?;
+        (reason.contains(&block.id().to_string()) && reason.contains("--force-block 3"))
+            .then_some(())
+    })
+    .await;
+}
+
+/// Nobody lists the queued block, or a liar does and serves its bundle.
+#[tokio::test]
+async fn a_queued_block_gives_way_to_its_saved_sibling() {
+    for first_holder in [4, 3] {
+        let Case { validators, disk, own, child, rival, .. } = case().await;
+        hold(&validators, &[(&own, first_holder), (&rival, 0)], None);
+        let gateway = validators.gateway_on(disk, None).await;
+        assert_eq!(next_parent(&gateway).await, rival.id().to_string());
+        for id in [own.id().to_string(), child] {
+            assert_eq!(gateway.get(&format!("/v1/blocks/{id}")).await.1["stage"], "dropped");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_queued_block_gives_way_to_a_sibling_that_a_retired_key_signed_first() {
+    let Case { validators, disk, rival, .. } = case().await;
+    let rival = by_another_key(&validators, rival);
+    hold(&validators, &[(&rival, 2)], Some(2));
+    let gateway = validators.gateway_on(disk, None).await;
+    names(&gateway, &rival).await;
+    hold(&validators, &[(&rival, 2)], None);
+    waiting_for(&gateway, &rival).await;
+}
+
+/// Backers would refuse it at once, and the gateway would then say `dropped`.
+#[tokio::test]
+async fn a_queued_block_is_not_handed_in_while_a_sibling_is_in_doubt() {
+    let Case { validators, disk, child, rival, .. } = case().await;
+    let usual = holding(vec![rival.clone()], 0, Some(Code::Unavailable));
+    validators.script(move |at, path| match path {
+        ["hand-in" | "admission"] => no(Code::UnknownProducer),
+        _ => usual(at, path),
+    });
+    let gateway = validators.gateway_on(disk, None).await;
+    names(&gateway, &rival).await;
+    validators.script(holding(vec![rival], 0, Some(Code::Unavailable)));
+    let forced = validators.gateway_on(copy_of(&gateway), Some(3)).await;
+    assert_eq!(next_parent(&forced).await, child);
+}
+
+/// The one list may be a liar's, or that of one of its two honest holders.
+#[tokio::test]
+async fn one_list_with_a_queued_block_does_not_decide_against_its_sibling() {
+    let Case { validators, disk, own, child, rival, .. } = case().await;
+    hold(&validators, &[(&own, 2), (&rival, 0)], Some(2));
+    let gateway = validators.gateway_on(disk, None).await;
+    names(&gateway, &own).await;
+    hold(&validators, &[(&own, 2), (&rival, 0)], None);
+    assert_eq!(next_parent(&gateway).await, child);
+}
+
+#[tokio::test]
+async fn a_sibling_that_is_invalid_or_invented_does_not_cost_a_queued_block_its_place() {
+    for is_invented in [false, true] {
+        let Case { validators, disk, child, mut rival, .. } = case().await;
+        if !is_invented {
+            rival.header.body.head = Head([1; 32]);
+        }
+        let first_holder = if is_invented { 3 } else { 0 };
+        hold(&validators, &[(&by_another_key(&validators, rival), first_holder)], None);
+        assert_eq!(next_parent(&validators.gateway_on(disk, None).await).await, child);
+    }
+}

@@ -1,0 +1,30 @@
+# Bug 197: a gateway on an old disk handed in a sibling of its own saved block
+
+**Fixed.** It was found by a tester of the clients, on real processes. It is one more road of [bug 13](bug-13-gateway-lost-disk.md).
+
+**How it showed.** A block got 200, and the gateway crashed before the upload. It was started on an empty disk, and had another block saved in that place.
+Started again on its first disk, it handed the old block in at once, and never offered the saved one. After a restart of the validators the old block became final, and the saved one lost.
+
+**The cause.** A start resumed its deliveries before it had read the lists of held blocks. And it looked in those only for children of its newest block, never for siblings of a queued one.
+
+**The fix,** in `gateway/src/recover/rivals.rs`. Nothing is handed in until the lists are in. A queued block that is not included is then compared with its listed siblings.
+Lists are counted as for a retired key's block, since a liar that has seen a header can list it. A sibling counts if it may be saved by that count, the chain's rules allow it, and this disk does not know it as dead.
+
+| the queued block | what the gateway does |
+|---|---|
+| has no such sibling, or more list it than can be liars | It hands the block in, as before. |
+| is listed by so few that they may be liars, or its only holders | It waits for more lists. |
+| is listed by too few to be saved | It rebuilds and runs the siblings. If one is valid, the queued block and its descendants end as `dropped`, and the sibling is taken up like any block that the disk lacks. If all are unsaved or invalid, it hands the block in. In doubt it waits. |
+
+`dropped` claims nothing, which is all that is known: a backer may still have the block. Dropping it at the mere sight of a sibling would be simpler, but then a failed post from long ago could cost an intact disk its queue.
+
+**The tests.** `gateway/tests/gateway/rivals.rs`, with scripted validators. Four fail without the fix, and the fifth guards against dropping too much. One test of bug 13 [was replaced](changed-tests.md#with-bug-197).
+
+**What it cost.**
+
+- After a restart, queued blocks wait for four relay blocks and for the lists of a quorum with whole disks. Whatever [holds up a start](../docs/operating.md#a-gateway-that-waits) now holds them up too.
+- A sibling in doubt is a new reason for that wait. It ends with the silent validators' return, or with `--force-block`. Posting the sibling again does not end it.
+- An intact disk looks like an old one. So it too drops a block that had not been spread, if a valid sibling that it had dropped or forced its way past is still held.
+
+**What is left.** If both siblings are widely held, the lists cannot tell which was called saved, and the queued one goes on. That takes `--force-block`, a second gateway, a dropped block that was replaced,
+or a queued block whose holders were all missing from the lists of the run on the other disk, or lied in them. Waiting there would stop a gateway at each restart after a forced block.
