@@ -435,3 +435,8 @@ A reader who wrote none of them compared 5a09828 with db2bcde, for the tests and
   Where the proof comes first, 5a09828 counted from when the block was ready, so there the present rule is kinder.
 
 The waits that count from when a block is due are not affected, and they decide the 60 s in every scenario that is not `overloaded`. The rule was not changed, and the gap belongs to [bug 49](bug-49-mild-checkers.md).
+## With bug 197
+
+`an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come` needed the gateway to hand a queued block in before it had the lists, which is [the bug](bug-197-a-queued-sibling.md).
+`an_old_disk_signs_no_sibling_of_a_queued_block_that_only_one_list_names` replaces it. It has the same disk, and again one holder is down and one list names the block. It demands the same 503 that names the block.
+The holder then comes back, the block is dropped, and the gateway must still wait for it.
