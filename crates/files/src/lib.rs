@@ -6,7 +6,7 @@ pub mod testing;
 use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
 use tempfile::NamedTempFile;
@@ -52,6 +52,16 @@ pub fn sync(folder: &Path) -> io::Result<()> {
     #[cfg(feature = "testing")]
     testing::sync(folder)?;
     File::open(folder)?.sync_all()
+}
+
+/// Whether `path` still names the open `file`. A lock stays with its file, so it says nothing of a
+/// folder that was mounted or moved to that path later.
+pub fn is_at(file: &File, path: &Path) -> io::Result<bool> {
+    let own = file.metadata()?;
+    match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        there => there.map(|there| (there.dev(), there.ino()) == (own.dev(), own.ino())),
+    }
 }
 
 /// The folder that holds `path`.

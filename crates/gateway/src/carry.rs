@@ -8,6 +8,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The pause before something that must not be given up is tried again.
 const RETRY: Duration = Duration::from_secs(2);
+const FOLDER_CHECK: Duration = Duration::from_millis(500);
 
 impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
@@ -133,6 +134,18 @@ impl Gateway {
             let Some(bytes) = self.ledger.borrow().unwritten else { continue };
             if self.on_disk(move |disk| disk.probe(bytes)).await.is_ok() {
                 self.change(|ledger| ledger.unwritten = None);
+            }
+        }
+    }
+
+    /// Returns once the data directory is another. Only a start can lock and read that one.
+    pub(super) async fn watch_folder(&self) -> DiskError {
+        loop {
+            tokio::time::sleep(FOLDER_CHECK).await;
+            if let Err(error @ DiskError::Replaced(_)) =
+                self.on_disk(super::Disk::is_in_place).await
+            {
+                return error;
             }
         }
     }

@@ -6,7 +6,7 @@
 //! | `owner` | the format's version, and the genesis and chain that it belongs to; locked while a gateway runs |
 //! | `queue/NUMBER-ID` | an accepted block that has not ended, and the version of the terms that it was built from |
 //! | `dead/NUMBER-ID` | the status of a block that ended without a finality proof |
-//! | `final` | the newest block that was seen final |
+//! | `final` | the newest block that was seen final, and a copy of `owner` |
 
 use lattice_client::{Draft, describes};
 use lattice_http::wire::BlockStatus;
@@ -30,6 +30,11 @@ pub enum DiskError {
     Locked(PathBuf),
     #[error("the data directory {0} belongs to another chain or genesis")]
     Foreign(PathBuf),
+    #[error(
+        "the data directory {0} is no longer the one that the gateway started on, as when a disk \
+         is mounted late. It has left that data as it is. Start it again"
+    )]
+    Replaced(PathBuf),
     #[error("cannot use {0}: {1}")]
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
@@ -50,14 +55,22 @@ pub(super) struct Found {
     pub finalized: Option<Tip>,
 }
 
+/// The network never takes a final tip back, so one of another chain would stay for good.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Final {
+    tip: Tip,
+    owner: String,
+}
+
 pub(super) struct Disk {
     root: PathBuf,
+    owner: String,
     validator_set: Arc<ValidatorSet>,
     /// The number in `final`.
     final_number: Mutex<u64>,
     /// A block that was answered with an error, and may be on disk all the same.
     unwanted: Mutex<Option<PathBuf>>,
-    _lock: File,
+    lock: File,
 }
 
 impl Disk {
@@ -67,31 +80,45 @@ impl Disk {
         chain: &ChainName,
     ) -> Result<(Self, Found), DiskError> {
         fs::create_dir_all(root).map_err(at(root))?;
-        let _lock =
-            claim(root, &format!("{} {} {chain}\n", GATEWAY_DISK.version, validator_set.hash()))?;
+        let owner = format!("{} {} {chain}\n", GATEWAY_DISK.version, validator_set.hash());
+        let lock = claim(root, &owner)?;
         // The last run may have been killed before a sync, and this one answers from what it finds.
         for folder in ["queue", "dead"] {
             lattice_files::make_folder(&root.join(folder)).map_err(at(root))?;
         }
         let (final_number, unwanted) = Default::default();
-        let disk = Self { root: root.to_owned(), validator_set, final_number, unwanted, _lock };
+        let disk =
+            Self { root: root.to_owned(), owner, validator_set, final_number, unwanted, lock };
         let mut found = Found::default();
         // Losing either of these costs only an answer that the network can give again.
         for path in disk.list("dead")? {
             found.dead.extend(read_json::<BlockStatus>(&path));
         }
-        found.finalized = read_json(&root.join("final"));
+        found.finalized = read_json::<Final>(&root.join("final"))
+            .filter(|it| it.owner == disk.owner)
+            .map(|it| it.tip);
         *disk.final_number.lock() = found.finalized.map_or(0, |tip| tip.number);
         for path in disk.list("queue")? {
             let header = disk.read(&path)?.header.body;
             // A crash may come between recording a death and removing the block.
             if found.dead.iter().any(|dead| dead.header == header) {
-                remove(&path)?
+                disk.remove(&path)?
             } else {
                 found.queue.push(header)
             }
         }
         Ok((disk, found))
+    }
+
+    /// Another folder at this path has blocks that the ledger does not know, or is another chain's.
+    /// So this comes before each write and each removal.
+    pub fn is_in_place(&self) -> Result<(), DiskError> {
+        let is_own = lattice_files::is_at(&self.lock, &self.root.join("owner"));
+        if is_own.map_err(at(&self.root))? {
+            Ok(())
+        } else {
+            Err(DiskError::Replaced(self.root.clone()))
+        }
     }
 
     pub fn accept(&self, draft: &Draft) -> Result<(), DiskError> {
@@ -113,12 +140,13 @@ impl Disk {
     /// Writes the file of a block that is taken already, so a failure undoes nothing.
     pub fn restore(&self, draft: &Draft) -> Result<(), DiskError> {
         let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
-        write(&self.path("queue", &draft.header.body), &bytes)
+        self.write(&self.path("queue", &draft.header.body), &bytes)
     }
 
     /// Fails unless the block would survive a power cut. A failed [`restore`](Self::restore) can
     /// leave a file that reads well, under a name that is not synced.
     pub fn confirm(&self, header: &Header) -> Result<(), DiskError> {
+        self.is_in_place()?;
         self.load(header)?;
         sync(&self.root.join("queue"))
     }
@@ -131,15 +159,15 @@ impl Disk {
         // Zeros might take no room, and a block's file also has its header.
         let mut bytes = vec![0; bundle_bytes + 1024];
         blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-        let written = write(&path, &bytes);
-        remove(&path).and(written)
+        let written = self.write(&path, &bytes);
+        self.remove(&path).and(written)
     }
 
     /// No block is taken until this works, or a restart could find two with one number.
     fn remove_unwanted(&self) -> Result<(), DiskError> {
         let mut unwanted = self.unwanted.lock();
         if let Some(path) = &*unwanted {
-            remove(path)?;
+            self.remove(path)?;
             sync(&self.root.join("queue"))?;
         }
         *unwanted = None;
@@ -153,8 +181,8 @@ impl Disk {
     /// Records deaths, descendants first, so that a crash never leaves a block without its parent.
     pub fn bury(&self, family: &[BlockStatus]) -> Result<(), DiskError> {
         for status in family.iter().rev() {
-            write(&self.path("dead", &status.header), &json(status))?;
-            remove(&self.path("queue", &status.header))?;
+            self.write(&self.path("dead", &status.header), &json(status))?;
+            self.remove(&self.path("queue", &status.header))?;
         }
         sync(&self.root.join("queue"))
     }
@@ -162,15 +190,30 @@ impl Disk {
     pub fn finalize(&self, header: &Header) -> Result<(), DiskError> {
         let mut number = self.final_number.lock();
         if header.number > *number {
-            write(&self.root.join("final"), &json(&header.tip()))?;
+            let newest = Final { tip: header.tip(), owner: self.owner.clone() };
+            self.write(&self.root.join("final"), &json(&newest))?;
             *number = header.number;
         }
-        remove(&self.path("queue", header))
+        self.remove(&self.path("queue", header))
     }
 
     /// Removes the record of a death.
     pub fn forget(&self, header: &Header) -> Result<(), DiskError> {
-        remove(&self.path("dead", header))
+        self.remove(&self.path("dead", header))
+    }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+        self.is_in_place()?;
+        let sealed = [bytes, checksum(bytes).as_bytes()].concat();
+        lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
+    }
+
+    fn remove(&self, path: &Path) -> Result<(), DiskError> {
+        self.is_in_place()?;
+        match fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(path)(error)),
+            _ => Ok(()),
+        }
     }
 
     fn path(&self, folder: &str, header: &Header) -> PathBuf {
@@ -184,7 +227,7 @@ impl Disk {
         for entry in fs::read_dir(&folder).map_err(at(&folder))? {
             let path = entry.map_err(at(&folder))?.path();
             match path.extension() {
-                Some(extension) if extension == lattice_files::UNFINISHED => remove(&path)?,
+                Some(extension) if extension == lattice_files::UNFINISHED => self.remove(&path)?,
                 _ if is_a_blocks_name(&path) => whole.push(path),
                 _ => {}
             }
@@ -232,11 +275,6 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     Ok(file)
 }
 
-fn write(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    let sealed = [bytes, checksum(bytes).as_bytes()].concat();
-    lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
-}
-
 /// A line of its own, so that a file of JSON stays text.
 fn checksum(bytes: &[u8]) -> String {
     format!("\n{}\n", blake3::hash(bytes).to_hex())
@@ -250,13 +288,6 @@ fn unsealed(file: &[u8]) -> Option<&[u8]> {
 
 fn sync(folder: &Path) -> Result<(), DiskError> {
     lattice_files::sync(folder).map_err(at(folder))
-}
-
-fn remove(path: &Path) -> Result<(), DiskError> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(path)(error)),
-        _ => Ok(()),
-    }
 }
 
 fn json(value: &impl serde::Serialize) -> Vec<u8> {

@@ -79,7 +79,8 @@ struct Gateway {
     fetches: tokio::sync::Semaphore,
 }
 
-/// Resumes from the data directory and serves. It returns only if it cannot start.
+/// Resumes from the data directory and serves. It returns only if it cannot start, or if another
+/// folder has taken that directory's place.
 ///
 /// The future is boxed so that the gateway is compiled here, and not again for each caller.
 pub fn serve(config: Config, listener: TcpListener) -> BoxFuture<'static, Result<(), Error>> {
@@ -115,6 +116,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
         never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
         never = gateway.probe_disk() => match never {},
+        error = gateway.watch_folder() => Err(error.into()),
     }
 }
 

@@ -23,7 +23,7 @@ const BLOCK: &str = "block";
 pub struct Store {
     path: PathBuf,
     ledger: Ledger,
-    _lock: File,
+    lock: File,
 }
 
 fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
@@ -49,7 +49,7 @@ impl Store {
         let lock_path = path.with_added_extension("lock");
         let lock = File::create(&lock_path).map_err(at(&lock_path))?;
         lock.lock().map_err(at(&lock_path))?;
-        Ok(Self { path: path.into(), ledger: Ledger::load(path)?, _lock: lock })
+        Ok(Self { path: path.into(), ledger: Ledger::load(path)?, lock })
     }
 
     /// The state after the newest block that is known to be final.
@@ -64,6 +64,7 @@ impl Store {
     pub fn write_down(&self, bundle: &[u8]) -> Result<Option<Ledger>, Error> {
         let Ok(next) = self.ledger.after(bundle) else { return Ok(None) };
         let path = self.path.with_added_extension(hex::encode(next.head()));
+        self.is_in_place()?;
         files::write(&path.with_added_extension(BLOCK), bundle, Existing::Replace)?;
         Ok(Some(next))
     }
@@ -129,6 +130,7 @@ impl Store {
     pub fn keep_final(&self, bundle: &[u8]) -> Result<Ledger, Error> {
         let next = self.ledger.after(bundle)?;
         if next.head() != self.ledger.head() {
+            self.is_in_place()?;
             let path = self.final_path(&self.ledger);
             lattice_files::make_folder(lattice_files::folder_of(&path)).map_err(at(&path))?;
             files::write(&path, bundle, Existing::Replace)?;
@@ -143,6 +145,7 @@ impl Store {
     /// # Errors
     /// If it cannot be written.
     pub fn advance(&mut self, ledger: Ledger) -> Result<(), Error> {
+        self.is_in_place()?;
         ledger.save(&self.path)?;
         let (old, new) = (self.ledger.head(), ledger.head());
         self.ledger = ledger;
@@ -155,6 +158,16 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// A folder that was mounted or moved here since has a ledger that this one must not replace.
+    fn is_in_place(&self) -> Result<(), Error> {
+        let lock_path = self.path.with_added_extension("lock");
+        if lattice_files::is_at(&self.lock, &lock_path).map_err(at(&lock_path))? {
+            return Ok(());
+        }
+        let why = "its folder was replaced while the command ran, and is left as it is";
+        Err(at(&self.path)(io::Error::other(why)))
     }
 
     fn final_path(&self, parent: &Ledger) -> PathBuf {
@@ -181,5 +194,24 @@ impl Store {
             }
         }
         Ok(blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 195.
+    #[test]
+    fn a_ledger_that_came_after_the_start_is_left_alone() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, path) = (root.path().join("data"), root.path().join("data/ledger"));
+        let [own, late] = [1, 2].map(|currency| Ledger::found([currency; 32], &[]).unwrap());
+        own.create(&path).unwrap();
+        let mut store = Store::open(&path).unwrap();
+        fs::rename(&folder, root.path().join("hidden")).unwrap();
+        late.create(&path).unwrap();
+        assert!(store.advance(own).is_err());
+        assert_eq!(Ledger::load(&path).unwrap().head(), late.head());
     }
 }

@@ -140,3 +140,38 @@ fn a_directory_of_another_version_is_refused_as_such() {
     let error = claim(root.path(), "1 genesis chain\n").unwrap_err();
     assert!(error.to_string().contains("format version 200"), "{error}");
 }
+
+/// Bug 195.
+#[test]
+fn nothing_is_written_or_removed_in_a_folder_that_came_after_the_start() {
+    let (machine, late) = (Machine::new(), Machine::new());
+    let (kept, new) = (late.draft("kept"), machine.draft("new"));
+    late.start().0.accept(&kept).unwrap();
+    let (disk, hidden) = (machine.start().0, tempfile::tempdir().unwrap());
+    fs::rename(machine.root.path(), hidden.path()).unwrap();
+    fs::rename(late.root.path(), machine.root.path()).unwrap();
+    let death = BlockStatus::new(&kept.header.body, Stage::Refused);
+    let tries = [
+        disk.accept(&new),
+        disk.restore(&new),
+        disk.bury(&[death]),
+        disk.finalize(&kept.header.body),
+    ];
+    for tried in tries {
+        assert!(matches!(tried, Err(DiskError::Replaced(_))), "{tried:?}");
+    }
+    let Found { queue, dead, finalized } = machine.start().1;
+    assert_eq!((queue, dead.len(), finalized), (vec![kept.header.body], 0, None));
+}
+
+/// Bug 195.
+#[test]
+fn another_chains_final_tip_is_not_believed() {
+    let (machine, other) = (Machine::new(), tempfile::tempdir().unwrap());
+    machine.start().0.finalize(&machine.draft("block").header.body).unwrap();
+    assert!(machine.start().1.finalized.is_some());
+    fs::copy(machine.folder("final"), other.path().join("final")).unwrap();
+    let (_, found) =
+        Disk::open(other.path(), machine.net.validator_set.clone(), &chain(1)).unwrap();
+    assert_eq!(found.finalized, None);
+}

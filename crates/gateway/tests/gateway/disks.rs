@@ -105,3 +105,16 @@ async fn a_repeat_does_not_confirm_a_file_whose_name_is_not_synced() {
     set_fault(&queue, None);
     assert_eq!(gateway.patiently(&query, "one").await.0, 200);
 }
+
+/// Bug 195.
+#[tokio::test]
+async fn it_stops_when_its_folder_is_exchanged() {
+    let validators = Validators::start(4).await;
+    let (gateway, hidden) = (validators.gateway().await, tempfile::tempdir().unwrap());
+    until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+    std::fs::rename(gateway.data.path(), hidden.path()).unwrap();
+    std::fs::create_dir(gateway.data.path()).unwrap();
+    std::fs::copy(hidden.path().join("owner"), gateway.data.path().join("owner")).unwrap();
+    let address = gateway.url.strip_prefix("http://").unwrap();
+    until(async || tokio::net::TcpStream::connect(address).await.err()).await;
+}
