@@ -284,3 +284,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [190](bug-190-a-disk-error-called-a-bug.md) | A disk error at the very start was reported as a bug in the program. | fixed |
 | [191](bug-191-silent-while-starting.md) | `/healthz` gave no answer while a start waited for its disk. | fixed |
 | [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
+| [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |

@@ -125,6 +125,16 @@ impl Gateway {
         self.start_deliveries(None);
     }
 
+    /// Blocks that a start found under one number each got 200, so each is delivered in its turn.
+    pub(super) async fn take_up_spares(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.until(Duration::MAX, |ledger| ledger.next_spare().is_some()).await;
+            let _writing = self.writing.lock().await;
+            self.change(super::Ledger::take_up_spare);
+            self.start_deliveries(None);
+        }
+    }
+
     /// A gateway that is not ready may get no more posts, so it tries its disk by itself.
     pub(super) async fn probe_disk(&self) -> Infallible {
         loop {

@@ -63,6 +63,8 @@ pub(super) struct Counts {
 pub(super) struct Ledger {
     /// By number. With one block to a number, the gateway cannot fork its own chain.
     pub alive: BTreeMap<u64, Alive>,
+    /// Queued blocks that share a number, in order. Each waits here for [its turn](Self::next_spare).
+    spares: Vec<Header>,
     /// Blocks whose chunks validators held at the start, and that are not alive here.
     pub held: Vec<SignedHeader>,
     /// Those of them that were found invalid. They get no ruling unless they are included.
@@ -92,6 +94,7 @@ impl Ledger {
     pub fn resume(found: Found) -> Self {
         let mut ledger = Self {
             alive: BTreeMap::new(),
+            spares: Vec::new(),
             held: Vec::new(),
             flawed: BTreeSet::new(),
             dead: found.dead.into(),
@@ -106,19 +109,60 @@ impl Ledger {
             unwritten: None,
             counts: Counts::default(),
         };
-        found.queue.into_iter().for_each(|header| ledger.add(header));
+        for same_number in found.queue.chunk_by(|a, b| a.number == b.number) {
+            match same_number {
+                [only] => ledger.add(only.clone()),
+                several => ledger.spares.extend_from_slice(several),
+            }
+        }
         ledger
     }
 
     pub fn add(&mut self, header: Header) {
         let id = header.id();
         self.dead.retain(|dead| dead.id != id);
+        self.spares.retain(|spare| *spare != header);
         self.held.retain(|held| held.body != header);
         self.alive.insert(header.number, Alive { header, id, stage: Stage::Received, task: None });
     }
 
     pub fn alive(&self, id: BlockId) -> Option<&Alive> {
         self.alive.values().find(|block| block.id == id)
+    }
+
+    /// A block that has its file in the queue, alive or spare.
+    pub fn queued(&self, id: BlockId) -> Option<&Header> {
+        let spare = || self.spares.iter().find(|spare| spare.id() == id);
+        self.alive(id).map(|block| &block.header).or_else(spare)
+    }
+
+    /// Whether the block has come so far, or has left the queue.
+    pub fn has_reached(&self, id: BlockId, stage: Stage) -> bool {
+        let own = self.alive(id).map_or(Stage::Received, |block| block.stage);
+        own >= stage || self.queued(id).is_none()
+    }
+
+    /// A spare that may be alive now. Its number is free, and its delivery cannot make a saved
+    /// sibling lose: either that number is decided, or validators hold no other block for it.
+    pub fn next_spare(&self) -> Option<&Header> {
+        let terms = self.spares.first().and(self.terms.as_ref().ok())?;
+        let mut free = self.spares.iter().filter(|spare| !self.alive.contains_key(&spare.number));
+        if let Some(passed) = free.clone().find(|spare| self.has_passed(spare)) {
+            return Some(passed);
+        }
+        let (tip, held) = (self.newest(terms)?, self.held_children());
+        let is_unopposed = |spare: &Header| held.iter().all(|one| one.body == *spare);
+        let is_included = |spare: &Header| spare.id() == terms.included.id;
+        free.find(|spare| is_included(spare) || spare.extends(&tip) && is_unopposed(spare))
+    }
+
+    /// Makes that spare alive. It stays in `held`, as any block that a start finds.
+    pub fn take_up_spare(&mut self) {
+        if let Some(header) = self.next_spare().cloned() {
+            let held = std::mem::take(&mut self.held);
+            self.add(header);
+            self.held = held;
+        }
     }
 
     pub fn proof(&self, id: BlockId) -> Option<&Proof> {
@@ -135,7 +179,9 @@ impl Ledger {
         // A block is not called dead before its parent is free for another.
         let alive = self.alive(id).map(|block| BlockStatus::new(&block.header, block.stage));
         let ruled = || self.proof(id).map(BlockStatus::ruled);
-        alive.or_else(ruled).or_else(|| self.dead.iter().find(|dead| dead.id == id).cloned())
+        let dead = || self.dead.iter().find(|dead| dead.id == id).cloned();
+        let spare = || self.queued(id).map(|header| BlockStatus::new(header, Stage::Received));
+        alive.or_else(ruled).or_else(dead).or_else(spare)
     }
 
     /// Whether the chain's final tip leaves no place for `header` to be included in.
@@ -174,6 +220,9 @@ impl Ledger {
                 format!("block {}, which a retired key signed, to be posted again", body.id())
             };
             return Err(waits_for(&what, body.number));
+        }
+        if self.next_spare().is_some() {
+            return Err(Code::Unavailable.because("the gateway is taking up a block of its queue"));
         }
         if !self.is_moving() {
             return Err(Code::Unavailable

@@ -115,6 +115,7 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
         never = server::serve(listener, routes::router(&gateway, token)) => match never {},
         never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
+        never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
         error = gateway.watch_folder() => Err(error.into()),
     }

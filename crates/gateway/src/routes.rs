@@ -188,7 +188,7 @@ impl Gateway {
             // A repeat of a block that an earlier run got onto the relay chain.
             return Reads::block(self, id, stage, limit, Hint { hint: true }).await.ok();
         }
-        self.until(limit, |ledger| ledger.alive(id).is_none_or(|block| block.stage >= stage)).await;
+        self.until(limit, |ledger| ledger.has_reached(id, stage)).await;
         self.ledger.borrow().status(id)
     }
 }

@@ -16,9 +16,22 @@ async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
 #[test]
 fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
     let (net, name) = (lattice_relay::testing::Net::new(4, 1), lattice_relay::testing::chain(0));
+    let before = first_terms(&net);
+    let after = ChainInfo { included: net.header(&name, 0).tip(), ..before.clone() };
+    let (mut ledger, start) = (Ledger::resume(Found::default()), Instant::now());
+    let mut hear = |info: &ChainInfo, began_s| {
+        ledger.hear(info.clone(), start + Duration::from_secs(began_s));
+        ledger.newest(ledger.terms.as_ref().unwrap())
+    };
+    assert_eq!(hear(&after, 2), Some(after.included));
+    assert_eq!(hear(&before, 1), Some(after.included));
+    assert_eq!(hear(&before, 3), Some(before.included), "an orphaning is followed");
+}
+
+fn first_terms(net: &lattice_relay::testing::Net) -> ChainInfo {
     let own = &net.validator_set.genesis().chains[0];
-    let before = ChainInfo {
-        name: name.clone(),
+    ChainInfo {
+        name: lattice_relay::testing::chain(0),
         finalized: own.origin(),
         included: own.origin(),
         backers: Vec::new(),
@@ -36,14 +49,28 @@ fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
         suspended: false,
         module_bytes: 0,
         upload: None,
-    };
-    let after = ChainInfo { included: net.header(&name, 0).tip(), ..before.clone() };
-    let (mut ledger, start) = (Ledger::resume(Found::default()), Instant::now());
-    let mut hear = |info: &ChainInfo, began_s| {
-        ledger.hear(info.clone(), start + Duration::from_secs(began_s));
-        ledger.newest(ledger.terms.as_ref().unwrap())
-    };
-    assert_eq!(hear(&after, 2), Some(after.included));
-    assert_eq!(hear(&before, 1), Some(after.included));
-    assert_eq!(hear(&before, 3), Some(before.included), "an orphaning is followed");
+    }
+}
+
+/// Bug 196.
+#[test]
+fn the_second_block_of_a_number_has_its_turn_once_the_first_has_ended() {
+    let (net, name) = (lattice_relay::testing::Net::new(4, 1), lattice_relay::testing::chain(0));
+    let [one, other] = [0, 1].map(|variant| net.header(&name, variant));
+    for is_final in [true, false] {
+        let queue = vec![one.clone(), other.clone()];
+        let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
+        assert!(ledger.alive.is_empty() && ledger.next_spare().is_none(), "the lists come first");
+        ledger.catch_up(first_terms(&net), Vec::new());
+        ledger.take_up_spare();
+        assert!(ledger.alive(one.id()).is_some() && ledger.next_spare().is_none());
+        if is_final {
+            ledger.raise(one.tip());
+            ledger.alive.remove(&1);
+        } else {
+            ledger.bury(&[BlockStatus::new(&one, Stage::Refused)]);
+        }
+        ledger.take_up_spare();
+        assert!(ledger.alive(other.id()).is_some());
+    }
 }

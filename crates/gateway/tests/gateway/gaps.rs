@@ -1,4 +1,4 @@
-//! A gateway that has lost some files of its queue, and has later ones.
+//! A gateway that has lost some files of its queue, and has later ones, or has one too many.
 
 use crate::{
     lost_disks::{draft, holding},
@@ -95,4 +95,27 @@ async fn a_lost_block_whose_child_is_included_is_no_gap() {
     validators.chain.lock().included = second.tip();
     let gateway = validators.gateway_on(disk, None).await;
     assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
+}
+
+/// Bug 196. Whichever id is higher, the block that validators hold goes first.
+#[tokio::test]
+async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kept() {
+    for saved in 0..2 {
+        let (validators, disk) = (Validators::start(4).await, tempfile::tempdir().unwrap());
+        let origin = validators.chain.lock().included;
+        let bundles = [BUNDLES[0], "\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"];
+        let drafts = bundles.map(|bundle| draft(&validators, origin, bundle.len()));
+        fs::create_dir(disk.path().join("queue")).unwrap();
+        for (bundle, draft) in bundles.iter().zip(&drafts) {
+            let gateway = validators.gateway().await;
+            until(async || (gateway.post_as_is("", bundle).await.0 == 200).then_some(())).await;
+            let name = format!("queue/{:020}-{}", 1, draft.id());
+            fs::copy(gateway.data.path().join(&name), disk.path().join(&name)).unwrap();
+        }
+        validators.script(holding(vec![drafts[saved].clone()], 0, None));
+        let gateway = validators.gateway_on(disk, None).await;
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], drafts[saved].id().to_string());
+        let other = format!("/v1/blocks/{}?hint=true", drafts[1 - saved].id());
+        assert_eq!(gateway.get(&other).await.1["stage"], "received");
+    }
 }
