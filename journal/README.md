@@ -288,6 +288,8 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [192](bug-192-ignored-settings.md) | A resumed devnet ignored `--retention-ms` and its other settings. | fixed |
 | [193](bug-193-many-names.md) | A stranger stalled the ceremony with many hard links to one file. | fixed |
 | [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
+| [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
+| [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
 | [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | fixed |
 | [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |

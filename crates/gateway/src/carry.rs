@@ -8,6 +8,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The pause before something that must not be given up is tried again.
 const RETRY: Duration = Duration::from_secs(2);
+const FOLDER_CHECK: Duration = Duration::from_millis(500);
 
 impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
@@ -143,6 +144,16 @@ impl Gateway {
         self.start_deliveries(None);
     }
 
+    /// Blocks that a start found under one number each got 200, so each is delivered in its turn.
+    pub(super) async fn take_up_spares(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.until(Duration::MAX, |ledger| ledger.next_spare().is_some()).await;
+            let _writing = self.writing.lock().await;
+            self.change(super::Ledger::take_up_spare);
+            self.start_deliveries(None);
+        }
+    }
+
     /// A gateway that is not ready may get no more posts, so it tries its disk by itself.
     pub(super) async fn probe_disk(&self) -> Infallible {
         loop {
@@ -152,6 +163,18 @@ impl Gateway {
             let Some(bytes) = self.ledger.borrow().unwritten else { continue };
             if self.on_disk(move |disk| disk.probe(bytes)).await.is_ok() {
                 self.change(|ledger| ledger.unwritten = None);
+            }
+        }
+    }
+
+    /// Returns once the data directory is another. Only a start can lock and read that one.
+    pub(super) async fn watch_folder(&self) -> DiskError {
+        loop {
+            tokio::time::sleep(FOLDER_CHECK).await;
+            if let Err(error @ DiskError::Replaced(_)) =
+                self.on_disk(super::Disk::is_in_place).await
+            {
+                return error;
             }
         }
     }
