@@ -290,8 +290,9 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
 | [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
 | [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
-| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | fixed |
+| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk sibling of its own saved block. | **fixed in part** |
 | [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
 | [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
 | [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |
+| [213](bug-213-doubt-beside-a-queued-block.md) | A gateway on an old disk passed over the doubt about a saved sibling of a queued block. | fixed |

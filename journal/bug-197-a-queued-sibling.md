@@ -1,6 +1,6 @@
 # Bug 197: a gateway on an old disk handed in a sibling of its own saved block
 
-**Fixed.** It was found by a tester of the clients, on real processes. It is one more road of [bug 13](bug-13-gateway-lost-disk.md).
+**Fixed in part.** It was found by a tester of the clients, on real processes. It is one more road of [bug 13](bug-13-gateway-lost-disk.md).
 
 **How it showed.** A block got 200, and the gateway crashed before the upload. It was started on an empty disk, and had another block saved in that place.
 Started again on its first disk, it handed the old block in at once, and never offered the saved one. After a restart of the validators the old block became final, and the saved one lost.
@@ -28,3 +28,4 @@ Lists are counted as for a retired key's block, since a liar that has seen a hea
 
 **What is left.** If both siblings are widely held, the lists cannot tell which was called saved, and the queued one goes on. That takes `--force-block`, a second gateway, a dropped block that was replaced,
 or a queued block whose holders were all missing from the lists of the run on the other disk, or lied in them. Waiting there would stop a gateway at each restart after a forced block.
+`a_widely_held_queued_block_gives_way_to_its_saved_sibling` shows it, and is expected to fail. Both blocks stay fetchable, and one of them must lose whatever the gateway does.

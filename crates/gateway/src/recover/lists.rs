@@ -29,10 +29,10 @@ impl Gateway {
         force_block: Option<u64>,
     ) -> Vec<SignedHeader> {
         // Any of the blocks that are alive now may be dropped later, which frees its place.
-        let (next, alive) = {
+        let (next, lowest) = {
             let ledger = self.ledger.borrow();
-            let alive = Vec::from_iter(ledger.alive.values().map(|block| block.id));
-            (ledger.newest(terms).unwrap_or(terms.included).number + 1, alive)
+            let next = ledger.newest(terms).unwrap_or(terms.included).number + 1;
+            (next, ledger.alive.values().map(|block| block.header.number).fold(next, u64::min))
         };
         if force_block == Some(next) {
             tracing::warn!(number = next, "forced: the next block may be a sibling of a saved one");
@@ -58,9 +58,7 @@ impl Gateway {
             heard += 1;
             if heard >= thresholds.quorum() {
                 let mut doubtful = retired.doubtful(heard).map(|header| &header.body);
-                let is_alive = |body: &Header| alive.contains(&body.id());
-                let matters =
-                    |body: &&Header| (body.number >= next || is_alive(body)) && is_unsigned(body);
+                let matters = |body: &&Header| body.number >= lowest && is_unsigned(body);
                 let doubt;
                 (contests, doubt) = queued.contests(&retired, heard, is_unsigned);
                 let Some(id) = doubtful.find(matters).map(Header::id).or(doubt) else { break };

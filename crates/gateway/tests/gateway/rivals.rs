@@ -130,3 +130,22 @@ async fn a_sibling_that_is_invalid_or_invented_does_not_cost_a_queued_block_its_
         assert_eq!(next_parent(&validators.gateway_on(disk, None).await).await, child);
     }
 }
+
+/// Bug 213. Backers spread even a block that they refuse, so the queued one may be about to end.
+#[tokio::test]
+async fn the_doubt_about_a_retired_keys_sibling_counts_although_the_queued_block_is_widely_held() {
+    let Case { validators, disk, own, rival, .. } = case().await;
+    let rival = by_another_key(&validators, rival);
+    hold(&validators, &[(&own, 0), (&rival, 2)], Some(2));
+    names(&validators.gateway_on(disk, None).await, &rival).await;
+}
+
+/// Say that only the sibling was called saved. The lists are the same if only the queued block was.
+#[tokio::test]
+#[should_panic(expected = "it went on with its queued block")] // Open bug 197.
+async fn a_widely_held_queued_block_gives_way_to_its_saved_sibling() {
+    let Case { validators, disk, own, child, rival, .. } = case().await;
+    hold(&validators, &[(&own, 0), (&rival, 0)], None);
+    let parent = next_parent(&validators.gateway_on(disk, None).await).await;
+    assert!(parent != child, "it went on with its queued block");
+}
