@@ -43,7 +43,7 @@ mod rewrite;
 mod run;
 pub mod toy;
 
-pub use admit::{Refused, admit, fits, to_binary};
+pub use admit::{Refused, admit, fits, initial_memory, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use guard::{guarded, is_guarded};
 pub use outcome::{Fault, Invalid, Outcome};

@@ -18,6 +18,13 @@ pub struct Registered {
     pub hash: Digest,
     pub module_hash: Digest,
     pub rules: Rules,
+    /// Reading it can take a pass over the module, which no unverified entry may cause.
+    initial_memory: u64,
+}
+
+/// A malformed module is refused when it is admitted.
+fn initial_memory(module: &[u8]) -> u64 {
+    lattice_executor::initial_memory(module).unwrap_or(0)
 }
 
 impl Registered {
@@ -26,11 +33,18 @@ impl Registered {
     }
 
     fn hashed(module_hash: Digest, rules: Rules) -> Self {
-        Self { hash: Rules::hash_of(module_hash, rules.limits), module_hash, rules }
+        let hash = Rules::hash_of(module_hash, rules.limits);
+        Self { hash, module_hash, initial_memory: initial_memory(&rules.module), rules }
     }
 
     pub(crate) fn with_limits(&self, limits: Limits) -> Self {
-        Self::hashed(self.module_hash, Rules { module: self.rules.module.clone(), limits })
+        let rules = Rules { module: self.rules.module.clone(), limits };
+        Self { hash: Rules::hash_of(self.module_hash, limits), rules, ..*self }
+    }
+
+    pub(crate) fn vet_memory(&self) -> Result<(), Rejection> {
+        let (found, limit) = (self.initial_memory, self.rules.limits.memory_bytes);
+        (found <= limit).then_some(()).ok_or(Rejection::CutTooDeep { found, limit })
     }
 
     /// Prepares the module, unless its chain keeps it, and so it has been admitted before. New
@@ -163,14 +177,15 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
     let mut chains = Chains::deserialize_reader(reader)?;
     let hashed = |module| {
         let rules = Rules { module, limits: Limits::default() };
-        (rules.module_hash(), rules.module)
+        (rules.module_hash(), (initial_memory(&rules.module), rules.module))
     };
     let modules: BTreeMap<_, _> = modules.into_iter().map(hashed).collect();
     for chain in chains.edit().values_mut().map(Shared::edit) {
         let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
         for kept in later.chain([&mut chain.rules]).map(Arc::make_mut) {
             let module = modules.get(&kept.module_hash).cloned();
-            kept.rules.module = module.ok_or_else(|| io::Error::other("a module is missing"))?;
+            (kept.initial_memory, kept.rules.module) =
+                module.ok_or_else(|| io::Error::other("a module is missing"))?;
         }
     }
     Ok(chains)

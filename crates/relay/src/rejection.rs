@@ -94,6 +94,8 @@ pub enum Rejection {
     UnknownModule,
     #[error("the module is refused: {0}")]
     Module(String),
+    #[error("a module of the chain has {found} bytes of initial memory, and the limit is {limit}")]
+    CutTooDeep { found: u64, limit: u64 },
 }
 
 impl Rejection {
@@ -115,7 +117,9 @@ impl Rejection {
         (found >= limit).then_some(()).ok_or(Self::Limit { name, limit, found })
     }
 
-    /// Whether an honest validator would never have passed the entry on.
+    /// Whether an honest validator would never have passed the entry on. Its state may have been
+    /// another, so this must not depend on the state. A refused module keeps only a registration
+    /// out of a relay block, and that brings its own module and limits.
     pub(crate) fn is_forgery(&self) -> bool {
         matches!(self, Self::Signature(_) | Self::Module(_))
     }

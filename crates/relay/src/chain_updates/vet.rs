@@ -62,7 +62,11 @@ impl State {
                 chain.vet_upgrade((*module, chain.stored_bytes(*module)?), *limits, *from_number)
             }
             ChainUpdate::SetAllowance { allowance, from_number, .. } => {
-                self.vet_new_allowance(params, chain()?, allowance, *from_number)
+                let chain = chain()?;
+                self.vet_new_allowance(params, chain, allowance, *from_number)?;
+                // An owner's upgrade can overtake it, so this is no fault of its sender.
+                let limited = chain.limited(allowance.limits, *from_number);
+                limited.iter().try_for_each(|(_, rules)| rules.vet_memory())
             }
             ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
                 let chain = chain()?;

@@ -198,6 +198,32 @@ fn a_limit_that_only_a_later_module_fits_is_not_rejected_for_good() {
     assert!(was_foreseen);
 }
 
+/// Bug 208. The cut was good when its validator passed it on.
+#[test]
+fn an_upgrade_that_overtakes_a_cut_of_memory_gets_nobody_banned() {
+    for from_a_snapshot in [false, true] {
+        let mut net = Net::new(4, 1);
+        let mut large = rules(1).module.to_vec();
+        // Its memory section, whose one memory starts with one page.
+        let at = large.windows(5).position(|it| it == [5, 3, 1, 0, 1]).unwrap();
+        large[at + 4] = 2;
+        let cut = allow(&net, 0, |a| a.limits.memory_bytes = 1 << 16);
+        assert!(net.try_step(std::slice::from_ref(&cut)).is_ok());
+        let mut pool = Pool::new(net.validator_set.clone());
+        pool.add(&net.state, 1, cut.clone());
+        net.step(&[upgrade(&net, 0, Rules { module: large.into(), ..rules(0) }, 1)]);
+        if from_a_snapshot {
+            net.state = decode(&encode(&net.state)).unwrap();
+        }
+        assert_eq!(lead(&mut net, &mut pool).0, []);
+        // It has the same sequence number, so the cut must also have left the pool.
+        let next = suspend(&net, &net.registrar, true);
+        pool.add(&net.state, 1, next.clone());
+        assert_eq!(lead(&mut net, &mut pool).0, [next], "its sender is not heard");
+        refused(&net, allow(&net, 0, |a| a.limits.memory_bytes = 1 << 16), "initial memory");
+    }
+}
+
 #[test]
 fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
     let (mut net, bytes) = (Net::new(4, 2), MAX_MODULE_BYTES as usize);
