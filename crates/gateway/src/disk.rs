@@ -9,7 +9,7 @@
 //! | `final` | the newest block that was seen final |
 
 use lattice_client::{Draft, describes};
-use lattice_http::wire::BlockStatus;
+use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
     BlockId, ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
     format::{GATEWAY_DISK, UnknownVersion},
@@ -82,6 +82,7 @@ impl Disk {
         }
         found.finalized = read_json(&root.join("final"));
         *disk.final_number.lock() = found.finalized.map_or(0, |tip| tip.number);
+        disk.forget_outdated_drops(&mut found.dead)?;
         for path in disk.list("queue")? {
             let header = disk.read(&path)?.header.body;
             // A crash may come between recording a death and removing the block.
@@ -143,6 +144,28 @@ impl Disk {
             sync(&self.root.join("queue"))?;
         }
         *unwanted = None;
+        Ok(())
+    }
+
+    /// A dropped block can be posted again, and a backup that is copied over the folder brings the
+    /// record of its drop back. So a block that has both files lives, unless its parent is dead or
+    /// another has its number. After a crash in [`bury`](Self::bury), nobody was told of that drop.
+    fn forget_outdated_drops(&self, dead: &mut Vec<BlockStatus>) -> Result<(), DiskError> {
+        let queue = self.list("queue")?;
+        let buried = Vec::from_iter(dead.iter().map(|it| self.path("queue", &it.header)));
+        let living = queue.iter().filter(|path| !buried.contains(path));
+        let taken = Vec::from_iter(living.filter_map(|path| number_in(path)));
+        // Parents come first.
+        for (status, path) in dead.clone().into_iter().zip(&buried) {
+            if status.stage == Stage::Dropped
+                && queue.contains(path)
+                && !taken.contains(&status.number)
+                && dead.iter().all(|other| other.id != status.header.parent)
+            {
+                self.forget(&status.header)?;
+                dead.retain(|other| other.id != status.id);
+            }
+        }
         Ok(())
     }
 
@@ -210,6 +233,10 @@ impl Disk {
 fn is_a_blocks_name(path: &Path) -> bool {
     let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
     parts.is_some_and(|(number, id)| number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok())
+}
+
+fn number_in(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
 }
 
 /// Locks the directory, and checks that it is new or has this `owner`.

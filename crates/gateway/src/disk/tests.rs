@@ -87,6 +87,38 @@ fn an_old_death_does_not_come_back_for_a_block_that_was_accepted_again() {
     }
 }
 
+/// Bug 209. A backup that is copied over the folder brings its files back, and removes none.
+#[test]
+fn a_backups_record_of_a_drop_does_not_remove_a_block_that_was_posted_again() {
+    let machine = Machine::new();
+    let ((disk, _), draft) = (machine.start(), machine.draft("block"));
+    disk.bury(&[BlockStatus::new(&draft.header.body, Stage::Dropped)]).unwrap();
+    let record = disk.path("dead", &draft.header.body);
+    let backup = fs::read(&record).unwrap();
+    disk.accept(&draft).unwrap();
+    drop(disk);
+    fs::write(record, backup).unwrap();
+    let found = machine.start().1;
+    assert_eq!((found.queue, found.dead.len()), (vec![draft.header.body], 0));
+}
+
+#[test]
+fn a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement() {
+    let machine = Machine::new();
+    let ((disk, _), old, new) = (machine.start(), machine.draft("old"), machine.draft("new"));
+    let Net { validator_set: set, producer: key, .. } = &machine.net;
+    let parent = old.header.body.tip();
+    let child = Draft::new(set, key, chain(0), parent, Digest::ZERO, Head::ZERO, "child".into());
+    let family = [old, child];
+    disk.bury(&family.each_ref().map(|it| BlockStatus::new(&it.header.body, Stage::Dropped)))
+        .unwrap();
+    disk.accept(&new).unwrap();
+    family.iter().for_each(|draft| disk.restore(draft).unwrap());
+    drop(disk);
+    let found = machine.start().1;
+    assert_eq!((found.queue, found.dead.len()), (vec![new.header.body], 2));
+}
+
 #[test]
 fn a_failed_write_of_the_final_tip_does_not_remove_it() {
     let machine = Machine::new();

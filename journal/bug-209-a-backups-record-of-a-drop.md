@@ -1,0 +1,16 @@
+# Bug 209: a backup's record of a drop deleted a block that was posted again
+
+**Fixed.**
+
+**How it showed.** A tester found it by reading, and a test confirmed it. A gateway drops a block, a backup is made, and the block is posted again and gets 200. The backup is then copied over the folder, which removes no file.
+The next start found the record in `dead`, and deleted the block from `queue`.
+
+**The cause.** A block with both files was taken for one whose burial a crash had cut short.
+
+**The fix,** in `gateway/src/disk.rs`. A dropped block with both files lives, and its record goes. That is also right after such a crash, since a death is announced only once its block's file is gone.
+The record still wins if the block's parent is dead, or if a queued block without a record has its number. Otherwise a backup's copy of a block would compete with its replacement. A block that ended in any other way cannot become final by being posted again.
+
+**The tests** are in `gateway/src/disk/tests.rs`. `a_backups_record_of_a_drop_does_not_remove_a_block_that_was_posted_again` fails without the fix.
+`a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement` guards the exceptions.
+
+**What it cost.** A block that a backup brings back, and that was dropped since and not replaced, is offered again. It would be if the backup replaced the folder, too, and `dropped` never promised otherwise.
