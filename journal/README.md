@@ -287,3 +287,4 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [191](bug-191-silent-while-starting.md) | `/healthz` gave no answer while a start waited for its disk. | fixed |
 | [208](bug-208-an-overtaken-cut.md) | A cut of memory that an upgrade overtook got honest validators banned. | fixed |
 | [209](bug-209-a-backups-record-of-a-drop.md) | A backup's record of a drop deleted a block that was posted again. | fixed |
+| [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | **open** |

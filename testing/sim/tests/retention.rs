@@ -11,7 +11,7 @@ use lattice_protocol::{RulingKind, ValidatorIndex, decode, encode};
 use lattice_sim::{Fate, Flaw, Machine, Packet, Setup, Truth, World, fuzz::get, simulate};
 use lattice_validator::{
     HandIn, Missing,
-    wire::{Message, Purpose},
+    wire::{ChunkDelivery, Message, Purpose},
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
@@ -335,6 +335,47 @@ fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
         }
     })
     .unwrap();
+}
+
+/// Honest backers refuse a block whose number is final, but holders take it for a while longer.
+#[test]
+#[should_panic(expected = "a bundle that was just saved has expired")] // Open bug 210.
+fn a_late_sibling_of_a_block_whose_proof_is_over_lasts_a_day() {
+    let mut answer = None;
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(27, 4) }, async |world| {
+        let origin = world.producers[0].tip();
+        for _ in 0..2 {
+            world.finalize_one(0).await;
+        }
+        world.run_heights(5).await;
+        world.machines.iter().for_each(Machine::pause);
+        world.skip(52 * HOUR_MS).await;
+        world.machines.iter().for_each(Machine::resume);
+        world.run_for(120_000).await;
+        let late = world.producers[0].make(origin, None);
+        let voters = Arc::new(Mutex::new(BTreeSet::new()));
+        let (heard, block) = (voters.clone(), late.id());
+        world.net().tap(move |from, _, bytes| {
+            if matches!(decode(bytes), Ok(Message::AvailabilityVote(vote)) if vote.block == block) {
+                heard.lock().insert(from);
+            }
+        });
+        // Validator 0 plays the lying backer.
+        let period = world.handle(0).unwrap().state().period();
+        for to in 1..4 {
+            let chunk = late.chunks.chunk(world.validator_set().thresholds().chunk_of(&block, to));
+            let delivery =
+                ChunkDelivery { header: late.header.clone(), period, backers: vec![], chunk };
+            let message = Message::ChunkDelivery(Box::new(delivery));
+            let (lane, bytes) = (message.lane(), encode(&message).into());
+            world.net().inject(Packet { from: 0, to, lane, bytes });
+        }
+        world.expect("all others sign for it", 10_000, |_| voters.lock().len() == 3).await;
+        answer = world.rebuild(1, block).await.err();
+    })
+    .unwrap();
+    assert_ne!(answer, Some(Missing::Expired), "a bundle that was just saved has expired");
+    assert_eq!(answer, None);
 }
 
 /// Proofs are kept for a second day.
