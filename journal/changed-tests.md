@@ -402,3 +402,6 @@ The new act `lives` got 700 s in place of the 400 s watchdog, which its plan did
 **A drill's wait "from acceptance".** If the proof comes before any certificate, that wait used to count from when the block was ready, and so included the time for which it was refused.
 With bug 45 it counted from the first backer that did not turn the block down. That tester showed that this could be after the inclusion, and so too kind. It now counts from the first agreement of any backer, which is never too late.
 The 44 and 45 s of `six-hundred-overloaded` were measured before that correction, and may be too low.
+
+**`posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial`.** It asked for 503 to the repeat of a block whose file is still in the queue, which is [bug 200](bug-200-a-queued-repeat-called-untaken.md).
+It now asks for 500 to that repeat, and for the 503 to another bundle. Both must name the disk, within the same time as before.

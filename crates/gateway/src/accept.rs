@@ -23,11 +23,20 @@ const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub(super) struct Post {
     pub bundle: Bytes,
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
     pub arrived: Instant,
+}
+
+/// A 429 or 503 would promise that the block is not taken.
+fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
+    Code::Internal.because(format!(
+        "{}, and an earlier post may have brought this block: post it again with parent={parent}",
+        why.detail
+    ))
 }
 
 impl Gateway {
@@ -45,6 +54,48 @@ impl Gateway {
 
     /// Must not be cancelled: the disk and the ledger change together.
     pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
+        match self.decide(post.clone()).await {
+            Err(problem) if problem.code.is_passing() => self.unless_queued(problem, post).await,
+            answer => answer,
+        }
+    }
+
+    fn queued_child(&self, parent: Option<BlockId>) -> Option<Header> {
+        let ledger = self.ledger.borrow();
+        let mut headers = ledger.alive.values().map(|block| &block.header);
+        headers.find(|header| Some(header.parent) == parent).cloned()
+    }
+
+    /// The answer to a post that is turned away before its bundle is looked at.
+    pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
+        match self.queued_child(parent) {
+            Some(child) if problem.code.is_passing() => in_doubt(&problem, child.parent),
+            _ => problem,
+        }
+    }
+
+    /// A queued block goes on whatever keeps new ones out, so its repeat is never called untaken.
+    async fn unless_queued(&self, problem: Problem, post: Post) -> Result<BlockStatus, Problem> {
+        let Some(child) = self.queued_child(post.parent) else { return Err(problem) };
+        let (validator_set, header) = (self.client.validator_set().clone(), child.clone());
+        let is_same = move || {
+            post.head.is_none_or(|head| head == header.head)
+                && describes(&validator_set, &header, &post.bundle)
+        };
+        if !blocking(is_same).await {
+            return Err(problem);
+        }
+        let header = child.clone();
+        let is_kept = self.on_disk(move |disk| disk.confirm(&header)).await.is_ok();
+        let ledger = self.ledger.borrow();
+        // Its stage may be out of date, if its burial is held up or its number is final.
+        let goes_on = is_kept && ledger.disk_faults == 0 && ledger.final_number() < child.number;
+        let is_sure = goes_on || ledger.alive(child.id()).is_none();
+        let status = ledger.status(child.id()).filter(|_| is_sure);
+        status.ok_or_else(|| in_doubt(&problem, child.parent))
+    }
+
+    async fn decide(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
         let terms = self.terms().await?;
         self.until(DOUBT_TIME, |ledger| ledger.newest(&terms).is_some()).await;
         let _writing = tokio::select! {

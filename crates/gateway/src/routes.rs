@@ -124,18 +124,19 @@ async fn post_block(
         let why = format!("this gateway hands in blocks of {}, not of {name}", gateway.chain);
         return Err(Code::UnknownChain.because(why));
     }
-    let waiting = gateway.limits.waits.take(1)?;
+    let unread = |problem| gateway.unread(problem, options.parent);
+    let waiting = gateway.limits.waits.take(1).map_err(unread)?;
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
     let arrived = Instant::now();
     let look = gateway.catch_up(arrived);
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
-    let (bundle, upload) = received?;
+    let (bundle, upload) = received.map_err(unread)?;
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let turn = upload.hold(gateway.turn.clone().lock_owned()).await?;
+    let turn = upload.hold(gateway.turn.clone().lock_owned()).await.map_err(unread)?;
     let (post, taker) =
         (Post { bundle, parent: options.parent, head: options.head, arrived }, gateway.clone());
     let accepted = tokio::spawn(async move {

@@ -20,6 +20,13 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
     until(async || {
         let answer = timeout(Duration::from_secs(30), gateway.post(&query, "doomed")).await;
         let (status, body) = answer.expect("the post hangs");
+        // Bug 200. It is still in the queue, so a restart would offer it again.
+        (status == 500 && body["detail"].to_string().contains("disk")).then_some(())
+    })
+    .await;
+    until(async || {
+        let answer = timeout(Duration::from_secs(30), gateway.post(&query, "another")).await;
+        let (status, body) = answer.expect("the post hangs");
         (status == 503 && body["detail"].to_string().contains("disk")).then_some(())
     })
     .await;

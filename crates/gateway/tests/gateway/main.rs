@@ -10,5 +10,6 @@ mod long_lists;
 mod lost_disks;
 mod old_terms;
 mod padded_proofs;
+mod repeats;
 mod slow_rules;
 mod stand_in;

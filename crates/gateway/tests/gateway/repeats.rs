@@ -1,0 +1,63 @@
+//! Bug 200. A repeat of a queued block is never told that it is not taken.
+
+use crate::stand_in::{Validators, ZEROS, no};
+use futures::{StreamExt, stream::FuturesUnordered};
+use lattice_client::Code;
+use lattice_protocol::MAX_BUNDLE_BYTES;
+use std::fs;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+#[tokio::test]
+async fn a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let block = gateway.patiently(&query, "one").await.1;
+    let name = format!("queue/{:020}-{}", 1, block["id"].as_str().unwrap());
+    let copy = tempfile::tempdir().unwrap();
+    fs::create_dir(copy.path().join("queue")).unwrap();
+    fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+    validators.script(|_, _| no(Code::Busy));
+    let gateway = validators.gateway_on(copy, None).await;
+
+    let (status, body) = gateway.post(&query, "one").await;
+    assert_eq!((status, &body["id"]), (200, &block["id"]), "{body}");
+    assert_eq!(gateway.post(&query, "two").await.0, 503);
+    fs::remove_file(gateway.data.path().join(name)).unwrap();
+    assert_eq!(gateway.post(&query, "one").await.0, 500, "200 says that it is on disk");
+}
+
+/// Begins more uploads than there is room for, and ends none. Gives the first answer's status.
+async fn crowd(url: &str, query: &str) -> String {
+    let head = format!(
+        "POST /v1/chains/chain-0/blocks?{query} HTTP/1.1\r\nhost: gateway\r\n\
+         content-length: {MAX_BUNDLE_BYTES}\r\n\r\n"
+    );
+    let request = [head.as_bytes(), &vec![0; MAX_BUNDLE_BYTES as usize - 1]].concat();
+    let upload = async |_| {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+        // A refusal may cut it short.
+        _ = stream.write_all(&request).await;
+        let mut line = *b"HTTP/1.1 000";
+        stream.read_exact(&mut line).await.ok()?;
+        Some(String::from_utf8_lossy(&line[9..]).into_owned())
+    };
+    let mut uploads: FuturesUnordered<_> = (0..40).map(upload).collect();
+    loop {
+        if let Some(status) = uploads.next().await.expect("one is answered") {
+            return status;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let block = gateway.patiently(&query, "one").await.1;
+    assert_eq!(crowd(&gateway.url, &query).await, "500");
+    let childless = format!("parent={}", block["id"].as_str().unwrap());
+    assert_eq!(crowd(&gateway.url, &childless).await, "429");
+}
