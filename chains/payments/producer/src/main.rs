@@ -121,6 +121,11 @@ async fn run(path: &Path, command: Command, say: impl Fn(Report)) -> Result<()> 
         }
         Command::Transfer { from, to, amount, destination } => {
             let key = wallet::load(&from)?;
+            // Different transfers that move nothing leave the same head, and blocks on disk are
+            // known by their heads. So `sync` could not tell which of them is final.
+            if amount == 0 || to == wallet::address(&key) {
+                bail!("a transfer must move some money to another account");
+            }
             let transfer = |ledger: &Ledger| {
                 let transfer = ledger.sign(&key, to, amount);
                 ledger.after(&ledger.bundle(vec![transfer.clone()]))?;

@@ -55,3 +55,20 @@ fn a_ledger_with_any_damaged_byte_is_refused() {
         }
     }
 }
+
+/// Bug 201. Two of them would leave the same head, and `sync` could name the wrong one as final.
+#[test]
+fn no_block_is_made_that_moves_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let works = |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice-payments"));
+        command.args(line.split(' ')).current_dir(&folder).output().unwrap().status.success()
+    };
+    assert!(works("keygen alice") && works("keygen bob") && works("init --fund alice=9"));
+    let files = || std::fs::read_dir(&folder).unwrap().count();
+    let before = files();
+    assert!(!works("transfer --from alice --to alice --amount 5 --out block"));
+    assert!(!works("transfer --from alice --to bob --amount 0 --out block"));
+    assert_eq!(files(), before);
+    assert!(works("transfer --from alice --to bob --amount 5 --out block"));
+}
