@@ -6,8 +6,6 @@ use lattice_protocol::{ValidatorIndex, ValidatorSet};
 use std::time::Duration;
 
 const WATCHED_FOR: Duration = Duration::from_secs(2);
-/// Several silent leaders in a row pass within this many waits for one.
-const STALLED_WAITS: u32 = 8;
 
 /// Metrics that stay still on a healthy validator: what each means, and what helps.
 pub const SYMPTOMS: [(&str, &str, &str); 5] = [
@@ -74,8 +72,7 @@ pub async fn examine(
 fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStatus) -> Finding {
     let (height, lag_s, peers) = (status.height, status.relay_age_s, own.peers);
     let (params, needed) = (validator_set.params(), validator_set.thresholds().quorum() - 1);
-    let stalled = lag_s * 1000.0
-        > f64::from(STALLED_WAITS * (params.block_time_ms + params.leader_timeout_ms));
+    let stalled = lag_s * 1000.0 > params.stall_ms() as f64;
     let (grade, found, advice) = match own.mode.as_str() {
         _ if status.genesis != Some(validator_set.hash()) => (
             Grade::Fail,
@@ -136,5 +133,18 @@ fn only_a_validator_that_votes_passes() {
     for mode in ["starting", "fenced", "behind", "voting"] {
         let own = ValidatorStatus { mode: mode.into(), peers: 3, ..ValidatorStatus::default() };
         assert_eq!(voting(&set, &status, &own).grade == Grade::Fail, mode != "voting", "{mode}");
+    }
+}
+
+/// Bug 202.
+#[cfg(test)]
+#[test]
+fn a_validator_fails_from_the_age_at_which_it_is_not_ready() {
+    let set = lattice_relay::testing::Net::new(4, 1).validator_set;
+    let own = ValidatorStatus { mode: "voting".into(), peers: 3, ..ValidatorStatus::default() };
+    for (past_s, grade) in [(-0.001, Grade::Ok), (0.001, Grade::Fail)] {
+        let relay_age_s = set.params().stall_ms() as f64 / 1000.0 + past_s;
+        let status = NodeStatus { genesis: Some(set.hash()), relay_age_s, ..NodeStatus::default() };
+        assert!(voting(&set, &status, &own).grade == grade, "at {relay_age_s} s");
     }
 }
