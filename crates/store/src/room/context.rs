@@ -56,6 +56,8 @@ impl<E: Storage> Storage for WithRoom<E> {
             }
         };
         let (blob, len, version) = self.room.read(open).await??;
+        // A disk that came during the opening may be the one that holds this file.
+        self.room.check_place()?;
         Ok((WithRoom::new(blob, self.room.clone()), len, version))
     }
 
@@ -211,3 +213,21 @@ impl<E: TryRng> TryRng for WithRoom<E> {
 }
 
 impl<E: TryCryptoRng> TryCryptoRng for WithRoom<E> {}
+
+/// Bug 203.
+#[cfg(test)]
+#[test]
+fn a_file_is_not_used_if_another_disk_came_while_it_was_opened() {
+    use commonware_runtime::{Runner, deterministic};
+    use std::sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    };
+    deterministic::Runner::default().start(async |context| {
+        let room = Room::new(context.child("room"), Arc::new(|| None), None);
+        // It comes just after the first look.
+        let has_come = AtomicBool::new(false);
+        room.keep_out_if(Arc::new(move || has_come.swap(true, Relaxed)));
+        assert!(WithRoom::new(context, room).open("record", &[0]).await.is_err());
+    });
+}
