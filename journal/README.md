@@ -288,3 +288,4 @@ The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, a
 | [202](bug-202-the-doctors-own-threshold.md) | `lattice doctor` passed a validator for some seconds after `/readyz` had failed. | fixed |
 | [203](bug-203-a-mount-during-an-opening.md) | A disk that was mounted just while a file was opened got a stray record of votes. | fixed |
 | [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | **open** |
+| [205](bug-205-another-validator-at-the-address.md) | `lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one. | fixed |

@@ -87,6 +87,41 @@ fn the_doctor_does_not_take_another_validator_on_its_port_for_its_own() {
     assert!(grade == "fail" && found.contains("answers at"), "{report:#}");
 }
 
+/// Bug 205.
+#[test]
+fn a_doctor_without_the_passphrase_tells_its_validator_from_another() {
+    let mut network = Network::found();
+    let _running: Vec<_> = (1..4).map(|n| network.start(n)).collect();
+    network.wait_until_synced(1);
+    network.configs[0].api = network.configs[1].api;
+    let locked = network.log(9);
+    lattice_node::keyfile::write(&locked, &"a secret", Some("a passphrase")).unwrap();
+    for n in [0, 1] {
+        network.configs[n].keys = locked.clone();
+        let output = network.command("doctor", n).arg("--json").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(finding(&report, "keys").0, "warn", "{report:#}");
+        let is_another = finding(&report, "votes").1.contains("validator 1 answers at");
+        assert_eq!(is_another, n == 0, "{report:#}");
+    }
+}
+
+/// Bug 205.
+#[test]
+fn the_status_does_not_count_a_validator_at_whose_address_another_answers() {
+    let mut network = Network::found();
+    network.configs[1].api = network.configs[0].api;
+    let _running: Vec<_> = (1..4).map(|n| network.start(n)).collect();
+    network.wait_until_synced(1);
+    let report: Value = eventually("the others answer", || {
+        let mut command = common::lattice();
+        command.args(["status", "--json", "--genesis"]).arg(&network.configs[0].genesis);
+        let report: Value = serde_json::from_slice(&command.output().unwrap().stdout).ok()?;
+        (report["validators"]["silent"].as_array()?.last()? == 1).then_some(report)
+    });
+    assert_eq!(report["validators"]["silent"], serde_json::json!([0, 1]), "{report:#}");
+}
+
 #[test]
 fn a_validator_writes_no_more_to_a_file_that_is_replaced_under_it() {
     let network = Network::found();

@@ -49,6 +49,11 @@ impl History {
     }
 }
 
+/// Whether this validator has been started on the directory. It needs no lock.
+pub fn belongs_to(path: &Path, genesis: Digest, identity: PublicKey) -> bool {
+    path.join(format!("{OWNER_PREFIX}{genesis}.{identity}")).exists()
+}
+
 fn names_in(path: &Path) -> impl Iterator<Item = String> + use<> {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().into_string().ok())

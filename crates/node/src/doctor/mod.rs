@@ -63,9 +63,17 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains?hint=true"));
     let identity = Identity::load(config);
     let me = identity.as_ref().ok().map(|identity| identity.me);
+    // If the keys are locked, the data directory still tells whose it is.
+    let is_me = |index| match (me, validator_set.member(index)) {
+        (Some(me), _) => me == index,
+        (None, Some(member)) => {
+            crate::data::belongs_to(&config.data, validator_set.hash(), member.identity)
+        }
+        (None, None) => false,
+    };
     let mut findings = vec![keys(identity)];
     findings.extend(runtime.block_on(peers::examine(config, &validator_set, &http)));
-    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, is_me, &http)));
     findings.extend(tcp::examine());
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));

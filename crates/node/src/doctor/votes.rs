@@ -32,11 +32,10 @@ pub const SYMPTOMS: [(&str, &str, &str); 5] = [
     ("lattice_chunks_shelf_damaged_total", "chunks failed their checksums", "check the disk"),
 ];
 
-/// `me` is unknown if the keys are locked.
 pub async fn examine(
     url: &str,
     validator_set: &ValidatorSet,
-    me: Option<ValidatorIndex>,
+    is_me: impl Fn(ValidatorIndex) -> bool,
     http: &Http,
 ) -> Vec<Finding> {
     let metrics = async || {
@@ -52,7 +51,7 @@ pub async fn examine(
         let found = format!("it misses all of them: no validator answers at {url}");
         return vec![Finding::new("votes", Grade::Fail, found, "start it, or read its log")];
     };
-    if status.genesis == Some(validator_set.hash()) && me.is_some_and(|me| me != own.index) {
+    if status.genesis == Some(validator_set.hash()) && !is_me(own.index) {
         let found = format!("it misses all of them: validator {} answers at {url}", own.index);
         return vec![Finding::new("votes", Grade::Fail, found, "give each its own `api` port")];
     }
