@@ -293,6 +293,12 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [197](bug-197-a-queued-sibling.md) | A gateway on an old disk sibling of its own saved block. | **fixed in part** |
 | [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
+| [200](bug-200-a-queued-repeat-called-untaken.md) | A gateway answered 503 or 429 to the repeat of a queued block, and then made it final. | fixed |
+| [201](bug-201-transfers-that-move-nothing.md) | The payments producer named the wrong one of two transfers to oneself as final. | fixed |
+| [202](bug-202-the-doctors-own-threshold.md) | `lattice doctor` passed a validator for some seconds after `/readyz` had failed. | fixed |
+| [203](bug-203-a-mount-during-an-opening.md) | A disk that was mounted just while a file was opened got a stray record of votes. | fixed |
+| [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | **open** |
+| [205](bug-205-another-validator-at-the-address.md) | `lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one. | fixed |
 | [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
 | [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |
 | [208](bug-208-an-overtaken-cut.md) | A cut of memory that an upgrade overtook got honest validators banned. | fixed |

@@ -440,3 +440,5 @@ The waits that count from when a block is due are not affected, and they decide 
 `an_old_disk_signs_no_sibling_of_a_block_that_it_drops_while_the_lists_come` needed the gateway to hand a queued block in before it had the lists, which is [the bug](bug-197-a-queued-sibling.md).
 `an_old_disk_signs_no_sibling_of_a_queued_block_that_only_one_list_names` replaces it. It has the same disk, and again one holder is down and one list names the block. It demands the same 503 that names the block.
 The holder then comes back, the block is dropped, and the gateway must still wait for it.
+**`posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial`.** It asked for 503 to the repeat of a block whose file is still in the queue, which is [bug 200](bug-200-a-queued-repeat-called-untaken.md).
+It now asks for 500 to that repeat, and for the 503 to another bundle. Both must name the disk, within the same time as before.

@@ -10,6 +10,7 @@ mod long_lists;
 mod lost_disks;
 mod old_terms;
 mod padded_proofs;
+mod repeats;
 mod rivals;
 mod slow_rules;
 mod stand_in;
