@@ -303,5 +303,5 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |
 | [208](bug-208-an-overtaken-cut.md) | A cut of memory that an upgrade overtook got honest validators banned. | fixed |
 | [209](bug-209-a-backups-record-of-a-drop.md) | A backup's record of a drop deleted a block that was posted again. | fixed |
-| [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | **open** |
+| [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | fixed |
 | [213](bug-213-doubt-beside-a-queued-block.md) | A gateway on an old disk passed over the doubt about a saved sibling of a queued block. | fixed |

@@ -337,11 +337,10 @@ fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
     .unwrap();
 }
 
-/// Honest backers refuse a block whose number is final, but holders take it for a while longer.
-#[test]
-#[should_panic(expected = "a bundle that was just saved has expired")] // Open bug 210.
-fn a_late_sibling_of_a_block_whose_proof_is_over_lasts_a_day() {
-    let mut answer = None;
+/// A lying backer spreads a sibling of a block that has been final for so long. Whether it is saved,
+/// and why it is not served then.
+fn late_sibling(final_for_ms: u64) -> (bool, Option<Missing>) {
+    let mut outcome = (false, None);
     simulate(&Setup { period_heights: 10_000, ..Setup::new(27, 4) }, async |world| {
         let origin = world.producers[0].tip();
         for _ in 0..2 {
@@ -349,7 +348,7 @@ fn a_late_sibling_of_a_block_whose_proof_is_over_lasts_a_day() {
         }
         world.run_heights(5).await;
         world.machines.iter().for_each(Machine::pause);
-        world.skip(52 * HOUR_MS).await;
+        world.skip(final_for_ms).await;
         world.machines.iter().for_each(Machine::resume);
         world.run_for(120_000).await;
         let late = world.producers[0].make(origin, None);
@@ -370,12 +369,22 @@ fn a_late_sibling_of_a_block_whose_proof_is_over_lasts_a_day() {
             let (lane, bytes) = (message.lane(), encode(&message).into());
             world.net().inject(Packet { from: 0, to, lane, bytes });
         }
-        world.expect("all others sign for it", 10_000, |_| voters.lock().len() == 3).await;
-        answer = world.rebuild(1, block).await.err();
+        world.run_for(10_000).await;
+        // With the liar's own vote, two make a certificate.
+        let is_saved = voters.lock().len() >= 2;
+        outcome = (is_saved, world.rebuild(1, block).await.err().filter(|_| is_saved));
     })
     .unwrap();
-    assert_ne!(answer, Some(Missing::Expired), "a bundle that was just saved has expired");
-    assert_eq!(answer, None);
+    outcome
+}
+
+/// Bug 210. Honest backers refuse a block whose number is final, but holders take it a while longer.
+#[test]
+fn a_sibling_of_an_old_final_block_is_saved_only_if_it_can_last_a_day() {
+    assert_eq!(late_sibling(HOUR_MS), (true, None));
+    for hours in [52, 25] {
+        assert_eq!(late_sibling(hours * HOUR_MS), (false, None), "after {hours} hours");
+    }
 }
 
 /// Proofs are kept for a second day.

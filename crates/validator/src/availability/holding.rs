@@ -14,7 +14,9 @@ use crate::{
 };
 use lattice_erasure::ProvenChunk;
 use lattice_net::To;
-use lattice_protocol::{AvailabilityVote, BlockId, SignedHeader, Signers, ValidatorIndex, WINDOW};
+use lattice_protocol::{
+    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, ValidatorIndex, WINDOW,
+};
 use std::collections::BTreeMap;
 
 /// Chunks on their way to the disk. More are dropped, and their backers send them again.
@@ -24,11 +26,20 @@ const AVAILABILITY_VOTE_PRICE_US: u64 = 5000;
 /// Honest backers ask for a second availability vote only around the end of a period.
 const ASK_PRICE_US: u64 = 50_000;
 
+/// A chain's final number when it was last noted, and the one that was noted before.
+#[derive(Clone, Copy)]
+struct FinalNumbers {
+    noted_at: u64,
+    latest: u64,
+    earlier: u64,
+}
+
 pub struct Holder {
     /// Who waits for each availability vote.
     writing: BTreeMap<(BlockId, u64), Signers>,
     signed: Recent<(BlockId, u64), AvailabilityVote>,
     buckets: ChainBuckets,
+    final_numbers: BTreeMap<ChainName, FinalNumbers>,
     /// A start replays old states, whose disk epochs this validator may have said that it has left.
     has_caught_up: bool,
 }
@@ -40,6 +51,7 @@ impl Default for Holder {
             writing: BTreeMap::new(),
             signed,
             buckets: ChainBuckets::for_holders(),
+            final_numbers: BTreeMap::new(),
             has_caught_up: false,
         }
     }
@@ -71,7 +83,7 @@ impl Holder {
         }
         let (root, length) = (header.body.chunk_root.0, header.body.bundle_bytes as usize);
         let mine = usize::from(chunk.index) == ctx.thresholds().chunk_of(&block, ctx.me);
-        let sound = mine && Self::is_registered(ctx, &header);
+        let sound = mine && Self::is_registered(ctx, &header) && !self.is_late(ctx, &header.body);
         let Some(chunk) = sound.then(|| ctx.code.prove(&root, length, chunk).ok()).flatten() else {
             ctx.meters.dropped("bad_spread");
             return None;
@@ -166,6 +178,26 @@ impl Holder {
                     .contains(&header.bundle_bytes)
                 && signed.check(&ctx.validator_set).is_ok()
         })
+    }
+
+    /// A bundle without a ruling has expired once the proof of its number has. So a number that may
+    /// have been final for most of a retention time is too old for a new block to last its day.
+    fn is_late(&mut self, ctx: &Context, header: &Header) -> bool {
+        let Some(chain) = ctx.state.chain(&header.chain) else { return true };
+        let step_ms = ctx.validator_set.params().retention_ms / 4;
+        let (noted_at, latest) = (ctx.now, chain.finalized.number);
+        let numbers = match self.final_numbers.get(&header.chain) {
+            Some(&old) if ctx.now < old.noted_at + step_ms => old,
+            Some(old) if ctx.now < old.noted_at + 2 * step_ms => {
+                FinalNumbers { noted_at, latest, earlier: old.latest }
+            }
+            _ => FinalNumbers { noted_at, latest, earlier: latest },
+        };
+        // To one that is catching up, old blocks seem to become final now.
+        if ctx.synced() {
+            self.final_numbers.insert(header.chain.clone(), numbers);
+        }
+        header.number <= numbers.earlier
     }
 
     pub fn on_held(
