@@ -558,6 +558,10 @@ KINDS = dict(object=dict, array=list, string=str, integer=int, number=(int, floa
 
 def misfit(value, schema, named):
     """Where this value does not fit this schema, if anywhere. A member that the schema lacks does not fit."""
+    if schema.get("$ref", "").endswith("/Problem") and isinstance(value, dict) and "stage" in value:
+        # Its schema says in words that a problem about a block also has the members of that block's status.
+        own = {name: part for name, part in value.items() if name in named["Problem"]["properties"]}
+        return misfit(own, schema, named) or misfit({name: value[name] for name in value.keys() - own.keys()}, named["BlockStatus"], named)
     if "$ref" in schema:
         return misfit(value, named[schema["$ref"].rsplit("/", 1)[1]], named)
     if "oneOf" in schema:
