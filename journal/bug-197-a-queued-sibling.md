@@ -29,3 +29,11 @@ Lists are counted as for a retired key's block, since a liar that has seen a hea
 **What is left.** If both siblings are widely held, the lists cannot tell which was called saved, and the queued one goes on. That takes `--force-block`, a second gateway, a dropped block that was replaced,
 or a queued block whose holders were all missing from the lists of the run on the other disk, or lied in them. Waiting there would stop a gateway at each restart after a forced block.
 `a_widely_held_queued_block_gives_way_to_its_saved_sibling` shows it, and is expected to fail. Both blocks stay fetchable, and one of them must lose whatever the gateway does.
+
+## Holes in that fix
+
+A second tester showed the first on five real processes, and found the others by reading. Each test failed before its fix.
+
+- **Among 3k + 2 validators, more listers than can be liars are still too few to rebuild a block.** So a half-spread block passed for widely held, and beat its saved sibling. It now takes `data_chunks` listers too (`a_queued_block_with_too_few_chunks_does_not_pass_for_widely_held`).
+- **The wait for a sibling went by the terms from before it.** If that number became final meanwhile, its rules were gone and the start hung, or a queued block that was final could be dropped.
+  Each try now asks for the terms again (`the_wait_for_a_sibling_ends_when_its_number_is_final`).

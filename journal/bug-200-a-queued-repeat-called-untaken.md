@@ -18,3 +18,5 @@ The lack of room for waiting requests takes the same path as that for uploads, a
 
 **Its limits.** The gateway can only look at its queue. If the first post's block has left it, because it is final or the disk was lost, a repeat during an outage still gets 503.
 So a post that got no answer is settled only by an answer other than 429, 500 and 503, and `api.md` now says so.
+
+**A hole in that fix.** A tester saw by reading that it left out the second of [two queued blocks with one number](bug-196-two-files-with-one-number.md). `a_repeat_of_either_of_two_queued_siblings_is_known` failed before that was mended.

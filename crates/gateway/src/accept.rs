@@ -60,15 +60,9 @@ impl Gateway {
         }
     }
 
-    fn queued_child(&self, parent: Option<BlockId>) -> Option<Header> {
-        let ledger = self.ledger.borrow();
-        let mut headers = ledger.alive.values().map(|block| &block.header);
-        headers.find(|header| Some(header.parent) == parent).cloned()
-    }
-
     /// The answer to a post that is turned away before its bundle is looked at.
     pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
-        match self.queued_child(parent) {
+        match self.ledger.borrow().queued_children(parent).first() {
             Some(child) if problem.code.is_passing() => in_doubt(&problem, child.parent),
             _ => problem,
         }
@@ -76,21 +70,24 @@ impl Gateway {
 
     /// A queued block goes on whatever keeps new ones out, so its repeat is never called untaken.
     async fn unless_queued(&self, problem: Problem, post: Post) -> Result<BlockStatus, Problem> {
-        let Some(child) = self.queued_child(post.parent) else { return Err(problem) };
-        let (validator_set, header) = (self.client.validator_set().clone(), child.clone());
-        let is_same = move || {
-            post.head.is_none_or(|head| head == header.head)
-                && describes(&validator_set, &header, &post.bundle)
-        };
-        if !blocking(is_same).await {
+        let children = self.ledger.borrow().queued_children(post.parent);
+        if children.is_empty() {
             return Err(problem);
         }
+        let validator_set = self.client.validator_set().clone();
+        let is_same = move |header: &Header| {
+            post.head.is_none_or(|head| head == header.head)
+                && describes(&validator_set, header, &post.bundle)
+        };
+        let Some(child) = blocking(move || children.into_iter().find(is_same)).await else {
+            return Err(problem);
+        };
         let header = child.clone();
         let is_kept = self.on_disk(move |disk| disk.confirm(&header)).await.is_ok();
         let ledger = self.ledger.borrow();
         // Its stage may be out of date, if its burial is held up or its number is final.
         let goes_on = is_kept && ledger.disk_faults == 0 && ledger.final_number() < child.number;
-        let is_sure = goes_on || ledger.alive(child.id()).is_none();
+        let is_sure = goes_on || ledger.queued(child.id()).is_none();
         let status = ledger.status(child.id()).filter(|_| is_sure);
         status.ok_or_else(|| in_doubt(&problem, child.parent))
     }

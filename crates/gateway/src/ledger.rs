@@ -136,6 +136,12 @@ impl Ledger {
         self.alive(id).map(|block| &block.header).or_else(spare)
     }
 
+    /// The blocks in the queue, alive or spare, that have this parent.
+    pub fn queued_children(&self, parent: Option<BlockId>) -> Vec<Header> {
+        let queued = self.alive.values().map(|block| &block.header).chain(&self.spares);
+        queued.filter(|header| Some(header.parent) == parent).cloned().collect()
+    }
+
     /// Whether the block has come so far, or has left the queue.
     pub fn has_reached(&self, id: BlockId, stage: Stage) -> bool {
         let own = self.alive(id).map_or(Stage::Received, |block| block.stage);

@@ -47,6 +47,11 @@ impl Retired {
         many.map(|(header, _)| header)
     }
 
+    /// Whether so many listers are neither all liars, nor too few to rebuild a block.
+    pub fn is_widely(&self, listers: usize) -> bool {
+        listers >= self.enough().max(self.thresholds.data_chunks())
+    }
+
     /// Liars who are that many could stop the relay chain too.
     pub fn enough(&self) -> usize {
         self.thresholds.size() - self.thresholds.quorum() + 1

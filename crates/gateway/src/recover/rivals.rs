@@ -62,7 +62,7 @@ impl<'a> Queued<'a> {
             let (same, mut others): (Vec<_>, Vec<_>) = here.partition(|(one, _)| one.body == *own);
             others.retain(|(one, _)| self.may_be_final(&one.body));
             let is_few = |listers: usize| listers < listed.enough();
-            if others.is_empty() || same.iter().any(|&(_, listers)| !is_few(listers)) {
+            if others.is_empty() || same.iter().any(|&(_, listers)| listed.is_widely(listers)) {
                 continue;
             }
             // Either it is saved, or liars list it to have it handed in.
@@ -116,7 +116,8 @@ impl Gateway {
         losers
     }
 
-    /// The id of `rival`, unless it is unsaved or invalid. In doubt this waits.
+    /// The id of `rival`, unless it is unsaved or invalid, or the chain has moved on so that it has
+    /// nothing to win. In doubt this waits.
     async fn if_valid(
         &self,
         rival: &SignedHeader,
@@ -128,8 +129,16 @@ impl Gateway {
         loop {
             let turn = turns.acquire().await;
             self.change(|ledger| ledger.terms = Err(waits_for(&what, next)));
-            if let Ok(draft) = self.try_rebuild(rival).await {
-                return draft.map(|_| id);
+            let rebuilt = self.try_rebuild(rival).await;
+            // The queued block itself may be final by now, and validators keep no old rules.
+            if let Ok(terms) = self.client.certain_chain(&self.chain).await {
+                let Header { number, rules, .. } = rival.body;
+                if number <= terms.finalized.number || rules != terms.rules_at(number).hash {
+                    return None;
+                }
+                if let Ok(draft) = rebuilt {
+                    return draft.map(|_| id);
+                }
             }
             drop(turn);
             sleep(RETRY).await;

@@ -61,3 +61,22 @@ async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
     let childless = format!("parent={}", block["id"].as_str().unwrap());
     assert_eq!(crowd(&gateway.url, &childless).await, "429");
 }
+
+/// A backup that is copied over a folder can leave two blocks with one number, and both go on.
+#[tokio::test]
+async fn a_repeat_of_either_of_two_queued_siblings_is_known() {
+    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+    let (copy, bundles) = (tempfile::tempdir().unwrap(), ["one", "two"]);
+    fs::create_dir(copy.path().join("queue")).unwrap();
+    for bundle in bundles {
+        let gateway = validators.gateway().await;
+        let block = gateway.patiently(&query, bundle).await.1;
+        let name = format!("queue/{:020}-{}", 1, block["id"].as_str().unwrap());
+        fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+    }
+    validators.script(|_, _| no(Code::Busy));
+    let gateway = validators.gateway_on(copy, None).await;
+    for (bundle, status) in [("one", 200), ("two", 200), ("three", 503)] {
+        assert_eq!(gateway.post(&query, bundle).await.0, status, "{bundle}");
+    }
+}

@@ -22,7 +22,11 @@ struct Case {
 }
 
 async fn case() -> Case {
-    let validators = Validators::start(4).await;
+    case_among(4).await
+}
+
+async fn case_among(size: u16) -> Case {
+    let validators = Validators::start(size).await;
     let origin = validators.chain.lock().included;
     let (own, rival) = (draft(&validators, origin, 8), draft(&validators, origin, 9));
     let gateway = validators.gateway().await;
@@ -148,4 +152,32 @@ async fn a_widely_held_queued_block_gives_way_to_its_saved_sibling() {
     hold(&validators, &[(&own, 0), (&rival, 0)], None);
     let parent = next_parent(&validators.gateway_on(disk, None).await).await;
     assert!(parent != child, "it went on with its queued block");
+}
+
+/// Among five, two are more than can be liars, but it takes three chunks to rebuild a block.
+#[tokio::test]
+async fn a_queued_block_with_too_few_chunks_does_not_pass_for_widely_held() {
+    let Case { validators, disk, own, rival, .. } = case_among(5).await;
+    hold(&validators, &[(&own, 3), (&rival, 0)], Some(0));
+    let gateway = validators.gateway_on(disk, None).await;
+    names(&gateway, &own).await;
+    hold(&validators, &[(&own, 3), (&rival, 0)], None);
+    assert_eq!(next_parent(&gateway).await, rival.id().to_string());
+}
+
+/// Validators do not keep the rules of final blocks, so such a sibling may never be run.
+#[tokio::test]
+async fn the_wait_for_a_sibling_ends_when_its_number_is_final() {
+    let Case { validators, disk, rival, .. } = case().await;
+    validators.script(holding(vec![rival.clone()], 0, Some(Code::Unavailable)));
+    let gateway = validators.gateway_on(disk, None).await;
+    names(&gateway, &rival).await;
+    let tip = rival.header.body.tip();
+    validators.chain.lock().included = tip;
+    validators.chain.lock().finalized = tip;
+    until(async || {
+        let reason = gateway.get("/readyz").await.1["detail"].to_string();
+        (!reason.contains("a sibling of one in its queue")).then_some(())
+    })
+    .await;
 }
