@@ -13,6 +13,8 @@ It notes each chain's final number as chunks come, and only while it is synced, 
 
 **Not chosen.** Rebuilding such a bundle in any case brings bug 86 back. Refusing only once the proof is over would cost a sibling its day that is saved a minute before. The proof's age on the holder's disk is no use on a new disk.
 
+**What failed on the way.** The first try went by the event loop's timers, which leave out a pause, and the test still failed.
+
 **The test.** `a_sibling_of_an_old_final_block_is_saved_only_if_it_can_last_a_day`, in `sim/retention`. Its first form showed the 410. It has not been played on real processes.
 
 **What it cost.** After a start, or after half a retention time without a block of that chain, a holder refuses a chunk that comes when its block is final already. Repair then restores it.

@@ -442,3 +442,11 @@ The waits that count from when a block is due are not affected, and they decide 
 The holder then comes back, the block is dropped, and the gateway must still wait for it.
 **`posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial`.** It asked for 503 to the repeat of a block whose file is still in the queue, which is [bug 200](bug-200-a-queued-repeat-called-untaken.md).
 It now asks for 500 to that repeat, and for the 503 to another bundle. Both must name the disk, within the same time as before.
+
+## Second readings of the last changes
+
+| the change | who read it | verdict |
+|---|---|---|
+| The test that bug 197 replaced | a tester of that fix | The old one demanded the bug. The new one is as strict, and also demands the wait after the drop. |
+| `posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial`, with bug 200 | that tester, and a maintainer who did not write it | It demanded the false 503. It still demands a prompt and clear 503 for a new block, and now a 500 for the repeat. |
+| The rule `schema` of `testing/promises/judge.py` | a maintainer who did not write it | It refused the members of a block's status in a problem document, which the schema allows in words. It now holds them to `BlockStatus`, and still refuses any stray member. One tampering was added. |

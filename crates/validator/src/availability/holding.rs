@@ -185,10 +185,11 @@ impl Holder {
     fn is_late(&mut self, ctx: &Context, header: &Header) -> bool {
         let Some(chain) = ctx.state.chain(&header.chain) else { return true };
         let step_ms = ctx.validator_set.params().retention_ms / 4;
-        let (noted_at, latest) = (ctx.now, chain.finalized.number);
+        // Proofs age by the running time, which goes on during a pause.
+        let (noted_at, latest) = (ctx.ages.now_ms(), chain.finalized.number);
         let numbers = match self.final_numbers.get(&header.chain) {
-            Some(&old) if ctx.now < old.noted_at + step_ms => old,
-            Some(old) if ctx.now < old.noted_at + 2 * step_ms => {
+            Some(&old) if noted_at < old.noted_at + step_ms => old,
+            Some(old) if noted_at < old.noted_at + 2 * step_ms => {
                 FinalNumbers { noted_at, latest, earlier: old.latest }
             }
             _ => FinalNumbers { noted_at, latest, earlier: latest },
