@@ -232,6 +232,10 @@ pub async fn recover<E: Storage + Clock>(
             index.lose(&key);
         }
     }
+    if !index.unread_tails.is_empty() {
+        // An outage may have outlasted the restart, and no key is known whose read would show it.
+        index.outage.note_failure();
+    }
     let damage = holes + index.lost().len() as u64;
     index.is_marked_whole = bounds.get().is_whole && damage == 0;
     Ok(Recovered { index, open, indexed, bounds, damage, extended })

@@ -273,3 +273,41 @@ fn a_bad_sector_does_not_pass_for_an_outage() {
         assert!(!store.may_be_out());
     });
 }
+
+/// Bug 214.
+#[test]
+fn an_outage_outlasts_a_restart() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        drop(filled(&context, &disk, 100).await);
+        disk.kill();
+        disk.fail_reads(u64::MAX);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        for second in 0..70 {
+            assert!(store.may_be_out(), "forgotten after {second} s");
+            context.sleep(Duration::from_secs(1)).await;
+        }
+        disk.fail_reads(0);
+        context.sleep(Duration::from_secs(10)).await;
+        assert!(!store.may_be_out());
+        expect_all(&store, 0..8).await;
+    });
+}
+
+/// Bug 214. Nothing that the opening finds can ever be read, and nothing is put afterwards.
+#[test]
+fn nor_does_a_bad_sector_pass_for_an_outage_after_a_restart() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        store.put(key(0), value(0, 200), 100).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 100));
+        for _ in 0..3 {
+            disk.kill();
+            let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            assert!(store.may_come_back(key(0)));
+            context.sleep(Duration::from_secs(5)).await;
+            assert!(!store.may_be_out());
+        }
+    });
+}
