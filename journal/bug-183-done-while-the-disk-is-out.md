@@ -16,5 +16,5 @@ After an outage, it stays so until all that could not be read has been tried aga
 
 **What it cost.** After a bad sector the count is above 0 for at least two seconds, and after an outage for about four.
 
-**Its limits.** An outage counts only once a read has failed, and the scrub reads a share of the chunks only at each pruning. A byte that the system serves from its cache passes for a disk that works.
+**Its limits.** An outage counts only once a read has failed, and the scrub reads a share of the chunks only at each pruning. A byte that the system serves from its cache passes for a disk that works, and that is the rule ([bug 215](bug-215-the-probe-reads-the-cache.md)).
 The count speaks only for its own validator, so an operator should see 0 at all of them before replacing a disk.

@@ -311,3 +311,17 @@ fn nor_does_a_bad_sector_pass_for_an_outage_after_a_restart() {
         }
     });
 }
+
+/// The store reads back what it has just written, and believes that.
+#[test]
+#[should_panic(expected = "the cache passed for the disk")] // Open bug 215.
+fn a_page_cache_does_not_hide_an_outage() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = filled(&context, &disk, 100).await;
+        disk.fail_uncached_reads();
+        assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
+        context.sleep(Duration::from_secs(70)).await;
+        assert!(store.may_be_out(), "the cache passed for the disk");
+    });
+}

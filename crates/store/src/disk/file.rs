@@ -67,6 +67,8 @@ pub struct File {
     flipped: Vec<usize>,
     /// The bytes that cannot be read.
     bad_sectors: Vec<Range<usize>>,
+    /// Only what lies from here on can be read, as from a page cache.
+    pub cached_from: usize,
     /// The run of the validator that opened it last.
     pub opened_in: Option<u64>,
     pub is_open: bool,
@@ -155,7 +157,8 @@ impl File {
     }
 
     pub fn is_readable(&self, bytes: Range<usize>) -> bool {
-        self.bad_sectors.iter().all(|bad| bad.end <= bytes.start || bytes.end <= bad.start)
+        bytes.start >= self.cached_from
+            && self.bad_sectors.iter().all(|bad| bad.end <= bytes.start || bytes.end <= bad.start)
     }
 
     pub fn flip(&mut self, bit: usize) {

@@ -153,6 +153,14 @@ impl SimDisk {
         self.state.lock().failing_reads = count;
     }
 
+    /// Makes all reads fail, except of what is appended from now on, which a page cache would hold.
+    pub fn fail_uncached_reads(&self) {
+        for file in self.state.lock().files.values() {
+            let mut file = file.lock();
+            file.cached_from = file.contents().len();
+        }
+    }
+
     /// Makes the nth write fail, part done.
     pub fn fail_write(&self, n: u64) {
         self.state.lock().failing_write.set(n);
