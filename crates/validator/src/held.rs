@@ -167,7 +167,8 @@ impl Handle {
         after: u64,
         past: Option<BlockId>,
     ) -> Result<Vec<SignedHeader>, Missing> {
-        let whole = || self.0.intact.get().then_some(()).ok_or(Missing::Unavailable);
+        let is_whole = || self.0.intact.get() && !self.0.chunks.index.may_be_out();
+        let whole = || is_whole().then_some(()).ok_or(Missing::Unavailable);
         whole()?;
         let data_chunks = self.validator_set().thresholds().data_chunks();
         let held = self.0.chunks.held(chain, (after, past.unwrap_or(LAST_ID)), data_chunks).await;
