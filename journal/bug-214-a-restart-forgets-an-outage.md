@@ -10,6 +10,8 @@ The start did not wait either, since its own probe is in another folder.
 
 **The fix.** An opening that could not read a segment, or the end of one, counts as a failed read. The store's usual probe then tells an outage from a bad sector.
 
+A validator also gives no list of held blocks in that state. An empty one had let a gateway with a new disk sign a sibling of a saved block (P53). The case `unread_list` of `testing/promises` shows that, and CI plays it.
+
 **The tests.** `an_outage_outlasts_a_restart`, in `store/outages`, failed before. `nor_does_a_bad_sector_pass_for_an_outage_after_a_restart` guards against a count that never ends.
 
 **What it cost.** While a stretch is bad for good, the validator denies nothing and gives no inventory for about two seconds after each start. The store may also write one record without a value, to have something to read.
