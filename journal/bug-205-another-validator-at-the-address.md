@@ -14,3 +14,5 @@ A doctor without the key passes only a validator whose `belongs-to` mark is in t
 **What it cost.** A doctor that can neither unlock the key nor look into the data directory now fails `votes`.
 
 **Its limits.** A status is not signed, so this finds mistakes, and not lies.
+
+**Who found it.** A tester of the operator's tools gave it as a lead.

@@ -3,7 +3,7 @@
 **Fixed in part.**
 
 **What is done.** The simulator's checker remembers votes across a rollback ([bug 12](bug-12-old-disks.md)). Random seeds have wrong clocks, bad sectors and failed reads.
-[A second check from outside](../testing/promises/README.md) is in the tree, and CI plays seven of its cases. Each open bug has a test that is expected to fail, and that turns CI red once it passes.
+[A second check from outside](../testing/promises/README.md) is in the tree, and CI plays eight of its cases. Each open bug has a test that is expected to fail, and that turns CI red once it passes.
 
 With `--default-pace` a seed's storm is played at the default block time. CI plays 48 seeds so, which takes about three minutes of one core. They found nothing.
 Nor did 2,000 new seeds on ffa1c23, from 100,000, or 1,000 on f7e8981, from 200,000.
