@@ -14,3 +14,6 @@ The record still wins if the block's parent is dead, or if a queued block withou
 `a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement` guards the exceptions.
 
 **What it cost.** A block that a backup brings back, and that was dropped since and not replaced, is offered again. It would be if the backup replaced the folder, too, and `dropped` never promised otherwise.
+
+**A hole in that fix.** Another tester showed on real processes that the block was still deleted if its parent had been posted again too, and had become final. The parent's record came back, and had no file in the queue to outweigh it.
+Such a record now ends a child only if another queued block has the parent's number. `nor_does_the_record_of_its_parents_drop` failed before. So that a power cut cannot leave the same files, a burial syncs the queue once for each block, and not once in all.

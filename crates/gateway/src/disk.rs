@@ -183,12 +183,18 @@ impl Disk {
         let buried = Vec::from_iter(dead.iter().map(|it| self.path("queue", &it.header)));
         let living = queue.iter().filter(|path| !buried.contains(path));
         let taken = Vec::from_iter(living.filter_map(|path| number_in(path)));
+        // A dropped parent that has left the queue, and was not replaced, was posted again too.
+        let stays_dead = |it: &BlockStatus| {
+            it.stage != Stage::Dropped
+                || taken.contains(&it.number)
+                || queue.contains(&self.path("queue", &it.header))
+        };
         // Parents come first.
         for (status, path) in dead.clone().into_iter().zip(&buried) {
             if status.stage == Stage::Dropped
                 && queue.contains(path)
                 && !taken.contains(&status.number)
-                && dead.iter().all(|other| other.id != status.header.parent)
+                && !dead.iter().any(|other| other.id == status.header.parent && stays_dead(other))
             {
                 self.forget(&status.header)?;
                 dead.retain(|other| other.id != status.id);
@@ -206,8 +212,10 @@ impl Disk {
         for status in family.iter().rev() {
             self.write(&self.path("dead", &status.header), &json(status))?;
             self.remove(&self.path("queue", &status.header))?;
+            // A child that outlasted its parent's file would pass for one that was posted again.
+            sync(&self.root.join("queue"))?;
         }
-        sync(&self.root.join("queue"))
+        Ok(())
     }
 
     pub fn finalize(&self, header: &Header) -> Result<(), DiskError> {

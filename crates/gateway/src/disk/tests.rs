@@ -102,6 +102,21 @@ fn a_backups_record_of_a_drop_does_not_remove_a_block_that_was_posted_again() {
     assert_eq!((found.queue, found.dead.len()), (vec![draft.header.body], 0));
 }
 
+/// Its parent was posted again too, and has left the queue because it is final.
+#[test]
+fn nor_does_the_record_of_its_parents_drop() {
+    let machine = Machine::new();
+    let ((disk, _), first) = (machine.start(), machine.draft("first"));
+    let Net { validator_set: set, producer: key, .. } = &machine.net;
+    let parent = first.header.body.tip();
+    let child = Draft::new(set, key, chain(0), parent, Digest::ZERO, Head::ZERO, "child".into());
+    disk.bury(&[&first, &child].map(|it| BlockStatus::new(&it.header.body, Stage::Dropped)))
+        .unwrap();
+    disk.restore(&child).unwrap();
+    drop(disk);
+    assert_eq!(machine.start().1.queue, [child.header.body]);
+}
+
 #[test]
 fn a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement() {
     let machine = Machine::new();
