@@ -523,9 +523,12 @@ def siblings(h):
     for e, status in h.statuses:
         if status["stage"] in SAVED and status["id"] not in ended:
             saved.setdefault((e["at"], status["parent"]), (e["t"], status["id"]))
+    drops = [(e["at"], status["id"], e["t"]) for e, status in h.statuses if status["stage"] == "dropped"]
     for e in taken_blocks(h):
         t, block = saved.get((e["at"], e["got"]["parent"]), (math.inf, None))
-        if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final":
+        # Descendants end with a block (P54), also those that nobody asks about.
+        went_with_its_parent = lambda: any((at, one) == (e["at"], e["got"]["parent"]) and t < when <= e["t0"] for at, one, when in drops)
+        if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final" and not went_with_its_parent():
             yield f"{show(e)} is a sibling of {block[:8]}, which it called saved at {t:.1f} s"
 
 
