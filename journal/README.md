@@ -305,6 +305,7 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [209](bug-209-a-backups-record-of-a-drop.md) | A backup's record of a drop deleted a block that was posted again. | fixed |
 | [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | fixed |
 | [211](bug-211-a-rival-during-the-draft.md) | `lattice submit` turned a valid block away if a rival became final while it drafted. | fixed |
+| [212](bug-212-dispute-flood-is-slow.md) | The drill `dispute-flood` misses its p99 of 30 s. | **open** |
 | [213](bug-213-doubt-beside-a-queued-block.md) | A gateway on an old disk passed over the doubt about a saved sibling of a queued block. | fixed |
 | [214](bug-214-a-restart-forgets-an-outage.md) | A restart during an outage of reads brought `chunks_missing` to 0. | fixed |
 | [215](bug-215-the-probe-reads-the-cache.md) | The page cache hides an outage of reads, so `chunks_missing` can be 0 in one. | **open** |

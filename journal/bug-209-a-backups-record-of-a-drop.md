@@ -17,3 +17,4 @@ The record still wins if the block's parent is dead, or if a queued block withou
 
 **A hole in that fix.** Another tester showed on real processes that the block was still deleted if its parent had been posted again too, and had become final. The parent's record came back, and had no file in the queue to outweigh it.
 Such a record now ends a child only if another queued block has the parent's number. `nor_does_the_record_of_its_parents_drop` failed before. So that a power cut cannot leave the same files, a burial syncs the queue once for each block, and not once in all.
+Its cost: a backup that was taken in the middle of a burial, and has a child's file without its parent's, now leaves a gap. The gateway then says 503 and names the missing block, as in bug 95. A third tester showed that once, and no loss or fork.

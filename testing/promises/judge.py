@@ -522,14 +522,19 @@ def siblings(h):
     saved, ended = {}, {status["id"] for _, status in h.statuses if status["stage"] in ("invalid", "orphaned", "dropped", "expired")}
     for e, status in h.statuses:
         if status["stage"] in SAVED and status["id"] not in ended:
-            saved.setdefault((e["at"], status["parent"]), (e["t"], status["id"]))
+            saved.setdefault((e["at"], status["parent"]), []).append((e["t"], status["id"]))
     drops = [(e["at"], status["id"], e["t"]) for e, status in h.statuses if status["stage"] == "dropped"]
+
+    def went_with_its_parent(e, t):
+        """Descendants end with a block (P54), also those that nobody asks about. A gateway that has restarted since must wait for them."""
+        is_dropped = any((at, one) == (e["at"], e["got"]["parent"]) and t < when <= e["t0"] for at, one, when in drops)
+        return is_dropped and not any(fail["at"] == e["at"] and fail["why"] != "terms" and t < fail["t"] <= e["t0"] for fail in h.of["fail"])
+
     for e in taken_blocks(h):
-        t, block = saved.get((e["at"], e["got"]["parent"]), (math.inf, None))
-        # Descendants end with a block (P54), also those that nobody asks about.
-        went_with_its_parent = lambda: any((at, one) == (e["at"], e["got"]["parent"]) and t < when <= e["t0"] for at, one, when in drops)
-        if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final" and not went_with_its_parent():
-            yield f"{show(e)} is a sibling of {block[:8]}, which it called saved at {t:.1f} s"
+        for t, block in saved.get((e["at"], e["got"]["parent"]), ()):
+            if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final" and not went_with_its_parent(e, t):
+                yield f"{show(e)} is a sibling of {block[:8]}, which it called saved at {t:.1f} s"
+                break
 
 
 @rule
