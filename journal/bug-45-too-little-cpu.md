@@ -6,6 +6,8 @@
 
 **Who found it.** The review of commit 5a09828.
 
+On 11 cores, where it asks for 32, `hostile-leaders` [broke the 60 s too](../experiments/final-runs/README.md). It used only six of them on average, and the drill had fitted a block time of 549 ms to them, against 188 on 32. Which of the two caused it was not examined.
+
 ## Causes
 
 - **The scheduler charged chains by the clock.** Checks run at a low priority, so a slice of 25 ms took over a second. Every chain then counted as slow, and each check went to the back after one slice.
