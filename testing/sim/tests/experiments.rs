@@ -25,6 +25,7 @@ fn every_planted_bug_still_finds_its_line() {
 
 /// `docs/mechanisms.md` says that each mechanism was switched off by this patch, to show its test.
 #[test]
+#[ignore = "nearly every change moves a quoted line, so the long tier runs it"]
 fn the_switches_of_the_mechanisms_still_find_their_lines() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let patch = fs::read_to_string(root.join("experiments/mechanisms/switches.patch")).unwrap();
