@@ -1,6 +1,6 @@
 """The odds that a block waits longer than a limit, while a third of the validators attack.
 
-It adds up the steps in docs/protocol.md, "One bound for a block". Each leader, backer and collector
+It adds up the steps in docs/protocol/bound.md. Each leader, backer and collector
 is hostile one time in three, and wastes all the time that it can. The deadline of a view follows
 crates/policy/src/deadline.rs, and the attack has lasted long before the block arrives.
 Run it with `python3 experiments/wait-bound.py`.

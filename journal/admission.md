@@ -1,6 +1,6 @@
 # Admission by a budget and by credit
 
-[protocol.md](../docs/protocol.md#admission) has the rule and its bound. Simulated figures are exact, and
+[protocol.md](../docs/protocol/compute.md#admission) has the rule and its bound. Simulated figures are exact, and
 come from the files in [experiments/overload](../experiments/overload). All are from before approvals
 moved to collectors, unless it says otherwise.
 

@@ -1,7 +1,7 @@
 # One bound for a block, and a clock that hostile leaders cannot stop
 
 **The problem.** The relay chain, admission and the calling of checkers each had a bound of their own, and these added up to more than
-60 s. [The protocol](../docs/protocol.md#one-bound-for-a-block) now gives each step its plain way, and one script adds them up.
+60 s. [The protocol](../docs/protocol/bound.md) now gives each step its plain way, and one script adds them up.
 
 Adding them up showed a flaw. A block's age decides when new collectors join and how many validators may be called. It was counted on the
 relay chain, less its stalls, so hostile leaders slowed it. The search found the same: after an unlucky draw, with liars who only abstained, a block waited 35 s.
