@@ -5,6 +5,8 @@ describes the code as it was then, and we do not rewrite it when the code moves 
 the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
 [the glossary](../docs/glossary.md) translates them.
 
+[`journal/index.py`](index.py) writes this page from the files, so edit those and run it.
+
 ## The first round, up to commit f62fe12
 
 It built the whole system, and ran it with 600 validators.
@@ -12,110 +14,111 @@ It built the whole system, and ran it with 600 validators.
 | file | the decision | since then |
 |---|---|---|
 | **Aims** | | |
-| [main-job](main-job.md) | We judge a design by the 99th percentile of a producer's wait for its finality proof. | |
-| [libraries](libraries.md) | We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries. | |
+| [libraries](libraries.md) | We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries. |  |
+| [main-job](main-job.md) | We judge a design by the 99th percentile of a producer's wait for its finality proof. |  |
 | **Approval and disputes** | | |
-| [approval-rule](approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. | |
-| [announced-checkers](announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. | |
-| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | |
+| [against-polkadot](against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
+| [announced-checkers](announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. |  |
+| [approval-rule](approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. |  |
+| [dispute-flood](dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. |  |
+| [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. |  |
 | [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](collectors.md). |
 | [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](collectors.md). |
-| [against-polkadot](against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
-| [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. | |
-| [dispute-flood](dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. | |
+| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. |  |
 | **Bundles** | | |
-| [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. | |
-| [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. | |
+| [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. |  |
+| [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. |  |
 | [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](interpreter.md). |
 | [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](delivery.md). |
-| [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
 | [repair](repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](answers.md). |
-| **The relay chain and the node** | | |
-| [engine](engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](leaders.md). |
-| [restarts](restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. | |
-| [mesh](mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. | |
-| [store](store.md) | Data lies in append-only files and not in a database. | |
-| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md). |
-| [operating](operating.md) | A validator never founds an empty directory by itself, and stops at any panic. | |
+| [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
 | **Load** | | |
-| [baseline](baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. | |
-| [cpu-at-600](cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. | |
+| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](collectors.md). |
+| [baseline](baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. |  |
+| [cpu-at-600](cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. |  |
 | [full-load](full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](data-path.md). |
 | [overload](overload.md) | A backer that is short of CPU throttles hand-ins. | **Replaced** by [admission](admission.md). |
-| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](collectors.md). |
 | **Tests and reviews** | | |
-| [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
-| [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. | |
-| [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. | |
-| [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. | |
+| [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. |  |
 | [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
+| [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. |  |
+| [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
 | [review](review.md) | Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then). | The README has the [known issues](../README.md#known-issues). |
+| [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
+| **The relay chain and the node** | | |
+| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md). |
+| [engine](engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](leaders.md). |
+| [mesh](mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
+| [operating](operating.md) | A validator never founds an empty directory by itself, and stops at any panic. |  |
+| [restarts](restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. |  |
+| [store](store.md) | Data lies in append-only files and not in a database. |  |
 
 ## The second round
 
 It began with a review of f62fe12, closed the holes that this found, and rebuilt the parts that did not scale.
 
-| file | the decision |
-|---|---|
-| **Closing the holes** | |
-| [review-of-f62fe12](review-of-f62fe12.md) | Each finding is listed with its fix and its test. |
-| [thresholds](thresholds.md) | Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise. |
-| [answers](answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |
-| [retention](retention.md) | Neither a second saving nor a jump of the clocks may cut a block's 24 hours short. |
-| [formats](formats.md) | Every format has a version, and another version is refused and never taken for damage. |
-| [halts](halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |
-| [forgeries](forgeries.md) | After one forged signature has spoilt an aggregate, only proven ones are combined. |
-| [orders](orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |
-| [tenants](tenants.md) | Workers, memory and the compiler are shared by chain, and cache misses cost fuel. |
-| [strangers](strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |
-| **Seeing the scale** | |
-| [emulated-links](emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |
-| [simulated-scale](simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |
-| [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |
-| **Rebuilding the pipeline** | |
-| [collectors](collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |
-| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](entries.md). |
-| [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |
-| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](admission-window.md). |
-| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](fetching.md). |
-| [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |
-| **Load** | |
-| [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |
-| [cpu-second-round](cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |
-| [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |
-| **Keeping the code simple** | |
-| [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |
-| [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |
-| **Checking the result** | |
-| [outside-second-round](outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |
+| file | the decision | since then |
+|---|---|---|
+| **Checking the result** | | |
+| [outside-second-round](outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |  |
+| **Closing the holes** | | |
+| [answers](answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |  |
+| [forgeries](forgeries.md) | After one forged signature has spoilt an aggregate, only proven ones are combined. |  |
+| [formats](formats.md) | Every format has a version, and another version is refused and never taken for damage. |  |
+| [halts](halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |  |
+| [orders](orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
+| [retention](retention.md) | Neither a second saving nor a jump of the clocks may cut a block's 24 hours short. |  |
+| [review-of-f62fe12](review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
+| [strangers](strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |  |
+| [tenants](tenants.md) | Workers, memory and the compiler are shared by chain, and cache misses cost fuel. |  |
+| [thresholds](thresholds.md) | Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise. |  |
+| **Keeping the code simple** | | |
+| [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |  |
+| [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |  |
+| **Load** | | |
+| [cpu-second-round](cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |  |
+| [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |  |
+| [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
+| **Rebuilding the pipeline** | | |
+| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](admission-window.md). |  |
+| [collectors](collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |  |
+| [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |  |
+| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](fetching.md). |  |
+| [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |  |
+| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](entries.md). |  |
+| **Seeing the scale** | | |
+| [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |  |
+| [emulated-links](emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |  |
+| [simulated-scale](simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |  |
 
 ## The third round
 
-| file | the decision |
-|---|---|
-| [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |
-| [simulated-tail](simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |
-| [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |
-| [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |
-| [interpreter](interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |
-| [expiry](expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |
-| [entries](entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |
-| [fetching](fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |
-| [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |
-| [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |
-| [early-beacon](early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |
-| [full-load-third-round](full-load-third-round.md) | Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles. |
-| [earlier-figures](earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |
-| [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |
-| [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |
-| [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |
-| [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |
-| [mechanisms](mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |
-| [search](search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |
+| file | the decision | since then |
+|---|---|---|
+| [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |  |
+| [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
+| [earlier-figures](earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |  |
+| [early-beacon](early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |  |
+| [entries](entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |  |
+| [expiry](expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
+| [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |  |
+| [fetching](fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |  |
+| [full-load-third-round](full-load-third-round.md) | Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles. |  |
+| [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |  |
+| [interpreter](interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
+| [mechanisms](mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |  |
+| [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |  |
+| [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |  |
+| [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |  |
+| [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |  |
+| [search](search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |  |
+| [simulated-tail](simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |  |
+| [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |  |
 
 ## The bugs
 
-The fourth round only fixes bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first. Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
+The fourth round only fixed bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first.
+Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
 A bug that is fixed only in part is still open, and is among the README's [known issues](../README.md#known-issues).
 
 | bug | what happened | now |
@@ -137,8 +140,8 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
 | [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
 | [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |
-| [17, 33](bug-17-33-after-a-jump.md) | After a jump, young blocks were called expired and disks filled. | fixed |
 | [17](bug-17-denials-of-the-disabled.md) | Disabled validators counted as denying a block that they held. | fixed |
+| [17, 33](bug-17-33-after-a-jump.md) | After a jump, young blocks were called expired and disks filled. | fixed |
 | [18](bug-18-refused-signer.md) | A gateway said "refused" of blocks that became final. | fixed |
 | [19](bug-19-stale-and-ready.md) | A validator that was cut off stayed "ready", and called a final block not final. | fixed |
 | [20](bug-20-rejected-chain-update.md) | A chain update was called "rejected", and took effect. | fixed |
@@ -253,7 +256,7 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
 | [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
 | [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks is freed late. | fixed |
+| [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
 | [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
 | [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
 | [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
@@ -290,7 +293,7 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
 | [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
 | [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
-| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk sibling of its own saved block. | **fixed in part** |
+| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | **fixed in part** |
 | [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
 | [200](bug-200-a-queued-repeat-called-untaken.md) | A gateway answered 503 or 429 to the repeat of a queued block, and then made it final. | fixed |

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Each chain has a window, which a backer applies while it sees overload for itself."
+---
+
 # A window for each chain, applied by backers that see overload
 
 **The problem.** The relay chain kept one budget for all work in flight. Forty slow chains could use it up, and honest blocks waited 94 s. Its size on a healthy

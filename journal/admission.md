@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Rebuilding the pipeline"
+summary: "The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](admission-window.md)."
+---
+
 # Admission by a budget and by credit
 
 [protocol.md](../docs/protocol/compute.md#admission) has the rule and its bound. Simulated figures are exact, and

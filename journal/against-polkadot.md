@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish."
+since: "Measured on escalation, and not repeated."
+---
+
 # Our escalation against Polkadot's, and against itself without guards
 
 ## The question

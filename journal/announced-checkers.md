@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final."
+---
+
 # The attack on "enough announced checkers, none objecting"
 
 The design pays for about twice Polkadot's checks because of one attack, which until now was only

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "\"Unknown\", \"expired\" and repair's \"done\" are said only when a count proves them."
+---
+
 # Answers that must be proven
 
 A client acts on "unknown" and "expired", and an operator wipes the next disk on "done". A

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "A block needs more approvals than a third of the validators could have been drawn to give."
+---
+
 # When is a block approved?
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "A drill believes only signatures, bytes and exit statuses."
+---
+
 # The drill and its audit
 
 **The problem.** A drill that asks validators whether all went well proves nothing: the bug under

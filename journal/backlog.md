@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Load"
+summary: "After an attack, the checks that a certificate will need go first. It did not save the 60 s promise."
+since: "Its forecast is **replaced** by [collectors](collectors.md)."
+---
+
 # The backlog after an attack
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Load"
+summary: "Changes are compared with the first commit that ran end to end, on one scenario."
+---
+
 # The baseline
 
 The baseline is commit `e62e5252f95decc77127cd804b87fb43f9a36715`, the first that ran end to end. The

@@ -1,3 +1,7 @@
+---
+summary: "After two losses of files the running time jumped ahead, and young proofs were deleted."
+---
+
 # Bug 129: After two losses of files the running time jumped ahead
 
 **Fixed.**

@@ -1,3 +1,7 @@
+---
+summary: "A gateway kept a liar's padded proofs, and served them to every later reader."
+---
+
 # Bug 158: a gateway kept a liar's padded proofs
 
 **Fixed.**

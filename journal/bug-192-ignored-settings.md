@@ -1,3 +1,7 @@
+---
+summary: "A resumed devnet ignored `--retention-ms` and its other settings."
+---
+
 # Bug 192: A resumed devnet ignored its settings
 
 **Fixed.**

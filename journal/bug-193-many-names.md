@@ -1,3 +1,7 @@
+---
+summary: "A stranger stalled the ceremony with many hard links to one file."
+---
+
 # Bug 193: A stranger stalled the ceremony with many names for one file
 
 **Fixed.**

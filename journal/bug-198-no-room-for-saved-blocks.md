@@ -1,3 +1,7 @@
+---
+summary: "Repair had no room for saved blocks of a slow chain, and did not end."
+---
+
 # Bug 198: Repair had no room for saved blocks of a slow chain
 
 **Fixed in part.** No bundle was lost, and the count was true. But the operator could not replace the next disk for a day.

@@ -1,3 +1,7 @@
+---
+summary: "Replacing disks lost an orphan that was saved again after its ruling had expired."
+---
+
 # Bug 199: Replacing disks lost a block that was saved again after its ruling had expired
 
 **Fixed.**

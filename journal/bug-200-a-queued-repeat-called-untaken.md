@@ -1,3 +1,7 @@
+---
+summary: "A gateway answered 503 or 429 to the repeat of a queued block, and then made it final."
+---
+
 # Bug 200: A gateway said "not taken" to the repeat of a block in its queue
 
 **Fixed.** A tester of the clients found it on real processes.

@@ -1,3 +1,7 @@
+---
+summary: "The payments producer named the wrong one of two transfers to oneself as final."
+---
+
 # Bug 201: The payments producer called a transfer final that was never handed in
 
 **Fixed.** A tester of the clients found it on real processes.

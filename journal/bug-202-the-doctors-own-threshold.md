@@ -1,3 +1,7 @@
+---
+summary: "`lattice doctor` passed a validator for some seconds after `/readyz` had failed."
+---
+
 # Bug 202: `lattice doctor` passed a validator that was not ready
 
 **Fixed.** A tester of the operator's tools found it on real processes. It was left over from [bug 160](bug-160-doctor-passes-a-non-voter.md).

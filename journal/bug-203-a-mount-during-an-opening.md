@@ -1,3 +1,7 @@
+---
+summary: "A disk that was mounted just while a file was opened got a stray record of votes."
+---
+
 # Bug 203: A disk that was mounted during a start got a stray record of votes
 
 **Fixed.** A tester of the operator's tools found it on real processes, and saw no harm from it.

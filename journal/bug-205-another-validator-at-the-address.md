@@ -1,3 +1,7 @@
+---
+summary: "`lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one."
+---
+
 # Bug 205: The tools took another validator's answer for that of a dead one
 
 **Fixed.** Testers suspected both cases.

@@ -1,3 +1,7 @@
+---
+summary: "A new disk said that nothing was missing while no other disk could be read."
+---
+
 # Bug 206: A new disk was "done" while no other disk could be read
 
 **Fixed.**

@@ -1,3 +1,7 @@
+---
+summary: "The guide's advice on restoring backups lost every block since the backup."
+---
+
 # Bug 207: The guide's advice on restoring backups lost every newer block
 
 **Fixed.**

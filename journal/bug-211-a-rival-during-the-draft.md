@@ -1,3 +1,7 @@
+---
+summary: "`lattice submit` turned a valid block away if a rival became final while it drafted."
+---
+
 # Bug 211: `lattice submit` failed if a rival became final while it drafted
 
 **Fixed.**

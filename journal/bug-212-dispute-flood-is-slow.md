@@ -1,3 +1,7 @@
+---
+summary: "The drill `dispute-flood` misses its p99 of 30 s."
+---
+
 # Bug 212: `dispute-flood` misses its p99
 
 **Open.** No answer was wrong, and the 60 s were kept.

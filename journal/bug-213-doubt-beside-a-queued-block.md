@@ -1,3 +1,7 @@
+---
+summary: "A gateway on an old disk passed over the doubt about a saved sibling of a queued block."
+---
+
 # Bug 213: A gateway passed over the doubt about a sibling of a queued block
 
 **Fixed.** It is a hole in the last fix of [bug 13](bug-13-gateway-lost-disk.md).

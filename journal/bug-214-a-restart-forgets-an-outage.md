@@ -1,3 +1,7 @@
+---
+summary: "A restart during an outage of reads brought `chunks_missing` to 0."
+---
+
 # Bug 214: A restart during an outage of reads undid the fixes of bugs 183 and 206
 
 **Fixed.** It broke P60.

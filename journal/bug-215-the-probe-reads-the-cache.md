@@ -1,3 +1,7 @@
+---
+summary: "The page cache hides an outage of reads, so `chunks_missing` can be 0 in one."
+---
+
 # Bug 215: The page cache hides an outage of reads
 
 **Open.** It breaks P60, and leaves the fixes of bugs 182, 183, 206 and 214 without effect on a disk that takes writes, reads nothing, and has a page cache before it.

@@ -1,3 +1,7 @@
+---
+summary: "A validator that was just cut off, or on an empty disk, denied what exists, and gave old tips."
+---
+
 # Bug 62: A validator that was just cut off, or on an empty disk, denied what exists
 
 **Fixed,** in three steps: a validator's denials, a gateway's, and then [every answer that can go stale](#the-rest-certain-by-default). The first two sections describe the code before the last step.

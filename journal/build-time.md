@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Keeping the code simple"
+summary: "The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU."
+---
+
 # What a release build costs
 
 ## The problem

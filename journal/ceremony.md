@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "Founders make the beacon's key through a shared folder that they need not trust."
+since: "[A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md)."
+---
+
 # Founding a network of strangers
 
 ## The problem

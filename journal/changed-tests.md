@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "Somebody else checks every fault test that was changed after it failed."
+since: "It covers all rounds."
+---
+
 # Fault tests that were changed after they failed
 
 The rule is to fix the system, not the test. A test that is itself wrong may be replaced by one as

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "An hour of faults is run with a short retention, to show that waits, handles and the heap stay level."
+---
+
 # An hour of churn, and four new scenarios
 
 ## The hour

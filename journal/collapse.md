@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Seeing the scale"
+summary: "Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks."
+---
+
 # The collapse, on one machine
 
 With 1,000 validators and 300 chains the network collapsed, and seeing that took many machines.

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Rebuilding the pipeline"
+summary: "Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain."
+---
+
 # Collectors, or claims on the relay chain
 
 ## The problem

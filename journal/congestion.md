@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Rebuilding the pipeline"
+summary: "Time alone is no reason to send a chunk again, or to bring in another backer."
+---
+
 # Sending no more when the network is slow
 
 ## The problem

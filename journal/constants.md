@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Keeping the code simple"
+summary: "Tuning belongs in one `Config`, outside the replicated state. That is only partly done."
+---
+
 # The constants, and which of them are tuning
 
 **The problem.** The review of f62fe12 counted about 200 constants among the rules, and found that some fought

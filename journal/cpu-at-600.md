@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Load"
+summary: "Signatures are checked in batches and sums, so that 600 validators fit on one machine."
+---
+
 # CPU at 600 validators on one machine
 
 Whatever every validator does costs 600 times over: one millisecond a second is 0.6 cores. The

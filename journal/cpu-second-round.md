@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Load"
+summary: "Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed."
+---
+
 # CPU at 600 validators, after the collectors
 
 The aim was `six-hundred` on 18 of 32 cores, with a mean of at most 100 MB a validator. **The memory

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Rebuilding the pipeline"
+summary: "A producer uploaded its copies in turn ([no longer](delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](fetching.md)."
+---
+
 # The path of a bundle's bytes
 
 Two stages of the wait are spent moving a bundle: from due until saved, and from a checker's call

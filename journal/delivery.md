@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact."
+---
+
 # One state machine for a delivery, and no false end
 
 ## The problem

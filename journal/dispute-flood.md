@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "Validators check a disputed block in waves, so that false disputes cost less."
+---
+
 # The dispute flood
 
 `dispute-flood` has 180 false accusers, and four chains that get invalid blocks included. It asks

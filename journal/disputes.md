@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "Only a signature on the losing side is punished, and an upheld block counts as approved."
+---
+
 # Disputes
 
 R7 to R9 say what a dispute decides. These are the choices that were left, with the attack that settled

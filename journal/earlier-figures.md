@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The figures of the first two rounds, and the comparison with Polkadot, are kept here."
+---
+
 # The figures of the first two rounds
 
 [The present figures](../docs/performance.md) have replaced these. Waits are in seconds.

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The early beacon share is safe if it signs the view, but it has five traps, and is not built yet."
+---
+
 # The early beacon share: designed and attacked, not built
 
 A validator releases its share of a height's beacon once it has seen that height finalized (R5). Sending it with the vote to finalize

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Seeing the scale"
+summary: "A drill puts each TCP stream behind a link of its own making, which needs no privileges."
+---
+
 # Emulated links
 
 Delay and thin links could only be had on many machines, so two changes of the first round were

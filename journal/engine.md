@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody."
+since: "Its time-outs and order of leaders are **replaced** by [leaders](leaders.md)."
+---
+
 # The engine
 
 The log needs 401 of 600 validators to agree about once a second, with all 600 on one machine in

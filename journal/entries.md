@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes."
+---
+
 # Entries go to every leader, and no message puts off a pull
 
 **The problem.** A review held blocks for minutes through five of the last round's mechanisms ([the figures](review-of-53d84b8.md)). In each, something

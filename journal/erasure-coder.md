@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Bundles"
+summary: "We hash many chunks at once and none twice, since hashing cost more than coding."
+---
+
 # The erasure coder
 
 About 60 validators rebuild and re-encode every block, so at full load the coder runs 600 times a

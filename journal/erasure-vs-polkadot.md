@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Bundles"
+summary: "Our check is cheap enough to pay for twice Polkadot's number of checkers."
+---
+
 # One check, against Polkadot's coder
 
 Is our check cheap enough to pay for twice as many checkers as Polkadot uses? We ran both coders

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "The relay chain opens more tranches when too few checkers answer."
+since: "**Replaced** by [collectors](collectors.md)."
+---
+
 # How many checkers, and when to add more
 
 Escalation has been replaced by [collectors](collectors.md). Commit f62fe12 has its code.

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Bundles"
+summary: "Rules run in Wasmtime under fuel, with a deterministic limit on the stack."
+since: "**Replaced** by [interpreter](interpreter.md)."
+---
+
 # The executor
 
 A verdict must be the same on every machine (R1), or an honest validator is punished for its

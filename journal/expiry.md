@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving."
+---
+
 # "Expired" only when it is certain
 
 **The problem.** A review of 53d84b8 made validators say "expired" about a block that was still owed, in two ways.

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The scheduler alone decides which chain's check runs next, and how much each may hold."
+---
+
 # One place decides whose check runs next
 
 **The problem.** A review counted six ideas of a fair share between a hand-in and a worker. The backer kept its own record of what each chain's

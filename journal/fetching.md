@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Holders are asked in a secret order, within a window that follows the measured delay up to a cap."
+---
+
 # A secret order of holders, and one window
 
 **The problem.** Checkers asked the holders of data chunks first, to save decoding. Who those are follows from the block's id, so a producer could choose

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "After one forged signature has spoilt an aggregate, only proven ones are combined."
+---
+
 # Forged signatures that spoil an aggregate
 
 A saved certificate is the sum of 400 signatures, and a beacon is interpolated from 401 shares. Checking the

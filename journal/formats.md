@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "Every format has a version, and another version is refused and never taken for damage."
+---
+
 # Telling another version from damage
 
 ## The problem

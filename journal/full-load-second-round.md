@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Load"
+summary: "On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it."
+---
+
 # The rebuilt pipeline on 64 machines
 
 **None of the four targets is met, and 1,000 validators with 300 chains still break the 60 s promise.** At 600

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles."
+---
+
 # On 245 machines, failed fetches make the slowest blocks
 
 These are single shortened runs of 730715e on 245 machines of 4 cores, 100 ms apart. Five more had broken links and were left out, after a first run had hung on them.

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Load"
+summary: "On 64 machines, fetches are paced, and validators vote on the proof of a third."
+since: "The pacing is **replaced** by [data-path](data-path.md)."
+---
+
 # The full load on 64 machines
 
 600 validators on 64 virtual machines of 8 cores, with 100 ms of round trip between any two, and

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start."
+---
+
 # A gate for the wait
 
 For a whole round the wait did not improve, and nobody noticed: `full-healthy` gave a p99 of 3.95 s at f62fe12 and

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic."
+---
+
 # Halts of the relay log
 
 A review found four ways in which a passing fault, or one liar, did lasting harm to the relay log.

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Bundles"
+summary: "A producer asks three backers, and tells a frozen one from a busy one by heartbeats."
+since: "Replaced by [one state machine](delivery.md)."
+---
+
 # Handing a block in
 
 The wait is measured at the producer, so a bad choice of backer counts in full. With a third of the

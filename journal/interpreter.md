@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions."
+---
+
 # Rules run in an interpreter
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Rebuilding the pipeline"
+summary: "The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch."
+---
+
 # Leaders, deadlines and vote collectors
 
 Figures come from the deterministic tests and the simulator unless they are called drills. Nothing here was

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Aims"
+summary: "We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries."
+---
+
 # Libraries
 
 We write only our own idea. The figures here are from research done before the project began

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Aims"
+summary: "We judge a design by the 99th percentile of a producer's wait for its finality proof."
+---
+
 # The main job, and the target
 
 A producer hands in a block and waits for its finality proof. The number is the 99th percentile of

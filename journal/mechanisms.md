@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted."
+---
+
 # Switching each mechanism off
 
 A review found that half of 55 mechanisms could be switched off with no test failing. Nobody dares to delete such code,

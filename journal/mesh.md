@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "We wrote our own network layer, which takes a thirteenth of the library's memory."
+---
+
 # The mesh
 
 600 validators on one machine make 179,700 connections, with 150 MB for each whole process. Moving

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The steps' bounds are added up to one, and checkers are called even while the relay chain stands still."
+---
+
 # One bound for a block, and a clock that hostile leaders cannot stop
 
 **The problem.** The relay chain, admission and the calling of checkers each had a bound of their own, and these added up to more than

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "A validator never founds an empty directory by itself, and stops at any panic."
+---
+
 # The validator as a process, the doctor and the explorer
 
 **An empty directory is never founded.** The friendly default, to make a first record when there is

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar."
+---
+
 # Orders, modules and the registrar
 
 A review found three ways for a chain's owner to hurt other chains, with no malicious validator.

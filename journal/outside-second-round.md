@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Checking the result"
+summary: "The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk."
+---
+
 # The outside check after the second round
 
 The second round rebuilt leaders, relay blocks, approval and admission, so the first round's result said

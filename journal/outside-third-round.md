@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes."
+---
+
 # The outside check after the third round
 
 The third round replaced the engine, admission, fetching and the client's delivery, and it made [each "no" a promise](../docs/answers.md).

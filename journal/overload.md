@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Load"
+summary: "A backer that is short of CPU throttles hand-ins."
+since: "**Replaced** by [admission](admission.md)."
+---
+
 # Overload
 
 The throttle described here has been replaced by [a budget on the relay chain](admission.md).

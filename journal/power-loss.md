@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost."
+---
+
 # A real loss of power
 
 A drill's `kill` leaves the page cache alive, so it cannot tell a sync from none. The simulator

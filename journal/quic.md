@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message."
+---
+
 # QUIC, measured and not adopted
 
 ## The problem

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Bundles"
+summary: "Repair keeps trying doubtful blocks, and waits for no single peer."
+since: "\"Done\" now [needs a proof](answers.md)."
+---
+
 # When repair is done
 
 Operators wipe the next disk when repair says "done". A [reading](review.md) found that it could lose

@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "Further checkers announce themselves early, and check only if the first fall short."
+since: "**Replaced** by [collectors](collectors.md)."
+---
+
 # Checkers in reserve
 
 The reserve has been replaced by [collectors](collectors.md). Commit f62fe12 has the code and the tests that are named here.

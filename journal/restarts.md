@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced."
+---
+
 # Restarts
 
 A validator must never sign two things that contradict each other, whether it was killed, lost

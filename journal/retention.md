@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "Neither a second saving nor a jump of the clocks may cut a block's 24 hours short."
+---
+
 # Three ways to cut a block's day short
 
 A saved block must last 24 hours. Two readings left three ways in which it might not. Each was first

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "Each stall that a review found is a test, and the attacks follow the code that replaced their causes."
+---
+
 # The stalls that a review of 53d84b8 found
 
 A review found a dozen ways to keep honest blocks waiting for minutes, with two thirds of the validators honest and connected.

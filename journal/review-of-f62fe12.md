@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "Each finding is listed with its fix and its test."
+---
+
 # The review of commit f62fe12
 
 Commit f62fe12 was read and attacked as an outside auditor would do it. The review forged no proof, made no

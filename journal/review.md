@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then)."
+since: "The README has the [known issues](../README.md#known-issues)."
+---
+
 # A newcomer's reading
 
 After 12,000 simulated seeds, fuzzing, drills and the outside check, someone who had written none of

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form."
+---
+
 # A liar that nobody scripted
 
 Two reviews found stalls that none of our scripted liars could cause, and random seeds allowed a block 120 s, so they could

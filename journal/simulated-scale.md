@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Seeing the scale"
+summary: "The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism."
+---
+
 # Making the simulator see the scale
 
 How to use all this is in `docs/simulator.md`. Simulated times are exact. CPU times are from a very

@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones."
+---
+
 # Why the simulator's tail was too good
 
 On 250 machines of 4 cores, 53d84b8 had a p99 that was 0.8 s above the simulator's, and 2 s above it with 150 validators

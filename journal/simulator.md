@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Tests and reviews"
+summary: "The real validator runs under a seeded simulator, which checks each vote as it is sent."
+since: "[Extended.](simulated-scale.md)"
+---
+
 # The simulator and the fuzzer
 
 How to run them is in `docs/simulator.md`. Times below are from a busy 32-core machine.

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Load"
+summary: "A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU."
+---
+
 # The slowest blocks: a producer's slow link, and a second crash
 
 ## Five proofs that came seven to twelve seconds late

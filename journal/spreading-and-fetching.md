@@ -1,3 +1,10 @@
+---
+round: 1
+topic: "Bundles"
+summary: "Each of three backers sends a third of the chunks, and checkers ask for data chunks first."
+since: "Its shares and timers are **replaced** by [data-path](data-path.md)."
+---
+
 # Getting chunks out, and back
 
 The shares, the time-outs and the pacing below have since been replaced: see [data-path.md](data-path.md).

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "The relay chain and the node"
+summary: "Data lies in append-only files and not in a database."
+---
+
 # The shelf
 
 A validator keeps five kinds of thing by key for a while: chunks (864,000 of 26 KB at full load),

@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "A peer proves itself in its first bytes, and each chain's hand-ins have places of their own."
+---
+
 # Strangers at the door
 
 ## The problem

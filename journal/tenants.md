@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "Workers, memory and the compiler are shared by chain, and cache misses cost fuel."
+---
+
 # A chain's costly rules hurt only that chain
 
 A review showed three ways in which a chain's owner, with no malicious validator, could stop the

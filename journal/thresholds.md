@@ -1,3 +1,9 @@
+---
+round: 2
+topic: "Closing the holes"
+summary: "Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise."
+---
+
 # A third, or less than a third
 
 ## The problem

@@ -1,3 +1,9 @@
+---
+round: 1
+topic: "Approval and disputes"
+summary: "Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures."
+---
+
 # Tickets and approvals made of hashes
 
 ## The problem

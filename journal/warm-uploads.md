@@ -1,3 +1,8 @@
+---
+round: 3
+summary: "A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open."
+---
+
 # Keeping uploads warm
 
 ## The problem
