@@ -2,17 +2,22 @@
 //!
 //! Drills and the simulator both read it here, follow its [`plan`], and apply its [`score`].
 
+mod chains;
+mod features;
 pub mod plan;
 pub mod score;
 pub mod slow_start;
 
+pub use chains::{Chains, Phase, Producer};
+pub use features::Feature;
+
 use lattice_adversary::Behaviour;
-use lattice_protocol::{MAX_BUNDLE_BYTES, MAX_VALIDATORS};
+use lattice_protocol::MAX_VALIDATORS;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
 const MAX_CHAINS: usize = 1000;
-const MAX_COST_MS: f64 = 5000.0;
+const MAX_CORES: usize = 1024;
 const MAX_DURATION_S: f64 = 86_400.0;
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +28,8 @@ pub enum ScenarioError {
     Malformed(#[from] toml::de::Error),
     #[error("the scenario makes no sense: {0}")]
     Senseless(&'static str),
+    #[error("the scenario needs {}, which cannot be played yet", features::list(.0))]
+    Lacks(Vec<Feature>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +48,10 @@ pub struct Scenario {
     // refused in part. There is no gain to measure. See `journal/changed-tests.md`.
     #[serde(default)]
     pub overloaded: bool,
+    /// Without it, producers hand their blocks to the backers themselves.
+    pub through: Option<Through>,
+    /// Without it, the genesis is fitted to the load.
+    pub hardware: Option<Hardware>,
     pub network: Option<Links>,
     pub strangers: Option<Strangers>,
     #[serde(default)]
@@ -50,7 +61,36 @@ pub struct Scenario {
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
+    pub changes: Vec<Change>,
+    #[serde(default)]
     pub expect: Expect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Through {
+    /// Honest producers post to gateways over HTTP, and verify the proofs that they get there.
+    Gateway,
+}
+
+/// The validators' machines. The genesis is made for them, and nothing is fitted to the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hardware {
+    pub cores: usize,
+}
+
+/// A change of the validators, which the owners agree on at `at_s`. It falls on honest ones.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub at_s: f64,
+    #[serde(default)]
+    pub leave: usize,
+    #[serde(default)]
+    pub join: usize,
+    #[serde(default)]
+    pub new_keys: usize,
 }
 
 /// The link that the drill puts in front of each validator and each producer.
@@ -80,58 +120,6 @@ pub struct Strangers {
     pub calls_per_s: u32,
     /// Long polls, each on a connection of its own.
     pub polls_per_s: u32,
-}
-
-/// Some chains that are alike.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Chains {
-    pub count: usize,
-    pub interval_ms: u32,
-    pub phase: Phase,
-    /// Log-uniform for each block.
-    pub bundle_bytes: [u32; 2],
-    /// Uniform for each block.
-    pub cost_ms: [f64; 2],
-    #[serde(default)]
-    pub from_s: f64,
-    pub until_s: Option<f64>,
-    #[serde(default)]
-    pub producer: Producer,
-    /// The share of its turns in which a malicious producer misbehaves. The default is all.
-    pub misbehave_share: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Phase {
-    Aligned,
-    Spread,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Producer {
-    #[default]
-    Honest,
-    Invalid,
-    Equivocate,
-    Oversize,
-    Flood,
-    /// Its owner sends the largest chain updates that it can, as fast as it can.
-    OrderFlood,
-    /// Its owner stores modules that never start.
-    Hoard,
-    /// Its rules spend their fuel on cache misses.
-    SlowFuel,
-    /// The same, through all the memory that a chain may have.
-    MemoryHog,
-    /// Its owner keeps upgrading to modules that are slow to prepare.
-    SlowCompile,
-    /// Its module has a function of a shape that is costly to prepare, or once was.
-    HostileModule,
-    /// Its module is as large and as costly to prepare as the caps allow.
-    LargestModule,
 }
 
 /// Some malicious validators. All of them collude.
@@ -214,7 +202,10 @@ impl Scenario {
             require(is_time(group.from_s), "from_s must be a time in seconds")?;
             require(!group.behaviours.is_empty(), "adversaries need a behaviour")?;
         }
-        self.chains.iter().try_for_each(Chains::check)?;
+        let cores = self.hardware.is_none_or(|it| (1..=MAX_CORES).contains(&it.cores));
+        require(cores, "cores must be 1 to 1024")?;
+        require(self.changes.iter().all(|it| is_time(it.at_s)), "at_s must be a time in seconds")?;
+        self.chains.iter().try_for_each(|group| group.check(&self.chains))?;
         self.faults.iter().try_for_each(|fault| fault.check(self.validators - liars))
     }
 }
@@ -236,22 +227,6 @@ impl Links {
         require(delay, "round_trip_ms must be 0 to 10000")?;
         let rate = self.mbit_s.is_none_or(|rate| (0.1..=Self::MAX_MBIT_S).contains(&rate));
         require(rate, "mbit_s must be 0.1 to a million")
-    }
-}
-
-impl Chains {
-    fn check(&self) -> Result<(), ScenarioError> {
-        let ([least, most], [cheapest, dearest]) = (self.bundle_bytes, self.cost_ms);
-        let sizes = 1 <= least && least <= most && most <= MAX_BUNDLE_BYTES;
-        require(sizes, "bundle_bytes must be [least, most], from 1 to 5242880")?;
-        let costs = 0.0 <= cheapest && cheapest <= dearest && dearest <= MAX_COST_MS;
-        require(costs, "cost_ms must be [least, most], from 0 to 5000")?;
-        require(self.interval_ms > 0, "interval_ms must be above 0")?;
-        require(is_time(self.from_s), "from_s must be a time in seconds")?;
-        let ordered = self.until_s.is_none_or(|until| is_time(until) && until >= self.from_s);
-        require(ordered, "until_s must not come before from_s")?;
-        let share = self.misbehave_share.is_none_or(|share| (0.0..=1.0).contains(&share));
-        require(share, "misbehave_share must be 0 to 1")
     }
 }
 

@@ -36,6 +36,7 @@ pub struct ChainPlan {
 pub struct Turn {
     pub due_ms: u64,
     pub bundle_bytes: u32,
+    /// Drawn from [`Chains::run_ms`].
     pub cost_ms: f64,
     pub misbehaves: bool,
     /// Uniform in 0..1, for the choices that are left to the producer.
@@ -181,7 +182,7 @@ fn turns(scenario: &Scenario, kind: &Chains, nth: usize, dice: &mut Dice) -> Vec
     };
     let first_ms = ms(kind.from_s) + (phase * f64::from(kind.interval_ms)) as u64;
     let end_ms = ms(kind.until_s.unwrap_or(f64::MAX).min(scenario.duration_s));
-    let ([least, most], [cheapest, dearest]) = (kind.bundle_bytes, kind.cost_ms);
+    let ([least, most], [cheapest, dearest]) = (kind.bundle_bytes, kind.run_ms());
     let share = kind.misbehave_share.unwrap_or(1.0);
     let turn = |due_ms| {
         let bytes = f64::from(least) * (f64::from(most) / f64::from(least)).powf(dice.unit());

@@ -7,7 +7,7 @@ use crate::{
     plan::{NEVER, Plan, ms},
 };
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 /// With a quorum honest and connected, no block waits this long.
 pub const MAX_LAG_MS: u64 = 60_000;
@@ -19,6 +19,65 @@ pub struct Measured {
     pub max_lag_s: f64,
     pub accepted_max_s: f64,
     pub recover_s: f64,
+}
+
+/// The waits of one class, in seconds. A block that never became final waited for ever.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Class {
+    /// The percentiles cover the `scored` blocks, which were due from the first trouble on.
+    pub p50: f64,
+    pub p99: f64,
+    pub scored: usize,
+    pub max: f64,
+    pub due: usize,
+    pub r#final: usize,
+    /// Its `p99_s`.
+    pub limit: Option<f64>,
+}
+
+impl Class {
+    pub fn miss(&self, name: &str) -> Option<String> {
+        let limit = self.limit.filter(|&limit| self.p99 > limit)?;
+        Some(format!("expected p99_s = {limit} of class {name}, measured {:.2}", self.p99))
+    }
+}
+
+impl Plan {
+    /// Scores each class by itself. `waits` has each honest block's chain, as its place in the
+    /// plan, when it was due, and when it became final.
+    pub fn classes(&self, waits: &[(usize, u64, Option<u64>)]) -> BTreeMap<String, Class> {
+        let from_ms = self.first_trouble_ms();
+        let mut limits = BTreeMap::new();
+        for kind in self.chains.iter().map(|chain| &chain.kind) {
+            let Some(name) = &kind.class else { continue };
+            let limit: &mut Option<f64> = limits.entry(name).or_default();
+            *limit = limit.or(kind.p99_s);
+        }
+        let score = |(name, limit): (&String, _)| {
+            let (mut class, mut scored) = (Class { limit, ..Class::default() }, Vec::new());
+            let own = waits.iter().filter(|it| self.chains[it.0].kind.class.as_ref() == Some(name));
+            for &(_, due_ms, final_ms) in own {
+                let took = |final_ms: u64| final_ms.saturating_sub(due_ms) as f64 / 1000.0;
+                let wait_s = final_ms.map_or(f64::INFINITY, took);
+                class.due += 1;
+                class.r#final += usize::from(final_ms.is_some());
+                class.max = class.max.max(wait_s);
+                scored.extend((due_ms >= from_ms).then_some(wait_s));
+            }
+            let [p50, p99] = percentiles(&mut scored, [50, 99]);
+            (name.clone(), Class { p50, p99, scored: scored.len(), ..class })
+        };
+        limits.into_iter().map(score).collect()
+    }
+}
+
+/// By nearest rank, so that each is a value that occurred. They are 0 if there is none.
+pub fn percentiles<const N: usize>(values: &mut [f64], percents: [usize; N]) -> [f64; N] {
+    values.sort_by(f64::total_cmp);
+    percents.map(|percent| {
+        let rank = (values.len() * percent).div_ceil(100);
+        rank.checked_sub(1).map_or(0.0, |index| values[index])
+    })
 }
 
 impl Expect {

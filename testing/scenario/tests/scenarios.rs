@@ -1,11 +1,12 @@
 //! Scenario files, and the plans that they become.
 
 use lattice_scenario::{
-    Action, Scenario,
+    Action, Feature, Scenario,
     plan::{NEVER, Plan},
 };
 use std::path::Path;
 
+const MIXED: &str = include_str!("../../../scenarios/mixed.toml");
 const SMOKE: &str = include_str!("../../../scenarios/smoke.toml");
 
 fn plan(name: &str) -> Plan {
@@ -42,7 +43,15 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (SMOKE.replace("validators = 10", "validators = 3"), "validators must be"),
         (SMOKE.replace("duration_s = 36", "duration_s = nan"), "duration_s"),
         (SMOKE.replace("[1, 500000]", "[0, 500000]"), "bundle_bytes"),
-        (SMOKE.replace("5242880]", "5242881]"), "bundle_bytes"),
+        (SMOKE.replace("5242880]", "67108865]"), "bundle_bytes"),
+        (MIXED.replace("cost_ms = [5, 5]", ""), "either cost_ms or work_ms"),
+        (MIXED.replace("[5, 5]", "[5, 5]\nwork_ms = [5, 5]"), "either cost_ms or work_ms"),
+        (MIXED.replace("cost_ms = [5, 5]", "work_ms = [5, 4]"), "work_ms must be"),
+        (MIXED.replace("[5, 5]", "[5, 5]\nparts = 0"), "parts"),
+        (MIXED.replace("class = \"fast\"", ""), "needs a class"),
+        (MIXED.replace("\"fast\"", "\"heavy\""), "only one p99_s"),
+        (MIXED.replace("\"gateway\"", "\"door\""), "door"),
+        (MIXED.replace("cores = 16", "cores = 0"), "cores"),
         (SMOKE.replace("[1, 10]", "[10, 1]"), "cost_ms"),
         (SMOKE.replace("interval_ms = 6000", "interval_ms = 0"), "interval_ms"),
         (format!("{SMOKE}\n[[adversaries]]\ncount = 4\nbehaviours = ['silent']"), "a third"),
@@ -91,4 +100,36 @@ fn faults_hit_only_validators_that_are_up() {
 fn the_plan_knows_when_there_is_a_quorum() {
     assert_eq!(plan("crashes").quorate(), [0..115_000, 155_000..200_000, 205_000..NEVER]);
     assert!(plan("cascade").quorate().into_iter().eq(Some(0..NEVER)));
+}
+
+#[test]
+fn a_scenario_names_all_that_it_needs_and_its_player_lacks() {
+    let lacks = |text: &str, features: &[Feature]| {
+        let refusal = text.parse::<Scenario>().unwrap().check_features(features);
+        refusal.err().map(|error| error.to_string()).unwrap_or_default()
+    };
+    assert_eq!(lacks(MIXED, &[Feature::Strangers, Feature::Fault(Action::Slow)]), "");
+    let large = SMOKE.replace("5242880]", "5242881]");
+    assert!(lacks(&large, &[]).contains("bundle_bytes above 5242880"));
+    let both = lacks(include_str!("../../../scenarios/turnover.toml"), &[Feature::Retention]);
+    assert!(both.contains("[[changes]] of the validators and retention_s"), "{both}");
+}
+
+#[test]
+fn a_few_slow_blocks_of_one_class_do_not_hide_among_the_many_of_another() {
+    let text = format!("{MIXED}\n[[faults]]\nat_s = 1\naction = 'kill'\ncount = 1");
+    let plan = Plan::new(&text.parse().unwrap());
+    let (fast, heavy, standard) = (1, 2, 3);
+    let mut waits = vec![(fast, 1000, Some(2000)); 1000];
+    waits.extend([(fast, 999, Some(9999)), (heavy, 1000, Some(4001)), (standard, 1000, None)]);
+    let classes = plan.classes(&waits);
+    let figures = |name: &str| {
+        let class = classes[name];
+        (class.p99, class.max, class.scored, class.due, class.r#final)
+    };
+    assert_eq!(figures("fast"), (1.0, 9.0, 1000, 1001, 1001));
+    assert_eq!(figures("standard"), (f64::INFINITY, f64::INFINITY, 1, 1, 0));
+    assert_eq!(figures("quiet"), (0.0, 0.0, 0, 0, 0));
+    let missed = classes.iter().filter(|(name, class)| class.miss(name).is_some());
+    assert!(missed.map(|(name, _)| name).eq(["heavy", "standard"]));
 }

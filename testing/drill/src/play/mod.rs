@@ -21,7 +21,7 @@ use crate::{
     producer,
     record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
     rogue::Orders,
-    scenario::Scenario,
+    scenario::{Feature, Scenario},
 };
 use anyhow::{Context, Result, ensure};
 use hosts::Layout;
@@ -203,6 +203,7 @@ impl Drop for Run {
 }
 
 fn check_playable(scenario: &Scenario, layout: &Layout) -> Result<()> {
+    scenario.check_features(&[Feature::FixedWork, Feature::Gateways, Feature::Hardware])?;
     let file_limit = machine::raise_file_limit();
     let links = scenario.network.unwrap_or_default();
     ensure!(

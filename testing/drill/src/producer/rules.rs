@@ -44,7 +44,7 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let bundle_bytes = kind.bundle_bytes[1];
-    let rounds = rounds_for(kind.cost_ms[1], MOST_ROUNDS_PER_MS);
+    let rounds = rounds_for(kind.run_ms()[1], MOST_ROUNDS_PER_MS);
     let fuel = toy::fuel_for(rounds, bundle_bytes as usize);
     let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
     let caps = Params::default().caps;

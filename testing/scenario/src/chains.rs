@@ -1,0 +1,101 @@
+//! The `[[chains]]` of a scenario: its load.
+
+use crate::{ScenarioError, is_time, require};
+use serde::{Deserialize, Serialize};
+
+const MAX_RUN_MS: f64 = 5000.0;
+/// A file may ask for more than the protocol carries, and then lacks [`crate::Feature::LargeBundles`].
+const MAX_ASKED_BYTES: u32 = 64 << 20;
+const MAX_PARTS: u32 = 64;
+
+/// Some chains that are alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Chains {
+    /// Each class is scored by itself. Several groups may share one.
+    pub class: Option<String>,
+    /// The limit of its class.
+    pub p99_s: Option<f64>,
+    pub count: usize,
+    pub interval_ms: u32,
+    pub phase: Phase,
+    /// Log-uniform for each block.
+    pub bundle_bytes: [u32; 2],
+    /// That long on this machine under our engine, so a faster engine gains nothing by it.
+    pub cost_ms: Option<[f64; 2]>,
+    /// In place of `cost_ms`: the steps that take that long on the reference core, compiled.
+    pub work_ms: Option<[f64; 2]>,
+    /// The producer may split each block into so many parts.
+    pub parts: Option<u32>,
+    #[serde(default)]
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    #[serde(default)]
+    pub producer: Producer,
+    /// The share of its turns in which a malicious producer misbehaves. The default is all.
+    pub misbehave_share: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Aligned,
+    Spread,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Producer {
+    #[default]
+    Honest,
+    Invalid,
+    Equivocate,
+    Oversize,
+    Flood,
+    /// Its owner sends the largest chain updates that it can, as fast as it can.
+    OrderFlood,
+    /// Its owner stores modules that never start.
+    Hoard,
+    /// Its rules spend their fuel on cache misses.
+    SlowFuel,
+    /// The same, through all the memory that a chain may have.
+    MemoryHog,
+    /// Its owner keeps upgrading to modules that are slow to prepare.
+    SlowCompile,
+    /// Its module has a function of a shape that is costly to prepare, or once was.
+    HostileModule,
+    /// Its module is as large and as costly to prepare as the caps allow.
+    LargestModule,
+}
+
+impl Chains {
+    /// Its `cost_ms` or its `work_ms`. Each block's is uniform between the two ends.
+    pub fn run_ms(&self) -> [f64; 2] {
+        self.cost_ms.or(self.work_ms).unwrap_or_default()
+    }
+
+    pub(crate) fn check(&self, all: &[Self]) -> Result<(), ScenarioError> {
+        let ([least, most], [cheapest, dearest]) = (self.bundle_bytes, self.run_ms());
+        let sizes = 1 <= least && least <= most && most <= MAX_ASKED_BYTES;
+        require(sizes, "bundle_bytes must be [least, most], from 1 to 67108864")?;
+        let one = self.cost_ms.is_some() != self.work_ms.is_some();
+        require(one, "chains need either cost_ms or work_ms")?;
+        let costs = 0.0 <= cheapest && cheapest <= dearest && dearest <= MAX_RUN_MS;
+        require(costs, "cost_ms and work_ms must be [least, most], from 0 to 5000")?;
+        require(self.work_ms.is_none() || least >= 4, "work_ms needs bundle_bytes of at least 4")?;
+        let parts = self.parts.is_none_or(|parts| (1..=MAX_PARTS).contains(&parts));
+        require(parts, "parts must be 1 to 64")?;
+        require(self.class.as_deref() != Some(""), "a class needs a name")?;
+        require(self.p99_s.is_none() || self.class.is_some(), "a chain's p99_s needs a class")?;
+        require(self.p99_s.is_none_or(is_time), "p99_s must be a time in seconds")?;
+        let mut limits = all.iter().filter(|it| it.class == self.class).filter_map(|it| it.p99_s);
+        let agreed = limits.all(|limit| self.p99_s.is_none_or(|own| own == limit));
+        require(agreed, "a class can have only one p99_s")?;
+        require(self.interval_ms > 0, "interval_ms must be above 0")?;
+        require(is_time(self.from_s), "from_s must be a time in seconds")?;
+        let ordered = self.until_s.is_none_or(|until| is_time(until) && until >= self.from_s);
+        require(ordered, "until_s must not come before from_s")?;
+        let share = self.misbehave_share.is_none_or(|share| (0.0..=1.0).contains(&share));
+        require(share, "misbehave_share must be 0 to 1")
+    }
+}

@@ -1,0 +1,67 @@
+//! What a well-formed scenario may need, and its player may lack.
+//!
+//! Playing it without would flatter the network, so it is refused before anything starts.
+
+use crate::{Action, Scenario, ScenarioError};
+use lattice_protocol::MAX_BUNDLE_BYTES;
+use std::fmt;
+
+/// `parts` is not among these. It only permits, and a block is no quicker in one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    LargeBundles,
+    ValidatorChanges,
+    FixedWork,
+    Gateways,
+    Hardware,
+    Retention,
+    Strangers,
+    Fault(Action),
+}
+
+impl Feature {
+    /// The product itself lacks these, and so every player does.
+    const UNBUILT: [Self; 2] = [Self::LargeBundles, Self::ValidatorChanges];
+}
+
+impl fmt::Display for Feature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LargeBundles => write!(f, "bundle_bytes above {MAX_BUNDLE_BYTES}"),
+            Self::ValidatorChanges => f.write_str("[[changes]] of the validators"),
+            Self::FixedWork => f.write_str("work_ms"),
+            Self::Gateways => f.write_str("gateways"),
+            Self::Hardware => f.write_str("[hardware]"),
+            Self::Retention => f.write_str("retention_s"),
+            Self::Strangers => f.write_str("[strangers]"),
+            Self::Fault(action) => write!(f, "a {} fault", format!("{action:?}").to_lowercase()),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn needs(&self, feature: Feature) -> bool {
+        let mut chains = self.chains.iter();
+        match feature {
+            Feature::LargeBundles => chains.any(|group| group.bundle_bytes[1] > MAX_BUNDLE_BYTES),
+            Feature::ValidatorChanges => !self.changes.is_empty(),
+            Feature::FixedWork => chains.any(|group| group.work_ms.is_some()),
+            Feature::Gateways => self.through.is_some(),
+            Feature::Hardware => self.hardware.is_some(),
+            Feature::Retention => self.retention_s.is_some(),
+            Feature::Strangers => self.strangers.is_some(),
+            Feature::Fault(action) => self.faults.iter().any(|fault| fault.action == action),
+        }
+    }
+
+    /// Names all that it needs of what the product lacks, and of what this player lacks besides.
+    pub fn check_features(&self, player_lacks: &[Feature]) -> Result<(), ScenarioError> {
+        let lacking = Feature::UNBUILT.iter().chain(player_lacks).copied();
+        let needed: Vec<_> = lacking.filter(|&feature| self.needs(feature)).collect();
+        if needed.is_empty() { Ok(()) } else { Err(ScenarioError::Lacks(needed)) }
+    }
+}
+
+pub(crate) fn list(features: &[Feature]) -> String {
+    features.iter().map(Feature::to_string).collect::<Vec<_>>().join(" and ")
+}
