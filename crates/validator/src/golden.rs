@@ -2,9 +2,11 @@
 
 use crate::{
     BlockRecord,
-    ages::{Ages, SavedAges, proof_life_ms},
-    archive::Archive,
-    chunks::Chunks,
+    disk::{
+        ages::{Ages, SavedAges, proof_life_ms},
+        archive::Archive,
+        chunks::Chunks,
+    },
     signer::Verdicts,
     validation::code,
     wire::Message,

@@ -3,7 +3,10 @@
 //! A verdict can be signed only with a [`Recorded`], and an availability vote only with a [`Held`].
 //! Neither exists before its record is synced.
 
-use crate::{Error, chunks::Held, index::Index};
+use crate::{
+    Error,
+    disk::{chunks::Held, index::Index},
+};
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Digest, Draw, Level,

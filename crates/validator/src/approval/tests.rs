@@ -337,7 +337,7 @@ fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
 #[test]
 fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
     let ctx = checker(0, bounds(0).0).ctx;
-    let mut duties = crate::duties::Duties::new(ctx, crate::recovery::Recovery::new(0));
+    let mut duties = crate::duties::Duties::new(ctx, crate::repair::Recovery::new(0));
     duties.settle();
     // The wait for backers does not count, so both say at once that they lack the bundle.
     let pending = duties.ctx.state.pending().next().unwrap().clone();

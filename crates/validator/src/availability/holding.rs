@@ -6,8 +6,8 @@ mod tests;
 use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
-    chunks::relay_lag_ms,
     context::{Context, Job},
+    disk::chunks::relay_lag_ms,
     peers::Budget,
     recent::Recent,
     wire::{ChunkDelivery, Message},
@@ -206,7 +206,7 @@ impl Holder {
         ctx: &mut Context,
         period: u64,
         block: BlockId,
-        held: Option<crate::chunks::Held>,
+        held: Option<crate::disk::chunks::Held>,
     ) {
         let waiting = self.writing.remove(&(block, period)).unwrap_or_default();
         // A start before the first relay block needs no repair, so it must have no votes to forget.

@@ -1,0 +1,307 @@
+//! Gathers enough of one block to rebuild it.
+//!
+//! A holder that lies, lacks or is late is replaced, and nothing gathered is ever thrown away. Chunks are
+//! asked for only in [`Fetch::ask`], so that the caller can share a link among its fetches.
+
+use crate::{
+    Source,
+    context::Context,
+    reads::absence::{Denials, Failure, Nonce},
+    wire::{Message, Purpose},
+};
+use bytes::Bytes;
+use lattice_erasure::{Chunk, ProvenChunk};
+use lattice_net::To;
+use lattice_policy::hedge::Hedge;
+use lattice_protocol::{BlockId, Header, Signers, ValidatorIndex};
+use std::collections::BTreeMap;
+
+/// A client's fetch lasts at least this long before it counts as hopeless.
+const RELEASED_MS: u64 = 250;
+
+pub struct Fetch {
+    header: Header,
+    block: BlockId,
+    purpose: Purpose,
+    /// What one chunk takes of the window.
+    chunk_bytes: usize,
+    /// Validators still to be asked for the whole bundle, and the one that is counted on.
+    sources: Vec<ValidatorIndex>,
+    source: Option<ValidatorIndex>,
+    /// When each was asked for the whole bundle, if it has not answered.
+    asked_whole: BTreeMap<ValidatorIndex, u64>,
+    hedge: Hedge,
+    proven: Vec<ProvenChunk>,
+    given: Signers,
+    /// Holders still to be asked in this round, best last. They are ranked at most once a tick.
+    unasked: Option<Vec<ValidatorIndex>>,
+    asked: BTreeMap<ValidatorIndex, u64>,
+    lacking: Signers,
+    /// Those who have said, in any round, that they lack their chunk or that its time is up.
+    denials: Denials,
+    began_at: u64,
+    asked_at: u64,
+}
+
+impl Fetch {
+    /// `sources` may have the bundle whole, best last. With none, it goes straight to the chunks.
+    pub fn start(
+        ctx: &mut Context,
+        header: Header,
+        purpose: Purpose,
+        sources: Vec<ValidatorIndex>,
+    ) -> Self {
+        let nonce = match purpose {
+            Purpose::Client(nonce) | Purpose::Repair(nonce) => nonce,
+            Purpose::Approval | Purpose::Dispute => 0,
+        };
+        let mut fetch = Self {
+            block: header.id(),
+            chunk_bytes: ctx.code.chunk_len(header.bundle_bytes as usize)
+                + ctx.policy.request_bytes,
+            header,
+            purpose,
+            sources,
+            source: None,
+            asked_whole: BTreeMap::new(),
+            hedge: Hedge::new(ctx.thresholds().data_chunks()),
+            proven: Vec::new(),
+            given: Signers::default(),
+            unasked: None,
+            asked: BTreeMap::new(),
+            lacking: Signers::default(),
+            denials: Denials::new(ctx, nonce, matches!(purpose, Purpose::Repair(_))),
+            began_at: ctx.now,
+            asked_at: ctx.now,
+        };
+        fetch.next_source(ctx);
+        fetch
+    }
+
+    /// How many holders have given their chunks.
+    pub fn gathered(&self) -> usize {
+        self.given.len()
+    }
+
+    /// Whether it would ask more holders, and has none to wait for.
+    pub fn lacks_room(&self) -> bool {
+        self.hedge.awaited() == 0 && self.unasked.as_ref().is_none_or(|left| !left.is_empty())
+    }
+
+    /// The room that it gets when it is first in line, whatever the window says. The window follows
+    /// delays that liars have a part in, so it may slow a fetch only this far.
+    pub fn least_room(&self, ctx: &Context) -> usize {
+        let chunks = ctx.thresholds().data_chunks().div_ceil(ctx.policy.fetch_rounds);
+        chunks.saturating_sub(self.hedge.awaited()) * self.chunk_bytes
+    }
+
+    /// Whether it still counts on a backer for the whole bundle.
+    pub fn awaits_a_backer(&self) -> bool {
+        self.source.is_some()
+    }
+
+    fn is_for_a_check(&self) -> bool {
+        matches!(self.purpose, Purpose::Approval | Purpose::Dispute)
+    }
+
+    /// The bytes of the chunks that are counted on.
+    pub fn awaited_bytes(&self) -> usize {
+        self.hedge.awaited() * self.chunk_bytes
+    }
+
+    /// What it would show if the fetch ended now.
+    pub fn failure(&self, ctx: &Context) -> Failure {
+        self.denials.failure(ctx.thresholds(), self.given.len() + self.lacking.len())
+    }
+
+    /// Whether so many holders said that they have nothing that it cannot succeed.
+    pub fn hopeless(&self, ctx: &Context) -> bool {
+        // A holder's "released" may come just after its "lack", and makes a client's answer
+        // certain.
+        if ctx.now < self.began_at + RELEASED_MS && matches!(self.purpose, Purpose::Client(_)) {
+            return false;
+        }
+        let thresholds = ctx.thresholds();
+        self.lacking.len() > thresholds.size() - thresholds.data_chunks()
+    }
+
+    pub fn on_released(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        self.denials.add(from, nonce);
+    }
+
+    pub fn on_lost(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        self.denials.add_lost(from, nonce);
+    }
+
+    /// An unproven bundle is taken only from a validator that was asked for it, however late.
+    pub fn on_whole(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        bundle: Bytes,
+    ) -> Option<Source> {
+        let asked_at = self.asked_whole.remove(&from)?;
+        // The memory that is counted for it is the header's length.
+        if bundle.len() != self.header.bundle_bytes as usize {
+            ctx.meters.dropped("wrong_bundle");
+            ctx.peers.suspect(from);
+            self.on_lack(ctx, from, true);
+            return None;
+        }
+        if from != ctx.me {
+            ctx.bundle_latency.add(ctx.now - asked_at);
+            ctx.whole.came(ctx.now - asked_at, ctx.now);
+            if ctx.now - asked_at > backers_turn_ms(ctx) {
+                ctx.whole.came_too_late(ctx.now);
+            }
+        }
+        Some(Source::Whole(bundle))
+    }
+
+    /// Gives the chunks once there are enough.
+    pub fn on_chunk(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        chunk: &Chunk,
+    ) -> Option<Vec<ProvenChunk>> {
+        if self.given.contains(from) {
+            return None;
+        }
+        let (root, length) = (self.header.chunk_root.0, self.header.bundle_bytes as usize);
+        let theirs = usize::from(chunk.index) == ctx.thresholds().chunk_of(&self.block, from);
+        let Some(proven) =
+            theirs.then(|| ctx.code.prove(&root, length, chunk.clone()).ok()).flatten()
+        else {
+            ctx.meters.dropped("wrong_chunk");
+            ctx.peers.suspect(from);
+            self.denials.add_liar(from);
+            self.hedge.on_failure(from);
+            return None;
+        };
+        self.given.insert(from);
+        self.proven.push(proven);
+        self.hedge.on_answer(from);
+        // Another fetch of the same block may have asked for it.
+        if let Some(&asked_at) = self.asked.get(&from).filter(|_| from != ctx.me) {
+            let (policy, now) = (ctx.policy.clone(), ctx.now);
+            ctx.window.on_chunk(&policy, asked_at, self.chunk_bytes, now);
+            let net_ms = ctx.window.net_delay_ms(&policy, now - asked_at, self.chunk_bytes);
+            ctx.chunk_latency.add(net_ms);
+            if now > asked_at + policy.answer_ms {
+                self.blame(ctx, from);
+            }
+        }
+        let needed = ctx.thresholds().data_chunks();
+        (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
+    }
+
+    pub fn on_lack(&mut self, ctx: &mut Context, from: ValidatorIndex, whole: bool) {
+        if whole {
+            self.asked_whole.remove(&from);
+            if self.source == Some(from) {
+                self.next_source(ctx);
+            }
+        } else if self.asked.contains_key(&from) && !self.given.contains(from) {
+            self.lacking.insert(from);
+            self.hedge.on_failure(from);
+            // Lying backers can leave honest validators without a chunk, but not one that signed.
+            if ctx.state.pending_block(&self.block).is_some_and(|it| it.holders.contains(from)) {
+                self.blame(ctx, from);
+            }
+        }
+    }
+
+    /// Any client can have us rebuild old blocks, whose chunks are slow to read, so those do not count.
+    fn blame(&self, ctx: &mut Context, holder: ValidatorIndex) {
+        if !matches!(self.purpose, Purpose::Client(_)) {
+            ctx.peers.suspect(holder);
+        }
+    }
+
+    /// Stops counting on those who are late.
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        let now = ctx.now;
+        if let Some(source) = self.source {
+            let most_ms = backers_turn_ms(ctx);
+            if now >= self.asked_at + ctx.bundle_latency.timeout_ms(&ctx.policy).min(most_ms) {
+                ctx.whole.was_late(self.header.bundle_bytes as usize, now);
+                self.blame(ctx, source);
+                self.next_source(ctx);
+            }
+            return;
+        }
+        let slow_start_ms = ctx.window.slow_start_ms(&ctx.policy, self.chunk_bytes);
+        let timeout_ms = ctx.chunk_latency.longer_timeout_ms(&ctx.policy, slow_start_ms);
+        let late = self.hedge.expire(timeout_ms, now);
+        if !late.is_empty() {
+            ctx.meters.done("hedged");
+        }
+        late.into_iter().for_each(|holder| self.blame(ctx, holder));
+        self.unasked = None;
+        if self.hedge.awaited() == 0 && now >= self.asked_at + timeout_ms.max(ctx.policy.resend_ms)
+        {
+            // A new round, in which all who have given nothing are asked again.
+            self.asked.clear();
+            self.lacking = Signers::default();
+        }
+    }
+
+    fn next_source(&mut self, ctx: &mut Context) {
+        self.source = self.sources.pop();
+        if let Some(source) = self.source {
+            self.asked_whole.insert(source, ctx.now);
+            self.send(ctx, vec![source], true);
+        }
+    }
+
+    /// Asks as many more holders as are needed, until `room` bytes are used. Gives the bytes used.
+    pub fn ask(&mut self, ctx: &mut Context, room: usize) -> usize {
+        let lacked = if self.source.is_some() { 0 } else { self.hedge.wanted(&ctx.policy) };
+        let wanted = lacked.min(room.div_ceil(self.chunk_bytes));
+        // A rebuild that is kept to a small part says nothing about the whole window.
+        if wanted < lacked && (self.is_for_a_check() || !ctx.checks_need_links) {
+            ctx.window.on_full();
+        }
+        if wanted == 0 {
+            return 0;
+        }
+        let mut unasked = self.unasked.take().unwrap_or_else(|| self.rank(ctx));
+        let mut chosen = unasked.split_off(unasked.len().saturating_sub(wanted));
+        self.unasked = Some(unasked);
+        chosen.retain(|&holder| !self.given.contains(holder));
+        if chosen.is_empty() {
+            return 0;
+        }
+        chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
+        let asked_bytes = chosen.len() * self.chunk_bytes;
+        self.send(ctx, chosen, false);
+        asked_bytes
+    }
+
+    /// The holders who are still to be asked, best last.
+    fn rank(&self, ctx: &Context) -> Vec<ValidatorIndex> {
+        let is_fresh =
+            |&holder: &_| !self.given.contains(holder) && !self.asked.contains_key(&holder);
+        ctx.peers.holders().into_iter().rev().filter(is_fresh).collect()
+    }
+
+    fn send(&mut self, ctx: &mut Context, peers: Vec<ValidatorIndex>, whole: bool) {
+        self.asked_at = ctx.now;
+        ctx.meters.chunks_asked.inc_by(peers.len() as u64);
+        if !whole {
+            self.asked.extend(peers.iter().map(|&peer| (peer, ctx.now)));
+        }
+        let want = Message::Want { block: self.block, purpose: self.purpose, whole };
+        ctx.send(To::Some(peers), &want);
+    }
+}
+
+/// A chain's backers can lengthen the time-out by answering ever later. Both must have had their
+/// turn, and left time for the chunks, before the block's first team is late.
+fn backers_turn_ms(ctx: &Context) -> u64 {
+    ctx.policy.team_ms / 3
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,214 @@
+//! The one place that decides between "unknown", "expired" and "try again".
+//!
+//! The stages only report a [`Failure`]. A client may act on "unknown" or "expired", so each needs
+//! a proof that holds whatever a third of the validators say, and however slow the rest are. Enough
+//! [`Denials`] show only that a block was never saved *or* is over. To tell which takes a proof of
+//! its ruling, or an archive that has every final proof since genesis.
+
+use crate::{
+    Known, Missing, Stage,
+    context::Context,
+    disk::{
+        ages::{Ages, Hearsay},
+        archive::{Coverage, Recall, ruled_ms},
+        index::ChunkIndex,
+    },
+    wire::Series,
+};
+use lattice_protocol::{BlockId, Header, Params, Signers, Thresholds, ValidatorIndex};
+use lattice_relay::State;
+
+/// Tells one question from all others, also from those asked before a restart.
+pub type Nonce = u64;
+
+/// Why a lookup or a rebuild brought nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// When it was asked for, the block was not saved, or its time was up. Only [`Denials`] say so.
+    NotOwed,
+    /// Two thirds answered and too few hold it, but the silent ones could make up the difference.
+    Scarce,
+    /// Too few answered.
+    Silence,
+    BadEncoding,
+    Busy,
+}
+
+/// Whether any block that is owed has an honest holder among this many validators. All but
+/// `data_chunks` may be liars, or may never have had a chunk (R3).
+pub fn includes_a_holder(thresholds: Thresholds, validators: usize) -> bool {
+    validators > thresholds.size() - thresholds.data_chunks()
+}
+
+/// Those who have answered one question by saying that they lack their chunk. Silence never counts:
+/// a validator that was disabled long ago may well be an honest holder now (R9).
+pub struct Denials {
+    nonce: Nonce,
+    is_for_repair: bool,
+    /// Those whose word did not count when the question was asked.
+    unfit: Signers,
+    deniers: Signers,
+}
+
+impl Denials {
+    pub fn new(ctx: &Context, nonce: Nonce, is_for_repair: bool) -> Self {
+        let unfit = if is_for_repair { ctx.witnesses.unfit().clone() } else { Signers::default() };
+        Self { nonce, is_for_repair, unfit, deniers: Signers::default() }
+    }
+
+    /// An answer to an earlier question does not count: it may be from before the block was saved.
+    pub fn add(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        if nonce == self.nonce && !self.unfit.contains(from) {
+            self.deniers.insert(from);
+        }
+    }
+
+    /// "I lack it, and am not whole" does not show that the block was never saved. But repair asks
+    /// only whether enough chunks are left to rebuild it, and two repairs must not wait for each
+    /// other.
+    pub fn add_lost(&mut self, from: ValidatorIndex, nonce: Nonce) {
+        if self.is_for_repair {
+            self.add(from, nonce);
+        }
+    }
+
+    /// A liar is no honest holder, and could have sent a denial anyway.
+    pub fn add_liar(&mut self, liar: ValidatorIndex) {
+        self.add_lost(liar, self.nonce);
+    }
+
+    /// What a search that has brought nothing shows, when `answers` validators have answered it.
+    pub fn failure(&self, thresholds: Thresholds, answers: usize) -> Failure {
+        if includes_a_holder(thresholds, self.deniers.len()) {
+            Failure::NotOwed
+        } else if answers >= thresholds.two_thirds() {
+            Failure::Scarce
+        } else {
+            Failure::Silence
+        }
+    }
+}
+
+/// The answer when denials are not enough, or are lacking.
+pub fn undecided(failure: Failure) -> Missing {
+    match failure {
+        Failure::NotOwed | Failure::Scarce | Failure::Silence => Missing::Unavailable,
+        Failure::BadEncoding => Missing::BadEncoding,
+        Failure::Busy => Missing::Busy,
+    }
+}
+
+/// The answer for a number at which the chain has no final block. Numbers start at one.
+pub fn of_number(number: u64) -> Missing {
+    if number == 0 { Missing::Unknown } else { Missing::Unavailable }
+}
+
+/// One search for a block by its id.
+pub struct Search<'a> {
+    block: BlockId,
+    coverage: &'a Coverage,
+    /// As it began. A proof that arrives later has not been looked for.
+    recall: Recall,
+}
+
+impl<'a> Search<'a> {
+    pub fn begin(block: BlockId, coverage: &'a Coverage) -> Self {
+        Self { block, coverage, recall: coverage.recall() }
+    }
+
+    /// The answer when neither a ruling nor enough chunks were found.
+    pub fn failed(&self, failure: Failure, state: &State) -> Missing {
+        let is_tip = |tip: &lattice_protocol::Tip| tip.id == self.block && tip.number > 0;
+        match state.chains().find(|chain| is_tip(&chain.finalized)) {
+            Some(it)
+                if self.coverage.is_over(&Series::Final(it.name.clone()), it.finalized.number) =>
+            {
+                Missing::Expired
+            }
+            None if failure == Failure::NotOwed => match self.recall.min(self.coverage.recall()) {
+                Recall::Everything => Missing::Unknown,
+                Recall::Recent => Missing::NoRecord,
+                Recall::Nothing => Missing::Unavailable,
+            },
+            _ => undecided(failure),
+        }
+    }
+
+    /// Whether a header without a ruling may be called "not final". Anybody can bring the header of
+    /// an old final block, so at a final number that takes knowing the `winner`.
+    pub fn check_unruled(
+        &self,
+        header: &Header,
+        winner: Option<BlockId>,
+        state: &State,
+    ) -> Result<(), Missing> {
+        let Some(tip) = state.chain(&header.chain).map(|chain| chain.finalized) else {
+            return Ok(());
+        };
+        let winner = winner.or((tip.number == header.number).then_some(tip.id));
+        if !(1..=tip.number).contains(&header.number) || winner.is_some_and(|id| id != self.block) {
+            Ok(())
+        } else if self.coverage.is_over(&Series::Final(header.chain.clone()), header.number) {
+            Err(Missing::Expired)
+        } else {
+            Err(Missing::Unavailable)
+        }
+    }
+}
+
+/// How far a known block is through its retention time.
+pub struct Retention<'a> {
+    pub known: &'a Known,
+    pub params: &'a Params,
+    pub ages: &'a Ages,
+    pub relay_ms: u64,
+}
+
+impl Retention<'_> {
+    fn is_ruling_old(&self) -> bool {
+        self.known.proof.as_ref().is_some_and(|proof| self.ages.is_bundle_over(proof))
+    }
+
+    /// A block that was dropped can be saved again, so the age of its ruling proves nothing.
+    fn is_over(&self) -> bool {
+        self.known.stage == Stage::Final && self.is_ruling_old()
+    }
+
+    /// Refuses a block whose time is over, so that nobody is asked. Only this takes peers' word.
+    pub fn check(&self, hearsay: &Hearsay) -> Result<(), Missing> {
+        let proof = self.known.proof.as_ref().filter(|_| self.known.stage == Stage::Final);
+        let is_vouched = proof.is_some_and(|proof| hearsay.is_bundle_over(proof, self.relay_ms));
+        if self.is_over() || is_vouched { Err(Missing::Expired) } else { Ok(()) }
+    }
+
+    /// Whether this validator should hold a chunk. Peers are never asked how long a block has left,
+    /// since liars could say "no time" or "for ever". Instead a block that the relay chain does not
+    /// vouch for gets one life on each disk, and another if the disk may have forgotten that it was
+    /// saved again.
+    pub fn is_worth_restoring(&self, chunks: &ChunkIndex, may_have_forgotten: bool) -> bool {
+        let is_vouched_for = self.known.stage >= Stage::Included && !self.is_ruling_old();
+        let has_had_its_life =
+            !may_have_forgotten && chunks.was_released(&self.known.header.body.id());
+        is_vouched_for || !self.is_over() && !has_had_its_life
+    }
+
+    /// Whether the relay chain holds its saved certificate, so that enough holders will answer in
+    /// the end. A new disk takes every ruling for new, so relay time must agree. If that is wrong,
+    /// nothing is lost: it still takes [`Denials`] to give the block up.
+    pub fn is_certainly_owed(&self) -> bool {
+        let is_recent = |proof| ruled_ms(proof) + self.params.retention_ms >= self.relay_ms;
+        self.known.stage >= Stage::Included
+            && !self.is_ruling_old()
+            && self.known.proof.as_ref().is_none_or(is_recent)
+    }
+
+    /// The answer when its rebuild has failed.
+    pub fn of_bundle(&self, failure: Failure, search: &Search, state: &State) -> Missing {
+        match failure {
+            Failure::NotOwed if self.is_certainly_owed() => Missing::Unavailable,
+            Failure::NotOwed if self.known.proof.is_some() => Missing::Expired,
+            Failure::NotOwed => search.failed(failure, state),
+            _ => undecided(failure),
+        }
+    }
+}

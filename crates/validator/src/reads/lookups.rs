@@ -1,0 +1,233 @@
+//! Lookups: ask peers about a block whose ruling this validator missed, or that it never saw.
+//!
+//! One proof ends a search, so it starts with a few peers. Showing that there is no such block
+//! takes over two thirds of all validators, so the last wave asks everybody, and has a budget of
+//! its own.
+
+#[cfg(test)]
+mod tests;
+
+use crate::{
+    BlockRecord,
+    bucket::Bucket,
+    context::Context,
+    reads::absence::{Denials, Failure, Nonce},
+    repair::{unruled::Origin, witnesses::Witnesses},
+    wire::{Found, Message, Query},
+};
+use lattice_net::To;
+use lattice_protocol::{BlockId, Digest, Signers, ValidatorIndex};
+use std::collections::BTreeMap;
+use tokio::sync::oneshot;
+
+/// Clients may start 500 lookups a second. That is half of what a peer will answer, and so leaves
+/// room for repair's. It also bounds how many are open, as each ends after three waves.
+const LOOKUP_PRICE_US: u64 = 2000;
+/// Their last waves may take 5,000 messages a second.
+const MESSAGE_PRICE_US: u64 = 200;
+const BURST_US: u64 = 1_000_000;
+/// How long a peer's records are ignored after a forged one, since the event loop verifies each.
+const FORGERY_MS: u64 = 30_000;
+/// A liar can lead a genuine proof through any number of later relay headers, and it would be stored.
+/// So one with more than this does not end a search before a sample of peers has been heard.
+const USUAL_HEADERS: usize = 16;
+
+pub type Reply = oneshot::Sender<Result<BlockRecord, Failure>>;
+
+pub enum Waiter {
+    Client(Reply),
+    Repair(BlockId),
+    ProofRepair(Query),
+}
+
+/// Every asker has its own, because the denials in another's may be older than its question.
+struct Lookup {
+    query: Query,
+    nonce: Nonce,
+    waiter: Waiter,
+    unasked: Vec<ValidatorIndex>,
+    asked: Signers,
+    awaited: Signers,
+    answered: Signers,
+    asked_at: u64,
+    denials: Denials,
+    /// How many have named the header.
+    witnesses: usize,
+    /// The record with a ruling, or else a header that is believed.
+    best: Option<BlockRecord>,
+}
+
+#[derive(Default)]
+pub struct Lookups {
+    open: BTreeMap<Nonce, Lookup>,
+    starts: Bucket,
+    last_waves: Bucket,
+    ignored_until: BTreeMap<ValidatorIndex, u64>,
+    /// The results that repair has yet to take.
+    pub for_repair: Vec<(BlockId, Result<BlockRecord, Failure>)>,
+    pub for_proof_repair: Vec<(Query, Option<BlockRecord>)>,
+}
+
+impl Lookups {
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    /// `hint` is a peer that is thought to know.
+    pub fn start(
+        &mut self,
+        ctx: &mut Context,
+        nonce: Nonce,
+        query: Query,
+        hint: Option<ValidatorIndex>,
+        waiter: Waiter,
+    ) {
+        let is_client = matches!(waiter, Waiter::Client(_));
+        if is_client && !self.starts.take(ctx.now * 1000, LOOKUP_PRICE_US, BURST_US) {
+            ctx.meters.dropped("lookups_full");
+            return self.answer(waiter, Err(Failure::Busy));
+        }
+        let thresholds = ctx.thresholds();
+        let mut peers = thresholds.draw(&Digest::of("lookup", &nonce), thresholds.size());
+        peers.retain(|&peer| peer != ctx.me && Some(peer) != hint);
+        peers.sort_by_key(|&peer| ctx.peers.score(peer));
+        let mut lookup = Lookup {
+            query,
+            nonce,
+            waiter,
+            // This validator's own denial counts like any other.
+            unasked: hint.into_iter().chain(peers).chain([ctx.me]).collect(),
+            asked: Signers::default(),
+            awaited: Signers::default(),
+            answered: Signers::default(),
+            asked_at: 0,
+            denials: Denials::new(ctx, nonce, !is_client),
+            witnesses: 0,
+            best: None,
+        };
+        lookup.ask(ctx, ctx.policy.few_peers());
+        self.open.insert(nonce, lookup);
+    }
+
+    pub fn on_found(&mut self, ctx: &mut Context, from: ValidatorIndex, mut found: Found) {
+        let nonce = found.nonce;
+        let Some(lookup) = self.open.get_mut(&nonce) else { return };
+        if !lookup.asked.contains(from) || lookup.answered.contains(from) {
+            return;
+        }
+        let ignored_until = self.ignored_until.entry(from).or_default();
+        if found.record.is_none() && !found.released {
+            if Witnesses::takes_lost(ctx, from) {
+                lookup.denials.add_lost(from, nonce);
+            }
+        } else if ctx.now < *ignored_until {
+            found.record = None;
+        } else if found
+            .record
+            .take_if(|it| !it.answers(&lookup.query, &ctx.validator_set))
+            .is_some()
+        {
+            *ignored_until = ctx.now + FORGERY_MS;
+        }
+        lookup.note(ctx, from, found);
+        if lookup.has_a_short_proof()
+            || lookup.awaited.iter().all(|peer| lookup.answered.contains(peer))
+        {
+            self.advance(ctx, nonce);
+        }
+    }
+
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        let due =
+            self.open.values().filter(|lookup| ctx.now >= lookup.asked_at + ctx.policy.answer_ms);
+        let due: Vec<_> = due.map(|lookup| lookup.nonce).collect();
+        due.into_iter().for_each(|nonce| self.advance(ctx, nonce));
+    }
+
+    /// Sends the next wave, or ends the lookup.
+    fn advance(&mut self, ctx: &mut Context, nonce: Nonce) {
+        let Some(mut lookup) = self.open.remove(&nonce) else { return };
+        let (asked, left) = (lookup.asked.len(), lookup.unasked.len());
+        let is_client = matches!(lookup.waiter, Waiter::Client(_));
+        let sample = ctx.policy.sample_peers;
+        // Repair goes on, since another peer may have a ruling or a better header.
+        let is_satisfied =
+            asked >= sample && (lookup.is_ruled() || is_client && lookup.best.is_some());
+        if left == 0 || lookup.has_a_short_proof() || is_satisfied {
+            let result = lookup.result(ctx);
+            return self.answer(lookup.waiter, result);
+        }
+        let price_us = left as u64 * MESSAGE_PRICE_US;
+        if asked < sample {
+            lookup.ask(ctx, sample - asked);
+        } else if !is_client || self.last_waves.take(ctx.now * 1000, price_us, BURST_US) {
+            lookup.ask(ctx, left);
+        } else {
+            ctx.meters.dropped("denials_full");
+            return self.answer(lookup.waiter, Err(Failure::Busy));
+        }
+        self.open.insert(nonce, lookup);
+    }
+
+    fn answer(&mut self, waiter: Waiter, result: Result<BlockRecord, Failure>) {
+        match waiter {
+            Waiter::Client(reply) => _ = reply.send(result),
+            Waiter::Repair(block) => self.for_repair.push((block, result)),
+            Waiter::ProofRepair(query) => self.for_proof_repair.push((query, result.ok())),
+        }
+    }
+}
+
+/// How many relay headers its proof has.
+fn headers_in(record: &BlockRecord) -> Option<usize> {
+    record.proof.as_ref().map(|proof| proof.finality_certificate.headers.len())
+}
+
+impl Lookup {
+    fn ask(&mut self, ctx: &mut Context, count: usize) {
+        let wave: Vec<_> = self.unasked.drain(..count.min(self.unasked.len())).collect();
+        wave.iter().for_each(|&peer| _ = self.asked.insert(peer));
+        self.awaited = wave.into_iter().filter(|&peer| ctx.peers.connected(peer)).collect();
+        self.asked_at = ctx.now;
+        let is_for_repair = matches!(self.waiter, Waiter::Repair(_));
+        let message =
+            Message::Lookup { nonce: self.nonce, query: self.query.clone(), is_for_repair };
+        ctx.send(To::Some(self.awaited.iter().collect()), &message);
+    }
+
+    fn is_ruled(&self) -> bool {
+        self.best.as_ref().is_some_and(|record| record.proof.is_some())
+    }
+
+    fn has_a_short_proof(&self) -> bool {
+        self.best.as_ref().and_then(headers_in).is_some_and(|count| count <= USUAL_HEADERS)
+    }
+
+    /// Its record has been verified.
+    fn note(&mut self, ctx: &Context, from: ValidatorIndex, found: Found) {
+        self.answered.insert(from);
+        if found.released && found.record.is_none() {
+            self.denials.add(from, found.nonce);
+        }
+        let Some(record) = found.record else { return };
+        self.witnesses += 1;
+        // Any key can sign a header, and where the validators are a multiple of three, the liars
+        // alone are as many as the honest holders of a saved block. Only its terms tell them apart.
+        let origin = Origin::of(&ctx.state, &record.header);
+        let is_believed = origin > Origin::Stranger || self.witnesses > ctx.thresholds().faulty();
+        let is_better = |best: &BlockRecord| Origin::of(&ctx.state, &best.header) <= origin;
+        if let Some(count) = headers_in(&record) {
+            if self.best.as_ref().and_then(headers_in).is_none_or(|best| count < best) {
+                self.best = Some(*record);
+            }
+        } else if is_believed && !self.is_ruled() && self.best.as_ref().is_none_or(is_better) {
+            self.best = Some(BlockRecord { timeline: None, ..*record });
+        }
+    }
+
+    fn result(&mut self, ctx: &Context) -> Result<BlockRecord, Failure> {
+        let (thresholds, answers) = (ctx.thresholds(), self.answered.len());
+        let failure = || self.denials.failure(thresholds, answers);
+        self.best.take().ok_or_else(failure)
+    }
+}

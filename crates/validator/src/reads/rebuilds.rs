@@ -1,0 +1,231 @@
+//! Rebuilds: a bundle put together from its chunks, for a client or for repair.
+//!
+//! One client may use all the places while nobody else wants one. It then gives them up one by one,
+//! until it has no more than the newcomer.
+
+#[cfg(test)]
+mod tests;
+
+use crate::{
+    availability::fetch::Fetch,
+    context::{Context, Job},
+    reads::absence::{Failure, Nonce},
+    wire::Purpose,
+};
+use bytes::Bytes;
+use lattice_erasure::Chunk;
+use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, ValidatorIndex};
+use std::{collections::BTreeMap, net::IpAddr};
+use tokio::sync::oneshot;
+
+/// For clients and for repair each. A small bundle counts as the least.
+const MOST_BYTES: u32 = 8 * MAX_BUNDLE_BYTES;
+const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
+/// For each block and asker. The HTTP server bounds them all together.
+const MOST_WAITERS: usize = 16;
+const LIFE_MS: u64 = 20_000;
+/// Clients and repair each get this part of the window while checks need the links.
+const PARTS: usize = 8;
+
+pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Repair,
+    Client(IpAddr),
+}
+
+impl Asker {
+    fn is_client(self) -> bool {
+        self != Self::Repair
+    }
+}
+
+pub enum Waiter {
+    Repair,
+    Client(IpAddr, Reply),
+}
+
+impl Waiter {
+    fn asker(&self) -> Asker {
+        match self {
+            Self::Repair => Asker::Repair,
+            Self::Client(address, _) => Asker::Client(*address),
+        }
+    }
+
+    fn has_left(&self) -> bool {
+        matches!(self, Self::Client(_, reply) if reply.is_closed())
+    }
+}
+
+struct Rebuild {
+    header: Header,
+    /// Who began it, and whose share it takes.
+    owner: Waiter,
+    /// `None` while a worker decodes.
+    fetch: Option<Fetch>,
+    began_at: u64,
+    /// When it began, last got a chunk, or last waited for room in the window.
+    moved_at: u64,
+    joined: Vec<Waiter>,
+}
+
+#[derive(Default)]
+pub struct Rebuilds {
+    open: BTreeMap<BlockId, Rebuild>,
+    /// The results that repair has yet to take.
+    pub for_repair: Vec<(BlockId, Result<Bytes, Failure>)>,
+}
+
+impl Rebuilds {
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn start(&mut self, ctx: &mut Context, nonce: Nonce, header: Header, waiter: Waiter) {
+        let (block, asker) = (header.id(), waiter.asker());
+        if let Some(Rebuild { owner, joined, .. }) = self.open.get_mut(&block) {
+            joined.retain(|one| !one.has_left());
+            let same = joined.iter().chain([&*owner]).filter(|one| one.asker() == asker);
+            if same.count() < MOST_WAITERS {
+                return joined.push(waiter);
+            }
+        } else if self.make_room(ctx, asker) {
+            let purpose = if asker.is_client() { Purpose::Client } else { Purpose::Repair };
+            let fetch = Fetch::start(ctx, header.clone(), purpose(nonce), Vec::new());
+            let rebuild = Rebuild {
+                fetch: Some(fetch),
+                header,
+                owner: waiter,
+                began_at: ctx.now,
+                moved_at: ctx.now,
+                joined: Vec::new(),
+            };
+            self.open.insert(block, rebuild);
+            return self.ask(ctx);
+        }
+        ctx.meters.dropped("rebuilds_full");
+        self.answer(block, waiter, Err(Failure::Busy));
+    }
+
+    /// Ends the newest rebuilds of whoever has most, as long as it keeps more than `asker` has.
+    fn make_room(&mut self, ctx: &Context, asker: Asker) -> bool {
+        let bytes = |one: &Rebuild| one.header.bundle_bytes.clamp(LEAST_BYTES, MAX_BUNDLE_BYTES);
+        loop {
+            let is_rival = |one: &Rebuild| one.owner.asker().is_client() == asker.is_client();
+            let rivals = || self.open.iter().filter(|(_, one)| is_rival(one));
+            let mut shares = BTreeMap::from([(asker, 0)]);
+            for (_, one) in rivals() {
+                *shares.entry(one.owner.asker()).or_default() += bytes(one);
+            }
+            if shares.values().sum::<u32>() < MOST_BYTES {
+                return true;
+            }
+            let share = |one: &Rebuild| shares[&one.owner.asker()];
+            let spare = rivals()
+                .filter(|(_, one)| one.fetch.is_some() && share(one) > shares[&asker] + bytes(one));
+            let newest = spare.max_by_key(|(_, one)| (share(one), one.began_at));
+            let Some((&block, _)) = newest else { return false };
+            ctx.meters.dropped("rebuild_evicted");
+            self.finish(&block, Err(Failure::Busy));
+        }
+    }
+
+    /// Asks for what the window has room for, oldest first.
+    fn ask(&mut self, ctx: &mut Context) {
+        let part = ctx.window.bytes() / if ctx.checks_need_links { PARTS } else { 1 };
+        for is_client in [true, false] {
+            let own = self.open.values_mut().filter(|it| it.owner.asker().is_client() == is_client);
+            let mut own: Vec<_> =
+                own.filter_map(|it| Some((it.began_at, it.fetch.as_mut()?))).collect();
+            own.sort_by_key(|(began_at, _)| *began_at);
+            let mut used: usize = own.iter().map(|(_, fetch)| fetch.awaited_bytes()).sum();
+            for (place, (_, fetch)) in own.into_iter().enumerate() {
+                let least = if place == 0 { fetch.least_room(ctx) } else { 0 };
+                used += fetch.ask(ctx, part.saturating_sub(used).max(least));
+            }
+        }
+    }
+
+    pub fn fetch_of(&mut self, block: &BlockId) -> Option<&mut Fetch> {
+        self.open.get_mut(block)?.fetch.as_mut()
+    }
+
+    pub fn on_lack(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        block: BlockId,
+        whole: bool,
+    ) {
+        if let Some(fetch) = self.fetch_of(&block) {
+            fetch.on_lack(ctx, from, whole);
+            self.ask(ctx);
+        }
+    }
+
+    pub fn on_chunk(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        block: BlockId,
+        chunk: &Chunk,
+    ) {
+        let Some(rebuild) = self.open.get_mut(&block) else { return };
+        let Some(fetch) = &mut rebuild.fetch else { return };
+        let (before, enough) = (fetch.gathered(), fetch.on_chunk(ctx, from, chunk));
+        if fetch.gathered() > before {
+            rebuild.moved_at = ctx.now;
+        }
+        if let Some(chunks) = enough {
+            rebuild.fetch = None;
+            ctx.job(Job::Rebuild(Box::new(rebuild.header.clone()), chunks));
+        }
+        self.ask(ctx);
+    }
+
+    pub fn finish(&mut self, block: &BlockId, result: Result<Bytes, Failure>) {
+        let Some(Rebuild { owner, joined, .. }) = self.open.remove(block) else { return };
+        // Those who joined later must ask again: it may have been saved since its holders answered.
+        let later = result.clone().map_err(|failure| match failure {
+            Failure::NotOwed => Failure::Scarce,
+            other => other,
+        });
+        self.answer(*block, owner, result);
+        joined.into_iter().for_each(|waiter| self.answer(*block, waiter, later.clone()));
+    }
+
+    fn answer(&mut self, block: BlockId, waiter: Waiter, result: Result<Bytes, Failure>) {
+        match waiter {
+            Waiter::Client(_, reply) => _ = reply.send(result),
+            Waiter::Repair => self.for_repair.push((block, result)),
+        }
+    }
+
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        let mut failed = Vec::new();
+        for (&block, rebuild) in &mut self.open {
+            let Some(fetch) = &mut rebuild.fetch else { continue };
+            if fetch.lacks_room() {
+                rebuild.moved_at = ctx.now;
+            }
+            let failure = fetch.failure(ctx);
+            let stall_ms = match (failure, rebuild.owner.asker()) {
+                // The silent ones could all be liars, so the block was probably never saved.
+                (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => ctx.policy.answer_ms,
+                // Repair tries again by itself, so it does not wait as long as a client does.
+                (_, Asker::Repair) => ctx.policy.silence_ms,
+                (_, Asker::Client(_)) => LIFE_MS,
+            };
+            let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);
+            if fetch.hopeless(ctx) || ctx.now > ends_at {
+                failed.push((block, failure));
+            } else {
+                fetch.on_tick(ctx);
+            }
+        }
+        failed.into_iter().for_each(|(block, failure)| self.finish(&block, Err(failure)));
+        self.ask(ctx);
+    }
+}
