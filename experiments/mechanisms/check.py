@@ -11,7 +11,7 @@ from pathlib import Path
 
 table = Path(sys.argv[1]).read_text()
 rows = re.findall(r"^\| `([\w,]+)` \|.*\| `(\w+)` \|$", table, re.M)
-targets = "--lib --test consensus --test machine --test deliveries --test denials --test fuzz --test lag"
+targets = "--lib --test consensus --test machine --test deliveries --test denials --test fuzz --test sim"
 build = f"cargo test --workspace --no-run --message-format json {targets}"
 tests = {}
 for line in subprocess.check_output(build.split(), text=True).splitlines():

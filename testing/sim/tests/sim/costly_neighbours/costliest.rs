@@ -162,7 +162,8 @@ fn a_flood_of_false_disputes_on_one_chains_costliest_blocks_ends_in_time() {
     let mut setup = stating(22, with_liars(58, &[BackInvalid, NoShow]));
     (setup.soundness_bits, setup.period_heights) = (1, 30);
     add_hostile_chains(&mut setup, 1, load(200, 2000, 0.0));
-    let (limits, liars) = (Limits { fuel: caps().fuel, ..Limits::default() }, play::third(&setup));
+    let (limits, liars) =
+        (Limits { fuel: caps().fuel, ..Limits::default() }, crate::play::third(&setup));
     let mut life_ms = 0;
     simulate(&setup, async |world| {
         world.run_heights(3).await;

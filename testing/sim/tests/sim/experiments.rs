@@ -43,6 +43,6 @@ fn the_switches_of_the_mechanisms_still_find_their_lines() {
 #[test]
 #[should_panic(expected = "CI plays one scenario")] // Open bug 49.
 fn ci_plays_several_scenarios_on_real_processes() {
-    let steps = include_str!("../../../.ci/run");
+    let steps = include_str!("../../../../.ci/run");
     assert!(steps.matches("lattice drill ").count() > 1, "CI plays one scenario");
 }

@@ -1,14 +1,10 @@
 //! Backers who take a chain's blocks, send their heartbeats, and do nothing else.
 //!
-//!     cargo test -p lattice-sim --test idle_backers -- --nocapture
+//!     cargo test -p lattice-sim --test sim idle_backers:: -- --nocapture
 
-#[allow(dead_code)]
-#[path = "stalls/play.rs"]
-mod play;
-
+use crate::play::{Times, Waits, add_chains, load, network, play, setting, state};
 use lattice_adversary::Behaviour::Silent;
 use lattice_sim::{Load, PROMISED_WAIT_MS, simulate};
-use play::{Times, Waits, add_chains, load, network, play, setting, state};
 
 /// The producer has so many blocks to deliver at once, as a gateway has after a pause. The
 /// backers whom it asks first lie, and no other validator does.

@@ -10,7 +10,7 @@ use std::{
     net::TcpStream,
 };
 
-const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
 async fn get(world: &mut World, server: &Server, path: &str) -> String {
     let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");

@@ -1,21 +1,17 @@
 //! What chains can do within their allowances, to each other and to their own included blocks.
 //! Each runs on the reference hardware, with the default genesis.
 //!
-//!     cargo test -p lattice-sim --test costly_neighbours -- --nocapture
+//!     cargo test -p lattice-sim --test sim costly_neighbours:: -- --nocapture
 
-#[path = "costly_neighbours/costliest.rs"]
 mod costliest;
-#[allow(dead_code)]
-#[path = "stalls/play.rs"]
-mod play;
 
+use crate::play::{add_chains, add_hostile_chains, load, network, setting, state, with_liars};
 use lattice_adversary::Behaviour::{BackInvalid, NoShow};
 use lattice_protocol::{
     Allowance, ChainUpdate, Entry, KeySigned, Limits, Params, Serial, Signed, SigningKey, Tip,
     ValidatorIndex, Verdict, Votes,
 };
 use lattice_sim::{Flaw, PROMISED_WAIT_MS, Truth, World, simulate};
-use play::{add_chains, add_hostile_chains, load, network, setting, state, with_liars};
 use std::{sync::Arc, time::Duration};
 
 const TICK_MS: u64 = 100;

@@ -1,8 +1,6 @@
 //! R3: a saved block lasts 24 hours, and not for ever.
 
-#[path = "retention/kept_too_long.rs"]
 mod kept_too_long;
-#[path = "retention/vouched_ages.rs"]
 mod vouched_ages;
 
 use lattice_adversary::Behaviour::{BackInvalid, CorruptChunks, WithholdChunks};

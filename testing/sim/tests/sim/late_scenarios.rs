@@ -25,7 +25,7 @@ fn keeps_its_limits(mut script: Script, change: impl FnOnce(&mut Script), equip:
 #[test]
 #[ignore = "long"]
 fn thin_links_keeps_its_limits() {
-    let script = Script::parse(include_str!("../../../scenarios/thin-links.toml")).unwrap();
+    let script = Script::parse(include_str!("../../../../scenarios/thin-links.toml")).unwrap();
     let slow_start =
         |it: &mut Script| it.scenario.network.get_or_insert_default().slow_start = true;
     keeps_its_limits(script, slow_start, |setup| {
@@ -40,7 +40,7 @@ fn thin_links_keeps_its_limits() {
 #[should_panic(expected = "it misses its limits")] // Open bug 38.
 fn thin_links_keeps_its_limits_on_a_machine_that_it_fills() {
     const HOST: Hosts = Hosts { count: 1, cores: 3.0, message_us: 35, slow: 0, slowdown: 1.0 };
-    let script = Script::parse(include_str!("../../../scenarios/thin-links.toml")).unwrap();
+    let script = Script::parse(include_str!("../../../../scenarios/thin-links.toml")).unwrap();
     keeps_its_limits(
         script,
         |_| {},

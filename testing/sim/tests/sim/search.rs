@@ -119,7 +119,7 @@ const NEEDED: &str = "Vote Certificate Resolver Hello Shown Entries Piece WantBl
 
 #[test]
 fn no_block_waits_a_minute_with_every_hint_dropped_and_every_liars_hint_false() {
-    let strategy = Strategy::parse(include_str!("../strategies/no-hints.toml")).unwrap();
+    let strategy = Strategy::parse(include_str!("../../strategies/no-hints.toml")).unwrap();
     let is_needed = |kind: &str| NEEDED.split(' ').any(|name| kind.ends_with(&format!(".{name}")));
     for hint in Kind::all().iter().map(|kind| &kind.name).filter(|kind| !is_needed(kind)) {
         let has = |action, by| {

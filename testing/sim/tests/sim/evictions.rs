@@ -1,19 +1,11 @@
 //! Hostile chains keep the memory for runs full of slow, valid blocks. Each quick check then evicts a
 //! slow run. No one chain may lose every time, or its checks never end.
 
-// This file uses only some of the stall tests' tools.
-#![allow(dead_code)]
-
-#[path = "stalls/hoard.rs"]
-mod hoard;
-#[path = "stalls/play.rs"]
-mod play;
-
-use hoard::Hoard;
+use crate::hoard::Hoard;
+use crate::play::{Times, add_chains, add_hostile_chains, load, play, setting, with_liars};
 use lattice_adversary::Behaviour::BackInvalid;
 use lattice_protocol::ValidatorIndex;
 use lattice_sim::{Flaw, Setup, World};
-use play::{Times, add_chains, add_hostile_chains, load, play, setting, with_liars};
 
 const PROMISED_MS: u64 = 60_000;
 const VALIDATORS: ValidatorIndex = 7;
@@ -28,7 +20,7 @@ fn beside_hostile_chains(
     mut setup: Setup,
     hostile_bundle_bytes: u32,
     mut watch: impl FnMut(&World, u64),
-) -> play::Waits {
+) -> crate::play::Waits {
     add_chains(&mut setup, 6, load(3000, 2000, 10.0));
     let slow = load(6000, hostile_bundle_bytes, setting("HOSTILE_COST_MS", 10_000.0));
     let hostile = add_hostile_chains(&mut setup, setting("HOSTILE_CHAINS", 10), slow);
@@ -76,7 +68,7 @@ fn assert_an_invalid_block_is_thrown_out(hostile_bundle_bytes: u32) {
             producer.hand_in_to(&truth, (0..LIARS).collect());
             planted = Some(truth.id());
         }
-        let state = play::state(world, LIARS);
+        let state = crate::play::state(world, LIARS);
         if let Some(block) = planted.and_then(|id| state.pending_block(&id)) {
             pending_ms = state.time_ms() - block.timeline().included_ms;
         }

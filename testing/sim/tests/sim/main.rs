@@ -1,0 +1,40 @@
+//! The simulator's tests. They are one program, so that it is linked once and all of them share the
+//! cores. `cargo test -p lattice-sim --test sim retention::` runs those of one file.
+
+mod answers;
+mod attacks;
+mod collectors;
+mod congestion;
+mod costly_neighbours;
+mod costly_rules;
+mod denials;
+mod distant_catch_up;
+mod draw;
+mod durability;
+mod early_expiry;
+mod evictions;
+mod experiments;
+mod floods;
+mod freshness;
+mod halts;
+mod hand_ins;
+mod hardware;
+mod hoard;
+mod http;
+mod idle_backers;
+mod lag;
+mod late_scenarios;
+mod leaders;
+mod lost_hints;
+mod overload;
+mod owners;
+mod play;
+mod repair;
+mod restarts;
+mod retention;
+mod scripted;
+mod search;
+mod seeds;
+mod stalls;
+mod suspension;
+mod unrunnable_rules;
