@@ -9,3 +9,89 @@ mod room;
 
 #[cfg(test)]
 mod tests;
+
+use crate::{context::Context, disputes::voting::Voter, wire::Message};
+use assignments::Assignments;
+use checking::Checker;
+use collecting::{Collecting, Revealed};
+use draw::Beacons;
+use lattice_protocol::{Beacon, BlockId, Sifted, ValidatorIndex};
+
+/// Nearly everything that is owed comes from an event. This is for repeats and broken connections.
+const RECONCILE_MS: u64 = 1000;
+
+/// All that a validator does for included blocks. Disputes use the same checks and verdicts.
+#[derive(Default)]
+pub struct Approver {
+    pub checker: Checker,
+    beacons: Beacons,
+    assignments: Assignments,
+    collecting: Collecting,
+    voter: Voter,
+    /// When to work out again what is owed. Events bring it forward to now.
+    reconcile_at: u64,
+}
+
+impl Approver {
+    pub fn on_state(&mut self, ctx: &mut Context) {
+        self.beacons.reconcile(ctx);
+        self.reconcile_at = 0;
+    }
+
+    pub fn settle(&mut self, ctx: &mut Context) {
+        if ctx.now >= self.reconcile_at {
+            self.assignments.reconcile(ctx, &self.beacons);
+            self.collecting.reconcile(ctx, &self.beacons);
+            self.reconcile_at = self.voter.reconcile(ctx).min(ctx.now + RECONCILE_MS);
+            let owed = priority::owed(ctx, &self.assignments, &self.voter);
+            self.checker.reconcile(ctx, owed);
+        }
+        self.collecting.act(ctx);
+    }
+
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        self.beacons.reconcile(ctx);
+        self.checker.on_tick(ctx);
+        if self.checker.is_behind(ctx) {
+            let now = ctx.now;
+            ctx.overload.on_sign(now);
+        }
+    }
+
+    pub fn on_message(&mut self, ctx: &mut Context, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::Share(share) => self.beacons.on_share(ctx, from, share),
+            Message::Beacon(beacon) => {
+                if self.beacons.on_beacon(ctx, from, beacon) {
+                    self.reconcile_at = 0;
+                }
+            }
+            Message::Assignments(all) => {
+                let tickets = all.into_iter().map(|(at, one)| (at, Revealed::Assignment(one)));
+                self.collecting.on_tickets(ctx, from, tickets);
+            }
+            Message::Approvals(all) => {
+                let tickets = all.into_iter().map(|(at, one)| (at, Revealed::Approval(one)));
+                self.collecting.on_tickets(ctx, from, tickets);
+            }
+            Message::Calls(serials) => {
+                if self.assignments.on_calls(ctx, from, &serials) {
+                    self.reconcile_at = 0;
+                }
+            }
+            Message::Whole { block, bundle } => self.checker.on_whole(ctx, from, block, bundle),
+            other => other.misrouted(),
+        }
+    }
+
+    pub fn on_recorded(&mut self, block: &BlockId) {
+        self.checker.on_recorded(block);
+        self.reconcile_at = 0;
+    }
+
+    pub fn on_recovered(&mut self, ctx: &mut Context, height: u64, result: Result<Beacon, Sifted>) {
+        if self.beacons.on_recovered(ctx, height, result) {
+            self.reconcile_at = 0;
+        }
+    }
+}

@@ -337,7 +337,7 @@ fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
 #[test]
 fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
     let ctx = checker(0, bounds(0).0).ctx;
-    let mut duties = crate::duties::Duties::new(ctx, crate::repair::Recovery::new(0));
+    let mut duties = crate::duties::Duties::new(ctx, 0);
     duties.settle();
     // The wait for backers does not count, so both say at once that they lack the bundle.
     let pending = duties.ctx.state.pending().next().unwrap().clone();
@@ -360,7 +360,7 @@ fn a_validator_that_catches_up_with_a_late_block_takes_the_network_to_be_overloa
         h.net.idle(age_ms);
         h.follow();
         h.ctx.on_synced();
-        (h.ctx.is_overloaded(), h.ctx.window.bytes() == h.ctx.policy.least_window_bytes)
+        (h.ctx.is_overloaded(), h.ctx.link.window.bytes() == h.ctx.policy.least_window_bytes)
     });
     assert_eq!(after, [(false, false), (true, true)]);
 }

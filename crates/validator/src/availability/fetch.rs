@@ -149,10 +149,10 @@ impl Fetch {
             return None;
         }
         if from != ctx.me {
-            ctx.bundle_latency.add(ctx.now - asked_at);
-            ctx.whole.came(ctx.now - asked_at, ctx.now);
+            ctx.link.bundle_latency.add(ctx.now - asked_at);
+            ctx.link.whole.came(ctx.now - asked_at, ctx.now);
             if ctx.now - asked_at > backers_turn_ms(ctx) {
-                ctx.whole.came_too_late(ctx.now);
+                ctx.link.whole.came_too_late(ctx.now);
             }
         }
         Some(Source::Whole(bundle))
@@ -185,9 +185,9 @@ impl Fetch {
         // Another fetch of the same block may have asked for it.
         if let Some(&asked_at) = self.asked.get(&from).filter(|_| from != ctx.me) {
             let (policy, now) = (ctx.policy.clone(), ctx.now);
-            ctx.window.on_chunk(&policy, asked_at, self.chunk_bytes, now);
-            let net_ms = ctx.window.net_delay_ms(&policy, now - asked_at, self.chunk_bytes);
-            ctx.chunk_latency.add(net_ms);
+            ctx.link.window.on_chunk(&policy, asked_at, self.chunk_bytes, now);
+            let net_ms = ctx.link.window.net_delay_ms(&policy, now - asked_at, self.chunk_bytes);
+            ctx.link.chunk_latency.add(net_ms);
             if now > asked_at + policy.answer_ms {
                 self.blame(ctx, from);
             }
@@ -224,15 +224,15 @@ impl Fetch {
         let now = ctx.now;
         if let Some(source) = self.source {
             let most_ms = backers_turn_ms(ctx);
-            if now >= self.asked_at + ctx.bundle_latency.timeout_ms(&ctx.policy).min(most_ms) {
-                ctx.whole.was_late(self.header.bundle_bytes as usize, now);
+            if now >= self.asked_at + ctx.link.bundle_latency.timeout_ms(&ctx.policy).min(most_ms) {
+                ctx.link.whole.was_late(self.header.bundle_bytes as usize, now);
                 self.blame(ctx, source);
                 self.next_source(ctx);
             }
             return;
         }
-        let slow_start_ms = ctx.window.slow_start_ms(&ctx.policy, self.chunk_bytes);
-        let timeout_ms = ctx.chunk_latency.longer_timeout_ms(&ctx.policy, slow_start_ms);
+        let slow_start_ms = ctx.link.window.slow_start_ms(&ctx.policy, self.chunk_bytes);
+        let timeout_ms = ctx.link.chunk_latency.longer_timeout_ms(&ctx.policy, slow_start_ms);
         let late = self.hedge.expire(timeout_ms, now);
         if !late.is_empty() {
             ctx.meters.done("hedged");
@@ -260,8 +260,8 @@ impl Fetch {
         let lacked = if self.source.is_some() { 0 } else { self.hedge.wanted(&ctx.policy) };
         let wanted = lacked.min(room.div_ceil(self.chunk_bytes));
         // A rebuild that is kept to a small part says nothing about the whole window.
-        if wanted < lacked && (self.is_for_a_check() || !ctx.checks_need_links) {
-            ctx.window.on_full();
+        if wanted < lacked && (self.is_for_a_check() || !ctx.link.is_needed_by_checks) {
+            ctx.link.window.on_full();
         }
         if wanted == 0 {
             return 0;

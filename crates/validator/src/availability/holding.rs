@@ -4,9 +4,10 @@
 mod tests;
 
 use crate::{
+    availability::jobs::AvailabilityJob,
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
-    context::{Context, Job},
+    context::Context,
     disk::chunks::relay_lag_ms,
     peers::Budget,
     recent::Recent,
@@ -89,7 +90,7 @@ impl Holder {
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if ctx.chunks.lasts(&block) {
+        if ctx.disk.chunks.lasts(&block) {
             self.sign_again(ctx, from, (block, period), &backers);
             return None;
         }
@@ -102,12 +103,18 @@ impl Holder {
             self.buckets.charge(ctx.now, chain);
         }
         self.writing.insert((block, period), backers.into_iter().collect());
-        ctx.job(Job::Hold { block, period, new: Some(Box::new((header, chunk.clone()))) });
+        ctx.job(AvailabilityJob::Hold {
+            block,
+            period,
+            new: Some(Box::new((header, chunk.clone()))),
+        });
         Some((block, chunk))
     }
 
     pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, period: u64) {
-        if self.still_to_sign(ctx, from, (block, period), &[from]) && ctx.chunks.contains(&block) {
+        if self.still_to_sign(ctx, from, (block, period), &[from])
+            && ctx.disk.chunks.contains(&block)
+        {
             self.sign_again(ctx, from, (block, period), &[from]);
         }
     }
@@ -123,7 +130,7 @@ impl Holder {
         if self.writing.len() < MOST_WRITING / 4 {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             self.writing.insert((block, period), to.iter().copied().collect());
-            ctx.job(Job::Hold { block, period, new: None });
+            ctx.job(AvailabilityJob::Hold { block, period, new: None });
         }
     }
 
@@ -139,7 +146,7 @@ impl Holder {
         // are gone.
         let timely = key.1.abs_diff(ctx.state.period()) <= 1;
         // Nothing is pruned during a stall, so a long one must bring nothing new.
-        let is_stalled = ctx.ages.stalled_ms() > relay_lag_ms(ctx.validator_set.params());
+        let is_stalled = ctx.disk.ages.stalled_ms() > relay_lag_ms(ctx.validator_set.params());
         if !timely
             || is_stalled
             || !ctx.peers.spend(
@@ -155,7 +162,7 @@ impl Holder {
         } else if let Some(availability_vote) = self
             .signed
             .get(&key)
-            .filter(|it| it.epoch == ctx.state.epoch() && ctx.chunks.contains(&key.0))
+            .filter(|it| it.epoch == ctx.state.epoch() && ctx.disk.chunks.contains(&key.0))
         {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             ctx.send(To::One(from), &Message::AvailabilityVote(availability_vote.clone()));
@@ -186,7 +193,7 @@ impl Holder {
         let Some(chain) = ctx.state.chain(&header.chain) else { return true };
         let step_ms = ctx.validator_set.params().retention_ms / 4;
         // Proofs age by the running time, which goes on during a pause.
-        let (noted_at, latest) = (ctx.ages.now_ms(), chain.finalized.number);
+        let (noted_at, latest) = (ctx.disk.ages.now_ms(), chain.finalized.number);
         let numbers = match self.final_numbers.get(&header.chain) {
             Some(&old) if noted_at < old.noted_at + step_ms => old,
             Some(old) if noted_at < old.noted_at + 2 * step_ms => {

@@ -3,5 +3,53 @@
 pub mod distribution;
 pub mod fetch;
 pub mod holding;
+pub mod jobs;
+pub mod link;
 pub mod serving;
 pub mod whole;
+
+use crate::{backing::Backer, context::Context, wire::Message};
+use holding::Holder;
+use jobs::AvailabilityDone;
+use lattice_protocol::ValidatorIndex;
+use serving::ChunkServer;
+
+#[derive(Default)]
+pub struct Availability {
+    pub holder: Holder,
+    pub server: ChunkServer,
+}
+
+impl Availability {
+    pub fn on_message(&mut self, ctx: &mut Context, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::ChunkDelivery(delivery) => {
+                if let Some((block, chunk)) = self.holder.on_delivery(ctx, from, *delivery) {
+                    self.server.cache(block, chunk.into_inner());
+                }
+            }
+            Message::AskAvailabilityVote { block, period } => {
+                self.holder.on_ask(ctx, from, block, period)
+            }
+            Message::Want { block, purpose, whole } => {
+                // In an idle network, nothing else would push out a chunk that has been pruned.
+                if !ctx.disk.chunks.contains(&block) && !self.holder.is_writing(block) {
+                    self.server.uncache(&block);
+                }
+                self.server.on_want(ctx, from, block, purpose, whole);
+            }
+            other => other.misrouted(),
+        }
+    }
+
+    /// A distribution belongs to the `backer` of its block.
+    pub fn on_done(&mut self, ctx: &mut Context, backer: &mut Backer, done: AvailabilityDone) {
+        match done {
+            AvailabilityDone::Held { block, period, held } => {
+                self.holder.on_held(ctx, period, block, held)
+            }
+            AvailabilityDone::Certified(block, result) => backer.on_certified(ctx, block, result),
+            AvailabilityDone::ChunkRead(block, chunk) => self.server.on_read(ctx, block, chunk),
+        }
+    }
+}

@@ -3,7 +3,26 @@
 pub mod ages;
 pub mod archive;
 pub mod chunks;
+pub mod denials;
 pub mod held;
 pub mod index;
 pub mod intact;
+pub mod read_places;
 pub mod savings;
+
+use ages::{Ages, Hearsay};
+use archive::Coverage;
+use index::ChunkIndex;
+
+/// What the stages may know of the disk. Reads and writes are jobs.
+pub struct Disk {
+    pub chunks: ChunkIndex,
+    pub ages: Ages,
+    pub hearsay: Hearsay,
+    /// Which proofs the archive has.
+    pub proofs: Coverage,
+    /// Whether the disk knows of no loss. An old copy of it knows of none.
+    pub is_intact: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Whether new chunks are refused, to leave room for votes and pruning.
+    pub is_full: Box<dyn Fn() -> bool + Send + Sync>,
+}

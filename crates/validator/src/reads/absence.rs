@@ -52,7 +52,8 @@ pub struct Denials {
 
 impl Denials {
     pub fn new(ctx: &Context, nonce: Nonce, is_for_repair: bool) -> Self {
-        let unfit = if is_for_repair { ctx.witnesses.unfit().clone() } else { Signers::default() };
+        let unfit =
+            if is_for_repair { ctx.standing.witnesses.unfit().clone() } else { Signers::default() };
         Self { nonce, is_for_repair, unfit, deniers: Signers::default() }
     }
 

@@ -3,7 +3,10 @@
 use crate::{
     BlockRecord, Handle, Known, Missing, Stage,
     duties::Request,
-    reads::absence::{self, Failure, Retention, Search},
+    reads::{
+        ReadsRequest,
+        absence::{self, Failure, Retention, Search},
+    },
     wire::{Query, Series},
 };
 use bytes::Bytes;
@@ -18,7 +21,8 @@ impl Handle {
         let record = match self.0.archive.get(&query).await {
             Some(record) => record,
             None => {
-                let answer = self.ask(|reply| Request::Lookup(query, reply)).await;
+                let answer =
+                    self.ask(|reply| Request::Reads(ReadsRequest::Lookup(query, reply))).await;
                 answer.unwrap_or(Err(Failure::Busy)).map_err(absence::undecided)?
             }
         };
@@ -105,7 +109,7 @@ impl Handle {
     }
 
     async fn lookup(&self, query: Query) -> Result<BlockRecord, Failure> {
-        let answer = self.ask(|reply| Request::Lookup(query, reply)).await;
+        let answer = self.ask(|reply| Request::Reads(ReadsRequest::Lookup(query, reply))).await;
         let record = answer.unwrap_or(Err(Failure::Busy))?;
         // Only a cache here. If the disk has failed, the follower stops the validator.
         let _ = self.0.archive.put(record.clone()).await;
@@ -148,7 +152,8 @@ impl Handle {
         let retention = Retention { known: &known, params, ages: &self.0.ages, relay_ms };
         retention.check(&self.0.hearsay)?;
         let header = Box::new(known.header.body.clone());
-        let answer = self.ask(|reply| Request::Rebuild(header, client, reply)).await;
+        let answer =
+            self.ask(|reply| Request::Reads(ReadsRequest::Rebuild(header, client, reply))).await;
         let absent = |failure| retention.of_bundle(failure, &search, &self.state());
         answer.unwrap_or(Err(Failure::Busy)).map_err(absent)
     }

@@ -7,7 +7,10 @@
 use crate::{
     Handle, Known, Missing, Stage,
     duties::Request,
-    reads::absence::{Failure, Search},
+    reads::{
+        ReadsRequest,
+        absence::{Failure, Search},
+    },
     wire::Query,
 };
 use lattice_protocol::{BlockId, Header, WINDOW};
@@ -49,7 +52,8 @@ impl Handle {
         search: &Search<'_>,
     ) -> Result<Known, Missing> {
         let block = header.id();
-        let answer = self.ask(|reply| Request::LookupRuling(block, reply)).await;
+        let answer =
+            self.ask(|reply| Request::Reads(ReadsRequest::LookupRuling(block, reply))).await;
         let found = answer.unwrap_or(Err(Failure::Busy)).map(|record| record.known(None));
         match found.map_err(|failure| search.failed(failure, &self.state())) {
             Err(Missing::Unavailable) if self.has_outlived_its_ruling(header).await => {

@@ -4,7 +4,127 @@ pub mod absence;
 mod blocks;
 mod forgotten;
 pub mod freshness;
+pub mod jobs;
 pub mod lookups;
 pub mod rebuilds;
 pub mod ruling_lookups;
 mod salvage;
+pub mod serving;
+
+use crate::{
+    context::Context,
+    repair::witnesses::Witnesses,
+    wire::{Message, Query},
+};
+use absence::Nonce;
+use freshness::Freshness;
+use jobs::ReadsDone;
+use lattice_protocol::{BlockId, Header, ValidatorIndex};
+use lookups::Lookups;
+use rebuilds::Rebuilds;
+use ruling_lookups::RulingLookups;
+use serving::RecordServer;
+use std::{net::IpAddr, sync::Arc};
+
+/// What a client's read needs from peers.
+pub enum ReadsRequest {
+    Lookup(Query, lookups::Reply),
+    LookupRuling(BlockId, lookups::Reply),
+    Rebuild(Box<Header>, IpAddr, rebuilds::Reply),
+}
+
+/// Repair uses its lookups, rebuilds and server too.
+pub struct Reads {
+    pub lookups: Lookups,
+    pub rebuilds: Rebuilds,
+    pub server: RecordServer,
+    /// It reads clocks, so a test of the stages goes without.
+    pub freshness: Option<Arc<Freshness>>,
+    ruling_lookups: RulingLookups,
+    nonce: Nonce,
+}
+
+impl Reads {
+    /// `nonce` must be random, so that no answer to an earlier run of this validator fits.
+    pub fn new(nonce: Nonce) -> Self {
+        Self {
+            lookups: Lookups::default(),
+            rebuilds: Rebuilds::default(),
+            server: RecordServer::default(),
+            freshness: None,
+            ruling_lookups: RulingLookups::apart_from(nonce),
+            nonce,
+        }
+    }
+
+    pub fn next_nonce(&mut self) -> Nonce {
+        self.nonce = self.nonce.wrapping_add(1);
+        self.nonce
+    }
+
+    pub fn on_request(&mut self, ctx: &mut Context, request: ReadsRequest) {
+        match request {
+            ReadsRequest::Lookup(query, reply) => {
+                let nonce = self.next_nonce();
+                self.lookups.start(ctx, nonce, query, None, lookups::Waiter::Client(reply));
+            }
+            ReadsRequest::LookupRuling(block, reply) => {
+                self.ruling_lookups.start(ctx, &mut self.lookups, block, reply)
+            }
+            ReadsRequest::Rebuild(header, by, reply) => {
+                let nonce = self.next_nonce();
+                self.rebuilds.start(ctx, nonce, *header, rebuilds::Waiter::Client(by, reply));
+            }
+        }
+    }
+
+    pub fn on_tick(&mut self, ctx: &mut Context) {
+        self.lookups.on_tick(ctx);
+        self.rebuilds.on_tick(ctx);
+    }
+
+    /// Asks peers how old the relay blocks are, and how far the relay chain is, if that is due.
+    pub fn ask_around(&self, ctx: &mut Context) {
+        ctx.disk.hearsay.clone().on_tick(ctx);
+        self.freshness.iter().for_each(|it| it.on_tick(ctx));
+    }
+
+    pub fn on_message(&mut self, ctx: &mut Context, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::AskHeight { nonce } => {
+                self.freshness.iter().for_each(|it| it.on_ask(ctx, from, nonce))
+            }
+            Message::Height { nonce, height } => {
+                self.freshness.iter().for_each(|it| it.on_height(from, nonce, height))
+            }
+            Message::Released { block, rebuild } => {
+                if let Some(fetch) = self.rebuilds.fetch_of(&block) {
+                    fetch.on_released(from, rebuild);
+                }
+            }
+            Message::Lost { block, rebuild } => {
+                if let Some(fetch) = self.rebuilds.fetch_of(&block)
+                    && Witnesses::takes_lost(ctx, from)
+                {
+                    fetch.on_lost(from, rebuild);
+                }
+            }
+            Message::Lookup { nonce, query, is_for_repair } => {
+                self.server.on_lookup(ctx, from, nonce, query, is_for_repair);
+            }
+            Message::Found(found) => {
+                self.lookups.on_found(ctx, from, self.ruling_lookups.sift(found));
+            }
+            Message::AskAges => ctx.disk.hearsay.clone().on_ask(ctx, from),
+            Message::Ages(heights) => ctx.disk.hearsay.on_answer(from, heights),
+            other => other.misrouted(),
+        }
+    }
+
+    pub fn on_done(&mut self, ctx: &mut Context, done: ReadsDone) {
+        match done {
+            ReadsDone::Answer(to, answer) => self.server.on_answer(ctx, to, &answer),
+            ReadsDone::Rebuilt(block, result) => self.rebuilds.finish(&block, result),
+        }
+    }
+}

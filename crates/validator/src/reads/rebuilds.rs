@@ -8,8 +8,11 @@ mod tests;
 
 use crate::{
     availability::fetch::Fetch,
-    context::{Context, Job},
-    reads::absence::{Failure, Nonce},
+    context::Context,
+    reads::{
+        absence::{Failure, Nonce},
+        jobs::ReadsJob,
+    },
     wire::Purpose,
 };
 use bytes::Bytes;
@@ -134,7 +137,7 @@ impl Rebuilds {
 
     /// Asks for what the window has room for, oldest first.
     fn ask(&mut self, ctx: &mut Context) {
-        let part = ctx.window.bytes() / if ctx.checks_need_links { PARTS } else { 1 };
+        let part = ctx.link.window.bytes() / if ctx.link.is_needed_by_checks { PARTS } else { 1 };
         for is_client in [true, false] {
             let own = self.open.values_mut().filter(|it| it.owner.asker().is_client() == is_client);
             let mut own: Vec<_> =
@@ -180,7 +183,7 @@ impl Rebuilds {
         }
         if let Some(chunks) = enough {
             rebuild.fetch = None;
-            ctx.job(Job::Rebuild(Box::new(rebuild.header.clone()), chunks));
+            ctx.job(ReadsJob::Rebuild(Box::new(rebuild.header.clone()), chunks));
         }
         self.ask(ctx);
     }

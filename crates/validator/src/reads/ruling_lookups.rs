@@ -13,7 +13,6 @@ use crate::{
 };
 use lattice_protocol::BlockId;
 
-#[derive(Default)]
 pub struct RulingLookups {
     first: Nonce,
     begun: u64,

@@ -3,7 +3,7 @@
 //! One that starts then can never catch up, so it would refuse every read for good. But a finality
 //! proof or a bundle never goes stale. Of anything that it does not find, it claims nothing.
 
-use crate::{Handle, Known, Stage, duties::Request, wire::Query};
+use crate::{Handle, Known, Stage, duties::Request, reads::ReadsRequest, wire::Query};
 use bytes::Bytes;
 use lattice_protocol::{BlockId, ChainName};
 use std::net::IpAddr;
@@ -30,6 +30,6 @@ impl Handle {
             return None;
         }
         let header = Box::new(self.0.chunks.read(&block).await?.header.body);
-        self.ask(|reply| Request::Rebuild(header, client, reply)).await?.ok()
+        self.ask(|reply| Request::Reads(ReadsRequest::Rebuild(header, client, reply))).await?.ok()
     }
 }

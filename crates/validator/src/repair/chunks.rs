@@ -12,13 +12,14 @@ mod tests;
 use crate::{
     Progress,
     bucket::Bucket,
-    context::{Context, Job},
+    context::Context,
     disk::ages::{CERTIFICATE_PERIODS, life_ms},
     reads::absence::Failure,
     recent::Recent,
     repair::{
         closing::Closing,
         inventories::{Depth, INVENTORY_PAGE, Inventories},
+        jobs::RepairJob,
         witnesses::Witnesses,
     },
 };
@@ -79,8 +80,8 @@ struct Gap {
 
 /// Whether a chunk is here, and the disk knows of the saving that a peer has told of.
 fn is_in_order(ctx: &Context, block: &BlockId, saving: Option<u64>) -> bool {
-    ctx.chunks.contains(block)
-        && !saving.is_some_and(|period| ctx.chunks.may_have_missed(block, period))
+    ctx.disk.chunks.contains(block)
+        && !saving.is_some_and(|period| ctx.disk.chunks.may_have_missed(block, period))
 }
 
 fn end_of_yielding(ctx: &Context) -> u64 {
@@ -148,7 +149,7 @@ impl Repair {
         let gaps = gaps.max(self.inventories.backlog(ctx));
         let in_doubt = if is_whole { 0 } else { self.inventories.unsettled(ctx) as u64 };
         let missing = gaps + self.inventories.unread(ctx) as u64 + in_doubt;
-        let missing = missing.max(ctx.chunks.lost_count() as u64 + in_doubt);
+        let missing = missing.max(ctx.disk.chunks.lost_count() as u64 + in_doubt);
         let missing = missing.max((!is_whole && !self.closing.is_confirmed()).into());
         Progress { missing, in_doubt, restored }
     }
@@ -182,7 +183,7 @@ impl Repair {
     fn note(&mut self, ctx: &Context, block: BlockId, age: i64, awaited: bool) -> &mut Gap {
         self.gaps_seen += 1;
         // The chunk may simply be on its way.
-        let wait_ms = if ctx.chunks.contains(&block) { 0 } else { ctx.policy.silence_ms };
+        let wait_ms = if ctx.disk.chunks.contains(&block) { 0 } else { ctx.policy.silence_ms };
         let due_at = ctx.now + wait_ms;
         let gap = Gap {
             age,
@@ -215,7 +216,7 @@ impl Repair {
         whole_after: Option<u64>,
     ) {
         let is_whole = whole_after >= Some(ctx.state.nonce_number(from));
-        if ctx.witnesses.on_epoch(from, epoch, is_whole) {
+        if ctx.standing.witnesses.on_epoch(from, epoch, is_whole) {
             self.inventories.hasten(ctx, from);
         }
     }
@@ -397,11 +398,11 @@ impl Repair {
             }
         }
         let is_dropped = !matches!(outcome, Restored(_) | Held) && !self.gaps.contains_key(&block);
-        if is_dropped && is_own && ctx.chunks.lost_count() > 0 {
-            if is_denied && ctx.witnesses.leans() {
+        if is_dropped && is_own && ctx.disk.chunks.lost_count() > 0 {
+            if is_denied && ctx.standing.witnesses.leans() {
                 self.closing.write_off(ctx, block);
             } else {
-                ctx.job(Job::WriteOff(block));
+                ctx.job(RepairJob::WriteOff(block));
             }
         }
         self.restore(ctx);
@@ -419,7 +420,7 @@ impl Repair {
     /// A disk that has lost data owes what the lists name, so there they never wait.
     fn lists_yield(&self, ctx: &Context) -> bool {
         let is_early = self.lists_yield_until.is_some_and(|until| ctx.now < until);
-        is_early && ctx.is_overloaded() && (ctx.is_disk_intact)()
+        is_early && ctx.is_overloaded() && (ctx.disk.is_intact)()
     }
 
     fn restore(&mut self, ctx: &mut Context) {
@@ -430,7 +431,7 @@ impl Repair {
             let due = self.gaps.iter_mut().filter(|(block, gap)| {
                 let own_yields = ctx.is_overloaded() && ctx.now < gap.yields_until;
                 let yields = if gap.own { own_yields } else { lists_yield };
-                let yields = yields && !ctx.chunks.contains(block);
+                let yields = yields && !ctx.disk.chunks.contains(block);
                 !gap.restoring && gap.due_at <= ctx.now && !yields && gap.tries <= most_tries
             });
             // A second try does not wait, because it is what finds a false inventory out.
@@ -441,12 +442,12 @@ impl Repair {
             let Some((&block, gap)) = next else { return };
             if is_in_order(ctx, &block, gap.saving) {
                 self.gaps.remove(&block);
-            } else if ctx.chunks.contains(&block)
+            } else if ctx.disk.chunks.contains(&block)
                 || self.budget.take(ctx.now, LEAST_PRICE_MS, BURST_MS)
             {
                 gap.restoring = true;
                 restoring += 1;
-                ctx.job(Job::Recall(block));
+                ctx.job(RepairJob::Recall(block));
             } else {
                 return;
             }
@@ -473,9 +474,9 @@ impl Repair {
         self.inventories.read_more(ctx);
         let is_proven = self.inventories.unsettled(ctx) == 0 && self.closing.is_confirmed();
         if is_proven || self.has_outlived_the_loss(ctx) {
-            ctx.is_start_proven = true;
-            if !(ctx.is_disk_intact)() {
-                ctx.job(Job::MarkIntact);
+            ctx.standing.is_start_proven = true;
+            if !(ctx.disk.is_intact)() {
+                ctx.job(RepairJob::MarkIntact);
             }
         }
     }
@@ -489,7 +490,7 @@ impl Repair {
         if is_new_loss {
             (self.loss, self.given_up) = (None, Recent::new(GIVEN_UP_KEPT));
         }
-        if ctx.witnesses.take_misled() || is_new_loss {
+        if ctx.standing.witnesses.take_misled() || is_new_loss {
             self.gaps.values_mut().for_each(|gap| gap.is_misled = gap.restoring);
             if std::mem::take(&mut self.has_excused) || is_new_loss {
                 self.put_aside = Recent::new(GIVEN_UP_KEPT);
@@ -504,12 +505,12 @@ impl Repair {
         if !ctx.synced() {
             return;
         }
-        let was_full = std::mem::replace(&mut self.is_disk_full, (ctx.is_disk_full)());
+        let was_full = std::mem::replace(&mut self.is_disk_full, (ctx.disk.is_full)());
         if was_full && !self.is_disk_full {
             // It may have refused more chunks than it could note.
             self.on_synced(ctx);
         }
-        for block in ctx.chunks.lost(MOST_DAMAGED) {
+        for block in ctx.disk.chunks.lost(MOST_DAMAGED) {
             self.note(ctx, block, -self.gaps_seen, true).own = true;
         }
         let mut listed = BTreeMap::new();
@@ -517,7 +518,7 @@ impl Repair {
             *listed.entry(lister).or_default() += 1;
         }
         if ctx.is_whole() {
-            ctx.witnesses = Witnesses::default();
+            ctx.standing.witnesses = Witnesses::default();
             self.over_rate = Recent::new(GIVEN_UP_KEPT);
             self.closing = Closing::default();
         } else {

@@ -5,8 +5,9 @@
 //! quorum named *after* the evidence came.
 
 use crate::{
-    context::{Context, HeightAnswer, Job},
+    context::{Context, HeightAnswer},
     reads::absence::includes_a_holder,
+    repair::jobs::RepairJob,
 };
 use lattice_protocol::{BlockId, ValidatorIndex};
 use std::collections::BTreeMap;
@@ -49,7 +50,7 @@ impl Closing {
         self.write_offs.retain(|&block, answer| {
             let is_due = ctx.has_reached(answer);
             if is_due {
-                ctx.job(Job::WriteOff(block));
+                ctx.job(RepairJob::WriteOff(block));
             }
             !is_due
         });

@@ -125,7 +125,7 @@ impl Inventories {
         let mut lengths = Vec::from_iter(thorough.map(|sweep| sweep.length));
         lengths.sort_unstable();
         let median = lengths.get(lengths.len().saturating_sub(1) / 2);
-        median.map_or(0, |length| length.saturating_sub(ctx.chunks.count() as u64))
+        median.map_or(0, |length| length.saturating_sub(ctx.disk.chunks.count() as u64))
     }
 
     pub fn on_length(&mut self, from: ValidatorIndex, length: u64) {
@@ -174,7 +174,7 @@ impl Inventories {
     /// How long an honest list takes to read, if nothing in it is missing.
     fn timeout_ms(&self, ctx: &Context) -> u64 {
         // A page is asked for on one tick, and has come by the second after it.
-        let pages = (ctx.chunks.count() / INVENTORY_PAGE) as u64;
+        let pages = (ctx.disk.chunks.count() / INVENTORY_PAGE) as u64;
         ctx.policy.inventory_wait_ms + pages * 2 * TICK_MS
     }
 
@@ -364,7 +364,7 @@ impl Sweep {
         }
         // The list of a peer whose word does not count yet proves nothing, but it names blocks to
         // restore. Most peers' word counts after a round trip, which is worth the wait.
-        let is_unfit = ctx.witnesses.unfit().contains(peer);
+        let is_unfit = ctx.standing.witnesses.unfit().contains(peer);
         let waits = is_unfit && ctx.now < self.began_at + ctx.policy.resend_ms;
         if self.page == Page::Due && gaps <= INVENTORY_PAGE && !waits {
             self.left_a_doubt |= is_unfit;

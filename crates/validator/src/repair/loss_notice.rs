@@ -33,7 +33,7 @@ impl LossNotice {
         let is_ours = ctx.state.nonce(ctx.me) == Some(self.mark);
         let is_overtaken =
             matches!(self.step, Step::Pending { number, .. } if newest >= number && !is_ours);
-        let losses = ctx.chunks.losses();
+        let losses = ctx.disk.chunks.losses();
         if std::mem::replace(&mut self.losses, losses) != losses || is_overtaken {
             self.step = Step::NotSent;
         }
@@ -42,7 +42,7 @@ impl LossNotice {
             _ if ctx.is_whole() => self.step = Step::NotSent,
             _ if !ctx.synced() => {}
             Step::NotSent => {
-                ctx.witnesses = Witnesses::before_the_nonce();
+                ctx.standing.witnesses = Witnesses::before_the_nonce();
                 self.step = Step::Pending { number: newest.saturating_add(1), send_at: 0 };
             }
             Step::Pending { number, .. } if newest >= number => self.step = Step::Given,
@@ -53,6 +53,6 @@ impl LossNotice {
             Step::Pending { .. } | Step::Given => {}
         }
         // A fence ends only once its nonce is final.
-        ctx.is_loss_announced = matches!(self.step, Step::Given) && ctx.may_sign();
+        ctx.standing.is_loss_announced = matches!(self.step, Step::Given) && ctx.may_sign();
     }
 }

@@ -13,7 +13,8 @@ mod tests;
 use crate::{
     BlockRecord,
     bucket::Bucket,
-    context::{Context, Job},
+    context::Context,
+    repair::jobs::RepairJob,
     wire::{Message, Query, Series},
 };
 use lattice_net::To;
@@ -65,9 +66,9 @@ impl Proofs {
             });
             ((next + 1).saturating_sub(*numbers.start()) + behind).max(1)
         };
-        let missing: u64 = ctx.proofs.unchecked().into_iter().map(of_series).sum();
-        let missing = missing + ctx.proofs.lacking_evidence().len() as u64;
-        missing.max(ctx.proofs.is_damaged().into())
+        let missing: u64 = ctx.disk.proofs.unchecked().into_iter().map(of_series).sum();
+        let missing = missing + ctx.disk.proofs.lacking_evidence().len() as u64;
+        missing.max(ctx.disk.proofs.is_damaged().into())
     }
 
     /// Gives the lookups to begin.
@@ -80,7 +81,7 @@ impl Proofs {
     fn want_evidence(&mut self, ctx: &Context) -> Vec<Query> {
         self.disputes.retain(|_, again_at| ctx.now < *again_at);
         let mut queries = Vec::new();
-        for serial in ctx.proofs.lacking_evidence() {
+        for serial in ctx.disk.proofs.lacking_evidence() {
             if ctx.synced() && !self.disputes.contains_key(&serial) && self.take_place(ctx) {
                 self.disputes.insert(serial, ctx.now + ctx.policy.silence_ms);
                 queries.push(Query::Dispute(serial));
@@ -98,12 +99,12 @@ impl Proofs {
 
     fn want_series(&mut self, ctx: &mut Context) -> Vec<Query> {
         self.believe_peers(ctx);
-        let unchecked = ctx.proofs.unchecked();
+        let unchecked = ctx.disk.proofs.unchecked();
         self.walks.retain(|series, _| unchecked.contains_key(series));
-        let is_wanting = !unchecked.is_empty() || ctx.proofs.is_damaged();
-        let wants_a_check = ctx.synced() && is_wanting || ctx.proofs.is_unsaved();
+        let is_wanting = !unchecked.is_empty() || ctx.disk.proofs.is_damaged();
+        let wants_a_check = ctx.synced() && is_wanting || ctx.disk.proofs.is_unsaved();
         if wants_a_check && !std::mem::replace(&mut self.is_checking, true) {
-            ctx.job(Job::CheckProofs);
+            ctx.job(RepairJob::CheckProofs);
         }
         if !ctx.synced() || !is_wanting {
             return Vec::new();
@@ -137,7 +138,7 @@ impl Proofs {
         let mut queries = Vec::new();
         for number in (*numbers.start()..=walk.next).rev().take(steps as usize) {
             // The check stops at the first, also if only a part of its record is lost.
-            if number == *numbers.start() || !ctx.proofs.seems_here(series, number) {
+            if number == *numbers.start() || !ctx.disk.proofs.seems_here(series, number) {
                 if self.open >= MOST_OPEN || !self.budget.take(ctx.now, PRICE_MS, BURST_MS) {
                     break;
                 }
@@ -160,9 +161,9 @@ impl Proofs {
         }
         match record {
             Some(record) if matches!(query, Query::Dispute(_)) => {
-                ctx.job(Job::FileEvidence(Box::new(record)))
+                ctx.job(RepairJob::FileEvidence(Box::new(record)))
             }
-            Some(record) => ctx.job(Job::FileProof(Box::new(record))),
+            Some(record) => ctx.job(RepairJob::FileProof(Box::new(record))),
             None => self.budget.charge(ctx.now, FAILURE_PRICE_MS),
         }
     }
@@ -190,7 +191,7 @@ impl Proofs {
             numbers.truncate(faulty);
             let tip = series.tip(&ctx.state);
             if number.min(tip) > 0 {
-                ctx.proofs.note_over(series, number.min(tip));
+                ctx.disk.proofs.note_over(series, number.min(tip));
             }
         }
     }

@@ -48,15 +48,15 @@ impl Witnesses {
 
     /// Whether this validator itself is still in the epoch of its lost disk.
     pub fn is_early(ctx: &Context) -> bool {
-        ctx.state.epoch() < ctx.witnesses.epoch
+        ctx.state.epoch() < ctx.standing.witnesses.epoch
     }
 
     /// Whether to count a peer's "I lack it, and am not whole". Only a loss from before the
     /// proof began is allowed for.
     pub fn takes_lost(ctx: &mut Context, from: ValidatorIndex) -> bool {
-        let is_taken = !ctx.witnesses.wiped.contains(from);
+        let is_taken = !ctx.standing.witnesses.wiped.contains(from);
         if is_taken && from != ctx.me {
-            ctx.witnesses.leaned_on.insert(from);
+            ctx.standing.witnesses.leaned_on.insert(from);
         }
         is_taken
     }
@@ -93,7 +93,7 @@ impl Witnesses {
         let (state, me) = (ctx.state.clone(), usize::from(ctx.me));
         let everybody = Vec::from_iter(ctx.thresholds().indices());
         let nonces = Vec::from_iter(everybody.iter().map(|&one| state.nonce_number(one)));
-        let this = &mut ctx.witnesses;
+        let this = &mut ctx.standing.witnesses;
         let mut void = everybody;
         if this.nonces.get(me) != nonces.get(me) {
             let epoch = if this.is_unannounced { u32::MAX } else { state.epoch_after_nonces() };
@@ -114,10 +114,10 @@ impl Witnesses {
     }
 
     fn ask(ctx: &mut Context) {
-        let unfit = ctx.witnesses.unfit.iter().filter(|&one| ctx.peers.connected(one));
+        let unfit = ctx.standing.witnesses.unfit.iter().filter(|&one| ctx.peers.connected(one));
         let unfit = Vec::from_iter(unfit);
-        if !unfit.is_empty() && !Self::is_early(ctx) && ctx.now >= ctx.witnesses.ask_at {
-            ctx.witnesses.ask_at = ctx.now + ctx.policy.answer_ms;
+        if !unfit.is_empty() && !Self::is_early(ctx) && ctx.now >= ctx.standing.witnesses.ask_at {
+            ctx.standing.witnesses.ask_at = ctx.now + ctx.policy.answer_ms;
             ctx.send(To::Some(unfit), &Message::AskEpoch);
         }
     }

@@ -1,5 +1,9 @@
 use super::*;
-use crate::harness::{Block, Harness};
+use crate::{
+    availability::jobs::AvailabilityJob,
+    harness::{Block, Harness},
+    jobs::Job,
+};
 use lattice_relay::testing::{Net, chain};
 
 const VALIDATORS: ValidatorIndex = 30;
@@ -59,7 +63,7 @@ fn a_silent_backer_is_covered_for_at_the_pace_of_the_votes() {
     // Those chunks may be slow, so they are not sent again before some have been answered.
     assert!(sent_after(&mut h, &mut distribution, 1500).is_empty());
     vote(&mut h, &mut distribution, &block, &rest[..8]);
-    assert!(matches!(h.jobs()[..], [Job::Certify(..)]));
+    assert!(matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::Certify(..))]));
 }
 
 #[test]
@@ -142,10 +146,12 @@ fn a_chunk_is_sent_again_after_a_reconnection() {
     assert!(sent_after(&mut h, &mut distribution, 50).is_empty());
 }
 
-/// Plays the worker's part in [`Job::Certify`], and gives the number of signers afterwards.
+/// Plays the worker's part in [`Job::Availability(AvailabilityJob::Certify)`], and gives the number of signers afterwards.
 fn certify(h: &mut Harness, distribution: &mut Distribution) -> usize {
     for job in h.jobs() {
-        let Job::Certify(_, votes, earlier) = job else { panic!("another job") };
+        let Job::Availability(AvailabilityJob::Certify(_, votes, earlier)) = job else {
+            panic!("another job")
+        };
         let saved = votes.certify_beyond(&h.ctx.validator_set, earlier.as_ref());
         distribution.on_certified(&mut h.ctx, saved);
     }
@@ -173,7 +179,7 @@ fn a_known_forgers_vote_is_used_only_when_the_others_have_not_sufficed() {
     vote(&mut h, &mut distribution, &block, &bare);
     assert!(h.jobs().is_empty());
     sent_after(&mut h, &mut distribution, 2000);
-    assert!(matches!(h.jobs()[..], [Job::Certify(..)]));
+    assert!(matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::Certify(..))]));
 }
 
 #[test]

@@ -159,10 +159,10 @@ fn a_holder_that_lacks_its_chunk_is_asked_last_only_if_it_signed_for_it() {
 #[test]
 fn chunks_that_come_slowly_shrink_the_window() {
     let (mut h, mut fetch, block) = start(Vec::new());
-    let (asked, before) = (asked_after(&mut h, &mut fetch, 0), h.ctx.window.bytes());
+    let (asked, before) = (asked_after(&mut h, &mut fetch, 0), h.ctx.link.window.bytes());
     h.pass(900);
     answer(&mut h, &mut fetch, &block, &asked);
-    assert_eq!(h.ctx.window.bytes(), before * 400 / 900, "the target over the delay");
+    assert_eq!(h.ctx.link.window.bytes(), before * 400 / 900, "the target over the delay");
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn a_validator_that_the_relay_chain_has_disabled_becomes_a_suspect() {
         .find(|one| !h.net.state.backers(&h.net.validator_set, &chain(0)).contains(one))
         .unwrap();
     h.disable(liar, &chain(0));
-    let mut duties = crate::duties::Duties::new(h.ctx, crate::repair::Recovery::new(0));
+    let mut duties = crate::duties::Duties::new(h.ctx, 0);
     duties.on_consensus(Arc::new(h.net.state), lattice_consensus::Mode::Voting);
     assert!(duties.ctx.peers.score(liar).0);
 }

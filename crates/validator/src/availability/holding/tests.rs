@@ -1,5 +1,9 @@
 use super::*;
-use crate::harness::{Block, Harness};
+use crate::{
+    availability::jobs::AvailabilityJob,
+    harness::{Block, Harness},
+    jobs::Job,
+};
 use lattice_consensus::Mode;
 use lattice_protocol::KeySigned;
 use lattice_relay::testing::chain;
@@ -14,7 +18,7 @@ fn delivery(h: &Harness, block: &Block) -> ChunkDelivery {
 /// Whether the chunk went to the disk.
 fn deliver(h: &mut Harness, holder: &mut Holder, delivery: ChunkDelivery) -> bool {
     holder.on_delivery(&mut h.ctx, BACKER, delivery);
-    matches!(h.jobs()[..], [Job::Hold { new: Some(_), .. }])
+    matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::Hold { new: Some(_), .. })])
 }
 
 fn sync(h: &mut Harness, holder: &mut Holder, block: &Block) {
@@ -95,7 +99,7 @@ fn a_replayed_chunk_is_not_written_again() {
     h.hold(block.id);
     let delivery = delivery(&h, &block);
     holder.on_delivery(&mut h.ctx, BACKER, delivery);
-    assert!(matches!(h.jobs()[..], [Job::Hold { new: None, .. }]));
+    assert!(matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::Hold { new: None, .. })]));
 }
 
 #[test]

@@ -1,17 +1,24 @@
 use super::*;
-use crate::harness::Harness;
+use crate::{
+    availability::jobs::AvailabilityJob,
+    harness::Harness,
+    jobs::Job,
+    reads::{jobs::ReadsJob, serving::RecordServer},
+    repair::serving::on_ask_inventory,
+    wire::Query,
+};
 use lattice_relay::testing::chain;
 
 /// Asks for a block that is on disk and not in the cache. Whether that began a read.
-fn reads(h: &mut Harness, server: &mut PeerServer, from: ValidatorIndex, block: BlockId) -> bool {
+fn reads(h: &mut Harness, server: &mut ChunkServer, from: ValidatorIndex, block: BlockId) -> bool {
     h.hold(block);
     server.on_want(&mut h.ctx, from, block, Purpose::Approval, false);
-    matches!(h.jobs()[..], [Job::ReadChunk(read)] if read == block)
+    matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::ReadChunk(read))] if read == block)
 }
 
 #[test]
 fn one_read_serves_all_who_wait_and_only_a_pending_blocks_chunk_is_cached() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
     let (pending, old) = (h.block(&chain(0), 1000), h.block(&chain(1), 1000));
     h.include(&pending);
     for (block, is_read_again) in [(pending, false), (old, true)] {
@@ -27,7 +34,7 @@ fn one_read_serves_all_who_wait_and_only_a_pending_blocks_chunk_is_cached() {
 
 #[test]
 fn a_peer_that_fills_the_reads_gets_silence_and_another_still_has_a_place() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
     let begun = (0..100).filter(|&n| reads(&mut h, &mut server, 1, BlockId([n; 32]))).count();
     assert_eq!(begun, MOST_READS);
     assert!(h.sent().is_empty(), "a chunk that is here must never be denied");
@@ -36,20 +43,21 @@ fn a_peer_that_fills_the_reads_gets_silence_and_another_still_has_a_place() {
 
 #[test]
 fn a_peer_that_spends_one_budget_keeps_the_others() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
+    let mut records = RecordServer::default();
     let mut is_answered = |h: &mut Harness, purpose| {
         server.on_want(&mut h.ctx, 1, BlockId::ZERO, purpose, false);
         !h.sent().is_empty()
     };
     assert!((0..10_000).any(|_| !is_answered(&mut h, Purpose::Client(0))));
     assert!(is_answered(&mut h, Purpose::Approval));
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
-    assert!(matches!(h.jobs()[..], [Job::ReadRecord { .. }]));
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
+    assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { .. })]));
 }
 
 #[test]
 fn a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
     let [kept, lapsed, missing] = [1, 2, 3].map(|n| BlockId([n; 32]));
     h.hold(kept);
     // The relay chain may have stalled, so a chunk is owed until it is pruned.
@@ -63,19 +71,19 @@ fn a_rebuild_hears_of_a_release_only_if_the_chunk_is_missing() {
 
 #[test]
 fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut records) = (Harness::new(7), RecordServer::default());
     let serial = h.net.include(&chain(0));
     h.net.approve(serial);
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
     assert!(h.ctx.effects.is_empty());
     h.follow();
-    server.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
-    assert!(matches!(h.jobs()[..], [Job::ReadRecord { from: 1, .. }]));
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
+    assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { from: 1, .. })]));
 }
 
 #[test]
 fn reads_of_old_chunks_leave_room_for_a_pending_blocks() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
     let pending = h.block(&chain(0), 1000);
     h.include(&pending);
     let old = (0..100).filter(|&number| reads(&mut h, &mut server, 1, BlockId([number; 32])));
@@ -85,7 +93,7 @@ fn reads_of_old_chunks_leave_room_for_a_pending_blocks() {
 
 #[test]
 fn a_peer_has_a_budget_of_inventories() {
-    let (mut h, mut server) = (Harness::new(7), PeerServer::default());
+    let (mut h, mut records) = (Harness::new(7), RecordServer::default());
     let page = Message::Inventory {
         before: None,
         blocks: Vec::new(),
@@ -94,8 +102,8 @@ fn a_peer_has_a_budget_of_inventories() {
         savings: Vec::new(),
     };
     for _ in 0..300 {
-        server.on_ask_inventory(&mut h.ctx, 1, None);
-        h.jobs().iter().for_each(|_| server.on_answer(&mut h.ctx, 1, &page));
+        on_ask_inventory(&mut h.ctx, &mut records, 1, None);
+        h.jobs().iter().for_each(|_| records.on_answer(&mut h.ctx, 1, &page));
     }
     assert_eq!(h.sent().len(), 200);
 }
@@ -104,12 +112,13 @@ fn a_peer_has_a_budget_of_inventories() {
 fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
     use lattice_consensus::Mode;
     for (mode, is_intact) in [(Mode::Voting, false), (Mode::Starting, true), (Mode::Fenced, true)] {
-        let (mut h, mut server) = (Harness::new(7), PeerServer::default());
-        (h.facts().mode, h.facts().is_disk_intact) = (mode, Box::new(move || is_intact));
-        h.ctx.is_loss_announced = !is_intact;
+        let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
+        let mut records = RecordServer::default();
+        (h.facts().mode, h.facts().disk.is_intact) = (mode, Box::new(move || is_intact));
+        h.ctx.standing.is_loss_announced = !is_intact;
         server.on_want(&mut h.ctx, 1, BlockId::ZERO, Purpose::Repair(9), false);
         assert!(matches!(h.sent()[..], [(_, Message::Lost { .. }), (_, Message::Lack { .. })]));
-        server.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
-        assert!(matches!(h.jobs()[..], [Job::ReadRecord { may_deny: false, .. }]));
+        records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
+        assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { may_deny: false, .. })]));
     }
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::harness::Harness;
+use crate::{harness::Harness, jobs::Job, reads::jobs::ReadsJob};
 use lattice_relay::testing::chain;
 
 const NONCE: Nonce = 5;
@@ -26,7 +26,9 @@ fn two_clients_share_one_rebuild_from_proven_chunks() {
         let chunk = h.chunk_of(&block, holder);
         rebuilds.on_chunk(&mut h.ctx, holder, block.id, &chunk);
     }
-    let [Job::Rebuild(header, chunks)] = &h.jobs()[..] else { panic!("no rebuild") };
+    let [Job::Reads(ReadsJob::Rebuild(header, chunks))] = &h.jobs()[..] else {
+        panic!("no rebuild")
+    };
     let bundle = h.ctx.code.rebuild(&header.chunk_root.0, 1000, chunks).unwrap();
     rebuilds.finish(&block.id, Ok(bundle));
     for mut answer in answers {
@@ -87,7 +89,7 @@ fn silence_ends_repairs_rebuild_soon_and_a_clients_later() {
 fn a_rebuild_takes_only_a_part_of_the_window_while_checks_need_the_links() {
     let asked = [false, true].map(|checks_need_links| {
         let (mut h, mut rebuilds) = (Harness::new(31), Rebuilds::default());
-        h.ctx.checks_need_links = checks_need_links;
+        h.ctx.link.is_needed_by_checks = checks_need_links;
         let header = Header { bundle_bytes: MAX_BUNDLE_BYTES, ..h.net.header(&chain(0), 0) };
         let _answer = ask(&mut h, &mut rebuilds, 1, &header);
         h.sent().iter().map(|(to, _)| to.len()).sum::<usize>()
@@ -110,7 +112,7 @@ fn one_client_cannot_pile_up_requests_for_one_block() {
 fn a_rebuild_that_waits_for_room_in_the_window_has_not_met_silence() {
     use lattice_policy::{Config, window::Window};
     let (mut h, mut rebuilds) = (Harness::new(31), Rebuilds::default());
-    h.ctx.window = Window::new(&Config { first_window_bytes: 1, ..Config::default() });
+    h.ctx.link.window = Window::new(&Config { first_window_bytes: 1, ..Config::default() });
     let headers = [0, 1].map(|salt| h.net.header(&chain(0), salt));
     for header in &headers {
         rebuilds.start(&mut h.ctx, NONCE, header.clone(), Waiter::Repair);

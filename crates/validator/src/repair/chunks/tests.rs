@@ -1,14 +1,15 @@
 mod proof;
 
 use super::*;
-use crate::harness::Harness;
+use crate::{harness::Harness, jobs::Job, repair::jobs::RepairJob};
 
 fn block(number: u8) -> BlockId {
     BlockId([number; 32])
 }
 
 fn begun(h: &mut Harness) -> Vec<BlockId> {
-    let recalled = |job| if let Job::Recall(block) = job { Some(block) } else { None };
+    let recalled =
+        |job| if let Job::Repair(RepairJob::Recall(block)) = job { Some(block) } else { None };
     h.jobs().into_iter().filter_map(recalled).collect()
 }
 
@@ -22,7 +23,7 @@ fn wait(h: &mut Harness, repair: &mut Repair) -> Vec<BlockId> {
 /// A validator of four that has lost its disk, and whose three peers have sent these inventories.
 fn wiped(lists: [&[BlockId]; 3]) -> (Harness, Repair) {
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     repair.on_tick(&mut h.ctx);
     for (peer, list) in (1..).zip(lists) {
@@ -34,7 +35,7 @@ fn wiped(lists: [&[BlockId]; 3]) -> (Harness, Repair) {
 fn is_done(h: &mut Harness, repair: &mut Repair) -> bool {
     repair.on_tick(&mut h.ctx);
     repair.on_tick(&mut h.ctx);
-    let is_marked = h.jobs().iter().any(|job| matches!(job, Job::MarkIntact));
+    let is_marked = h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::MarkIntact)));
     assert_eq!(is_marked, repair.progress(&h.ctx).missing == 0);
     is_marked
 }
@@ -56,7 +57,7 @@ fn restored_after_s(me: ValidatorIndex, is_overloaded: bool) -> Option<u64> {
     let chain = before.chains().next().unwrap().name.clone();
     h.include(&h.block(&chain, 1000));
     let after = std::mem::replace(&mut h.facts().state, before);
-    let mut duties = crate::duties::Duties::new(h.ctx, crate::repair::Recovery::new(0));
+    let mut duties = crate::duties::Duties::new(h.ctx, 0);
     duties.on_consensus(after, lattice_consensus::Mode::Voting);
     (1..=90).find(|_| {
         duties.on_time(1000);
@@ -64,7 +65,8 @@ fn restored_after_s(me: ValidatorIndex, is_overloaded: bool) -> Option<u64> {
             (0..2).for_each(|_| duties.on_late_waking());
         }
         duties.on_tick();
-        let is_recall = |it: &_| matches!(it, crate::context::Effect::Job(Job::Recall(_)));
+        let is_recall =
+            |it: &_| matches!(it, crate::context::Effect::Job(Job::Repair(RepairJob::Recall(_))));
         duties.ctx.effects.iter().any(is_recall)
     })
 }
@@ -81,7 +83,7 @@ fn a_block_that_was_saved_without_this_validator_waits_during_an_overload_but_no
 fn what_peers_list_after_a_start_waits_during_an_overload_unless_data_was_lost() {
     let restored_after_s = |is_intact: bool| {
         let (mut h, mut repair) = wiped([&[block(1)], &[], &[]]);
-        h.facts().is_disk_intact = Box::new(move || is_intact);
+        h.facts().disk.is_intact = Box::new(move || is_intact);
         (5..=90).step_by(5).find(|_| {
             let now = h.ctx.now;
             h.ctx.overload.on_sign(now);
@@ -224,6 +226,7 @@ fn a_block_that_was_put_aside_is_not_tried_again_for_each_list_that_names_it() {
 #[test]
 fn the_peers_that_listed_a_block_are_asked_about_it_first_and_in_turn() {
     let (mut h, mut recovery) = (Harness::new(61), crate::repair::Recovery::new(0));
+    let mut reads = crate::reads::Reads::new(0);
     recovery.repair.on_synced(&h.ctx);
     recovery.repair.on_tick(&mut h.ctx);
     let listers = Vec::from_iter(h.sent().into_iter().flat_map(|(to, _)| to).take(3));
@@ -231,7 +234,7 @@ fn the_peers_that_listed_a_block_are_asked_about_it_first_and_in_turn() {
         recovery.repair.on_inventory(&mut h.ctx, lister, None, vec![block(1)], None);
     }
     for lister in listers {
-        recovery.on_recalled(&mut h.ctx, block(1), None);
+        recovery.on_recalled(&mut h.ctx, &mut reads, block(1), None);
         assert!(h.sent()[0].0.contains(&lister));
     }
 }
@@ -240,7 +243,7 @@ fn the_peers_that_listed_a_block_are_asked_about_it_first_and_in_turn() {
 #[test]
 fn an_inventory_that_was_not_read_to_its_end_proves_nothing() {
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     // Repair was interrupted. It has all the newer blocks, and lacks one on the last page.
     for _ in 0..9000 {
@@ -258,7 +261,7 @@ fn an_inventory_that_was_not_read_to_its_end_proves_nothing() {
 #[test]
 fn the_reading_of_a_very_long_inventory_goes_on_to_its_end() {
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     let mut restored = Vec::new();
     for _ in 0..9000 {
@@ -283,7 +286,7 @@ fn the_reading_of_a_very_long_inventory_goes_on_to_its_end() {
 #[test]
 fn blocks_that_are_still_being_restored_count_as_missing() {
     let (mut h, mut repair) = (Harness::new(61), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     // Twenty liars give empty inventories. The honest ones come only after a minute.
     for second in 0..200 {
@@ -315,7 +318,7 @@ const BLOCKS: u64 = 864_000;
 fn after_ten_minutes_of_full_load() -> Progress {
     let id = |number: u64| BlockId(lattice_protocol::Digest::of("block", &number).0);
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     for _ in 0..6000 {
         h.pass(100);
@@ -355,12 +358,12 @@ fn at_full_load_the_status_shows_how_much_is_missing() {
 #[test]
 fn with_nobody_to_ask_a_disk_is_whole_once_all_that_it_lost_would_have_expired() {
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     let life_ms = life_ms(h.ctx.validator_set.params());
     let mut is_whole_after = |h: &mut Harness, ms| {
         h.pass(ms);
         repair.on_tick(&mut h.ctx);
-        h.jobs().iter().any(|job| matches!(job, Job::MarkIntact))
+        h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::MarkIntact)))
     };
     assert!(!is_whole_after(&mut h, 0));
     assert!(!is_whole_after(&mut h, 2 * life_ms), "its old votes can still be used");

@@ -11,7 +11,7 @@ fn wiped(validators: ValidatorIndex, blocks: u64) -> (Harness, Proofs) {
         h.net.approve(serial);
     }
     h.follow();
-    h.ctx.proofs.follow(h.ctx.state.clone());
+    h.ctx.disk.proofs.follow(h.ctx.state.clone());
     (h, Proofs::default())
 }
 
@@ -27,7 +27,7 @@ fn a_proof_that_nobody_gives_stays_missing_and_is_asked_for_again() {
         let queries = proofs.on_tick(&mut h.ctx);
         assert_eq!(numbers(&queries), [3, 2, 1]);
         queries.into_iter().for_each(|query| proofs.on_found(&mut h.ctx, query, None));
-        assert_eq!((proofs.missing(&h.ctx), h.ctx.proofs.recall()), (3, Recall::Nothing));
+        assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (3, Recall::Nothing));
         h.pass(h.ctx.policy.silence_ms);
     }
 }
@@ -43,11 +43,13 @@ fn proofs_are_over_only_on_the_word_of_a_third_and_one() {
             proofs.on_expired(from, vec![(Series::Final(chain(0)), number); 2]);
         }
         proofs.on_tick(&mut h.ctx);
-        (1..=5).filter(|&number| h.ctx.proofs.is_over(&Series::Final(chain(0)), number)).count()
+        (1..=5)
+            .filter(|&number| h.ctx.disk.proofs.is_over(&Series::Final(chain(0)), number))
+            .count()
     };
     assert_eq!(over_after(1..=faulty, u64::MAX), 0);
     assert_eq!(over_after(11..=11, 2), 2, "one honest peer has let two go");
     assert_eq!(over_after(12..=20, 0), 2);
     assert_eq!(over_after(21..=21, 5), 5);
-    assert_eq!((proofs.missing(&h.ctx), h.ctx.proofs.recall()), (0, Recall::Recent));
+    assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (0, Recall::Recent));
 }

@@ -1,9 +1,10 @@
 use crate::{
     BlockRecord, Known, Stage,
-    context::Job,
     disk::ages::{life_ms, slack_ms},
     harness::Harness,
-    repair::Recovery,
+    jobs::Job,
+    reads::Reads,
+    repair::{Recovery, jobs::RepairJob},
 };
 use bytes::Bytes;
 use lattice_protocol::{Allowance, ChainUpdate, KeySigned, SignedHeader};
@@ -16,18 +17,19 @@ fn is_stored(h: &mut Harness, recovery: &mut Recovery, header: SignedHeader) -> 
 
 fn is_known_stored(h: &mut Harness, recovery: &mut Recovery, known: Known) -> bool {
     let block = known.header.body.id();
-    recovery.on_known(&mut h.ctx, block, known);
-    recovery.rebuilds.finish(&block, Ok(Bytes::new()));
-    recovery.advance(&mut h.ctx);
+    let mut reads = Reads::new(0);
+    recovery.on_known(&mut h.ctx, &mut reads, block, known);
+    reads.rebuilds.finish(&block, Ok(Bytes::new()));
+    recovery.advance(&mut h.ctx, &mut reads);
     h.sent();
-    h.jobs().iter().any(|job| matches!(job, Job::Restore(..)))
+    h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::Restore(..))))
 }
 
 #[test]
 fn a_chain_gets_no_more_room_through_repair_than_holders_would_give_it() {
     for is_intact in [true, false] {
         let (mut h, mut recovery) = (Harness::new(6), Recovery::new(0));
-        h.facts().is_disk_intact = Box::new(move || is_intact);
+        h.facts().disk.is_intact = Box::new(move || is_intact);
         let (params, state) = (h.ctx.validator_set.params(), h.ctx.state.clone());
         let (terms, signed) = (state.chain(&chain(0)).unwrap(), h.block(&chain(0), 100).header);
         let advance_ms = if is_intact { slack_ms(params) } else { life_ms(params) };
@@ -61,7 +63,7 @@ fn liars_cannot_fill_a_new_disk_with_final_blocks_whose_proofs_are_over() {
     };
     let records = [finalize(), finalize()];
     h.follow();
-    h.ctx.proofs.note_over(&crate::wire::Series::Final(chain(0)), 1);
+    h.ctx.disk.proofs.note_over(&crate::wire::Series::Final(chain(0)), 1);
     let stored = records.map(|record| is_known_stored(&mut h, &mut recovery, record.known(None)));
     assert_eq!(stored, [false, true]);
 }
@@ -79,8 +81,8 @@ fn a_dropped_block_whose_ruling_is_over_is_restored_like_one_that_never_had_any(
     let proof = Some(h.net.proof(&applied, 0));
     let record = BlockRecord { header: header.clone(), proof, timeline: None };
     h.follow();
-    h.ctx.proofs.note_over(&crate::wire::Series::Dropped, 1);
-    assert!(h.ctx.proofs.has_outlived(record.proof.as_ref().unwrap()));
+    h.ctx.disk.proofs.note_over(&crate::wire::Series::Dropped, 1);
+    assert!(h.ctx.disk.proofs.has_outlived(record.proof.as_ref().unwrap()));
     let known = record.known(None);
     assert!(is_known_stored(&mut h, &mut recovery, known.clone()), "it is given up");
 
@@ -112,15 +114,15 @@ fn is_renewed(h: &mut Harness, recovery: &mut Recovery, header: SignedHeader) ->
     h.hold(block);
     recovery.repair.on_savings(&h.ctx, 1, &[block], &[(0, u64::MAX), (u16::MAX, 0)]);
     let record = BlockRecord { header, proof: None, timeline: None };
-    recovery.on_recalled(&mut h.ctx, block, Some(Box::new(record)));
-    h.jobs().iter().any(|job| matches!(job, Job::Renew(_, 1)))
+    recovery.on_recalled(&mut h.ctx, &mut Reads::new(0), block, Some(Box::new(record)));
+    h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::Renew(_, 1))))
 }
 
 #[test]
 fn a_liar_renews_no_chunk_on_a_whole_disk_and_after_a_start_only_within_its_chains_room() {
     for is_whole in [true, false] {
         let (mut h, mut recovery) = (Harness::new(4), Recovery::new(0));
-        h.ctx.is_start_proven = is_whole;
+        h.ctx.standing.is_start_proven = is_whole;
         recovery.repair.on_synced(&h.ctx);
         recovery.repair.on_tick(&mut h.ctx);
         let signed = h.block(&chain(0), 100).header;
@@ -139,7 +141,7 @@ fn a_liar_renews_no_chunk_on_a_whole_disk_and_after_a_start_only_within_its_chai
 /// block of that chain, each when repair has dealt with the list before. Whether it is stored.
 fn is_stored_without_room(size: u16, listers: u16) -> bool {
     let (mut h, mut recovery) = (Harness::new(size), Recovery::new(0));
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     let header = h.block(&chain(0), 100).header;
     while recovery.allowances.has_room(&h.ctx, &header, true) {
         recovery.allowances.charge(&h.ctx, &header);

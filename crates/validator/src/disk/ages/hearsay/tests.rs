@@ -101,7 +101,7 @@ fn a_liars_late_answer_makes_nothing_younger() {
 #[test]
 fn only_the_silent_are_asked_again_and_ever_more_rarely() {
     let mut h = Harness::new(7);
-    let (one, mut asked) = (h.ctx.hearsay.clone(), Vec::new());
+    let (one, mut asked) = (h.ctx.disk.hearsay.clone(), Vec::new());
     for _ in 0..24 * 3600 {
         one.on_tick(&mut h.ctx);
         asked.extend(h.sent().into_iter().map(|(to, _)| to));
@@ -115,7 +115,7 @@ fn only_the_silent_are_asked_again_and_ever_more_rarely() {
 #[test]
 fn a_peer_has_a_budget_of_questions_about_ages() {
     let mut h = Harness::new(7);
-    let one = h.ctx.hearsay.clone();
+    let one = h.ctx.disk.hearsay.clone();
     [1; 100].into_iter().chain([2]).for_each(|from| one.on_ask(&mut h.ctx, from));
     assert_eq!(Vec::from_iter(h.sent().into_iter().flat_map(|(to, _)| to)), [1, 1, 1, 1, 2]);
 }

@@ -2,9 +2,10 @@
 
 use super::*;
 use crate::{
-    availability::serving::PeerServer,
-    reads::absence::Denials,
-    repair::loss_notice::LossNotice,
+    availability::serving::ChunkServer,
+    jobs::Job,
+    reads::{absence::Denials, jobs::ReadsJob, serving::RecordServer},
+    repair::{jobs::RepairJob, loss_notice::LossNotice, serving::on_ask_inventory},
     wire::{Found, Message, Purpose},
 };
 use lattice_consensus::Mode;
@@ -24,7 +25,7 @@ fn hears(h: &mut Harness, repair: &mut Repair, peers: &[u16], epoch: u32, is_who
     for _ in 0..600 {
         h.pass(100);
         repair.on_tick(&mut h.ctx);
-        is_marked |= h.jobs().iter().any(|job| matches!(job, Job::MarkIntact));
+        is_marked |= h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::MarkIntact)));
         for (to, message) in h.sent() {
             for peer in to.into_iter().filter(|peer| peers.contains(peer)) {
                 match message {
@@ -46,13 +47,13 @@ fn hears(h: &mut Harness, repair: &mut Repair, peers: &[u16], epoch: u32, is_who
 /// Its disk has the mark, as after a restart, and as an old copy has.
 fn just_started(validators: ValidatorIndex) -> Harness {
     let mut h = Harness::new(validators);
-    h.ctx.is_start_proven = false;
+    h.ctx.standing.is_start_proven = false;
     h
 }
 
 fn after_a_loss(mut h: Harness) -> (Harness, Repair) {
     let mut repair = Repair::default();
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     repair.on_synced(&h.ctx);
     (h, repair)
 }
@@ -86,15 +87,16 @@ fn peers_that_are_wiped_in_turn_during_a_long_repair_count_only_when_they_are_wh
 
 /// Whether the validator gives an inventory, and each of the two kinds of "I lack it".
 fn testifies(h: &mut Harness) -> [bool; 3] {
-    let mut server = PeerServer::default();
-    server.on_ask_inventory(&mut h.ctx, 1, None);
+    let mut server = ChunkServer::default();
+    let mut records = RecordServer::default();
+    on_ask_inventory(&mut h.ctx, &mut records, 1, None);
     let lists = !h.jobs().is_empty();
     server.on_want(&mut h.ctx, 1, block(1), Purpose::Repair(7), false);
     let is_lost = h.sent().iter().any(|(_, it)| matches!(it, Message::Lost { .. }));
-    server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), false);
+    records.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), false);
     h.jobs();
     let nothing = Message::Found(Found { nonce: 7, record: None, released: false });
-    server.on_answer(&mut h.ctx, 1, &nothing);
+    records.on_answer(&mut h.ctx, 1, &nothing);
     [lists, is_lost, !h.sent().is_empty()]
 }
 
@@ -167,9 +169,9 @@ fn a_block_is_owed_again_if_one_who_lacked_it_turns_out_to_have_lost_its_disk_la
 fn the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss() {
     let (mut h, mut repair) = after_a_loss(Harness::new(4));
     assert!(hears(&mut h, &mut repair, &[1, 2, 3], 0, true));
-    h.facts().is_disk_intact = Box::new(|| true);
+    h.facts().disk.is_intact = Box::new(|| true);
     repair.on_tick(&mut h.ctx);
-    h.facts().is_disk_intact = Box::new(|| false);
+    h.facts().disk.is_intact = Box::new(|| false);
     assert!(repair.progress(&h.ctx).missing > 0, "even before the next tick");
     LossNotice::new(0).on_tick(&mut h.ctx);
     assert!(!hears(&mut h, &mut repair, &[], 0, true));
@@ -182,7 +184,7 @@ fn the_lists_that_proved_one_repair_prove_nothing_after_a_second_loss() {
 #[test]
 fn a_block_that_a_start_cannot_restore_keeps_counting_although_the_disk_is_marked_whole() {
     let (mut h, mut repair) = wiped([&[block(1)]; 3]);
-    (h.facts().is_disk_intact, h.ctx.is_start_proven) = (Box::new(|| true), false);
+    (h.facts().disk.is_intact, h.ctx.standing.is_start_proven) = (Box::new(|| true), false);
     for _ in 0..TRIES {
         assert_eq!(wait(&mut h, &mut repair), [block(1)]);
         repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Scarce));
@@ -273,21 +275,24 @@ fn damage_to_a_disk_that_is_not_whole_sends_another_nonce() {
     notice.on_tick(&mut h.ctx);
     fence(&mut h, 0);
     (0..2).for_each(|_| notice.on_tick(&mut h.ctx));
-    assert!(h.submitted().is_empty() && h.ctx.is_loss_announced);
+    assert!(h.submitted().is_empty() && h.ctx.standing.is_loss_announced);
     h.damage_a_chunk();
     (0..2).for_each(|_| notice.on_tick(&mut h.ctx));
-    assert!(h.submitted().len() == 1 && !h.ctx.is_loss_announced);
+    assert!(h.submitted().len() == 1 && !h.ctx.standing.is_loss_announced);
 }
 
 #[test]
 fn a_start_that_is_not_proven_denies_a_block_to_a_client_but_not_to_a_repair() {
     for is_for_repair in [false, true] {
-        let (mut h, mut server) = (just_started(7), PeerServer::default());
+        let (mut h, mut server) = (just_started(7), ChunkServer::default());
+        let mut records = RecordServer::default();
         let purpose = if is_for_repair { Purpose::Repair(7) } else { Purpose::Client(7) };
         server.on_want(&mut h.ctx, 1, block(1), purpose, false);
         let denies = h.sent().iter().any(|(_, it)| matches!(it, Message::Released { .. }));
-        server.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), is_for_repair);
-        let [Job::ReadRecord { may_deny, .. }] = h.jobs()[..] else { panic!("no read") };
+        records.on_lookup(&mut h.ctx, 1, 7, crate::wire::Query::Block(block(1)), is_for_repair);
+        let [Job::Reads(ReadsJob::ReadRecord { may_deny, .. })] = h.jobs()[..] else {
+            panic!("no read")
+        };
         assert_eq!([denies, may_deny], [!is_for_repair; 2]);
     }
 }

@@ -1,0 +1,84 @@
+//! What availability asks of the disk and the workers.
+
+use crate::{
+    Error,
+    disk::chunks::{Held, relay_lag_ms},
+    jobs::{Job, JobRunner},
+    validation::code,
+};
+use lattice_erasure::{Chunk, ProvenChunk};
+use lattice_net::Urgency;
+use lattice_protocol::{AvailabilityVotes, BlockId, SavedCertificate, Sifted, SignedHeader};
+
+pub enum AvailabilityJob {
+    /// Syncs a chunk, or makes sure of one that is held, and signs the availability vote.
+    Hold {
+        block: BlockId,
+        period: u64,
+        new: Option<Box<(SignedHeader, ProvenChunk)>>,
+    },
+    /// With the certificate that some of the availability votes have made already.
+    Certify(BlockId, AvailabilityVotes, Option<SavedCertificate>),
+    ReadChunk(BlockId),
+}
+
+pub enum AvailabilityDone {
+    Held { block: BlockId, period: u64, held: Option<Held> },
+    Certified(BlockId, Result<SavedCertificate, Sifted>),
+    ChunkRead(BlockId, Option<Chunk>),
+}
+
+impl From<AvailabilityJob> for Job {
+    fn from(job: AvailabilityJob) -> Self {
+        Self::Availability(job)
+    }
+}
+
+impl JobRunner {
+    pub async fn for_availability(&self, job: AvailabilityJob) -> Result<AvailabilityDone, Error> {
+        let shared = &self.handle.0;
+        let (validator_set, chunks) = (shared.validator_set.clone(), &shared.chunks);
+        Ok(match job {
+            AvailabilityJob::Hold { block, period, new } => {
+                // A quorum's word on the height outweighs a clock that is far past relay time.
+                let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
+                let params = validator_set.params();
+                let held = match new {
+                    Some(new) => self.hold(new.0, new.1, period).await?,
+                    None => chunks.confirm(block, period).await?,
+                };
+                let held = held.filter(|_| lead_ms <= relay_lag_ms(params));
+                let synced = held.is_some();
+                tracing::debug!(target: "lattice::block", %block, period, synced, "chunk");
+                AvailabilityDone::Held { block, period, held }
+            }
+            AvailabilityJob::Certify(block, availability_votes, earlier) => {
+                let certify =
+                    move || availability_votes.certify_beyond(&validator_set, earlier.as_ref());
+                AvailabilityDone::Certified(block, self.work(Urgency::Prompt, certify).await?)
+            }
+            AvailabilityJob::ReadChunk(block) => AvailabilityDone::ChunkRead(
+                block,
+                chunks.read(&block).await.map(|stored| stored.chunk),
+            ),
+        })
+    }
+
+    /// `None` if the chunk is new here, and the disk has room only for votes and pruning.
+    pub async fn hold(
+        &self,
+        header: SignedHeader,
+        chunk: ProvenChunk,
+        period: u64,
+    ) -> Result<Option<Held>, Error> {
+        let shared = &self.handle.0;
+        let bytes = code(&shared.validator_set).chunk_len(header.body.bundle_bytes as usize);
+        let claim = shared.room.claim(bytes as u64);
+        if claim.is_none() && !shared.chunks.index.contains(&header.body.id()) {
+            shared.meters.dropped("disk_full");
+            return Ok(None);
+        }
+        shared.archive.note_a_stall(relay_lag_ms(shared.validator_set.params()) / 8).await?;
+        shared.chunks.hold(header, chunk, shared.local_ms(), period).await.map(Some)
+    }
+}
