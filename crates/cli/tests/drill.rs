@@ -142,6 +142,54 @@ fn a_drill_imposes_its_links_and_its_retention() {
     assert!(report["wait_s"]["p50"].as_f64() >= Some(1.2), "{report:#}");
 }
 
+/// [`NETWORK`] through gateways, with its chains in one class and fixed work in another.
+fn through_gateways(more: &str) -> String {
+    format!(
+        "through = 'gateway'\n{NETWORK}class = 'toy'\n\
+         [[chains]]\nclass = 'work'\ncount = 1\ninterval_ms = 1500\nphase = 'aligned'\n\
+         bundle_bytes = [250000, 250000]\nwork_ms = [1, 5]\nparts = 2\n{more}"
+    )
+}
+
+#[test]
+fn a_drill_through_gateways_on_stated_hardware_fails_on_one_class_alone() {
+    let report = drill(&through_gateways("p99_s = 0\n[hardware]\ncores = 4"), false);
+    let violations = report["violations"].as_array().unwrap();
+    assert!(
+        violations.len() == 1 && violations[0].to_string().contains("class work"),
+        "{report:#}"
+    );
+    for (class, blocks) in [("toy", 6), ("work", 4)] {
+        let class = &report["classes"][class];
+        assert!(class["due"] == blocks && class["final"] == blocks, "{report:#}");
+    }
+    assert_eq!(report["blocks"]["executed_again"], 10, "{report:#}");
+    let settings = &report["settings"];
+    assert!(settings["genesis_fitted"] == false && settings["least_checkers"] == 3, "{settings}");
+    assert_eq!(settings["pace_ms"], lattice_protocol::Params::default().block_time_ms);
+    #[cfg(target_os = "linux")]
+    assert!(report["event_loop_busy"]["mean"].as_f64() > Some(0.0), "{report:#}");
+}
+
+#[test]
+fn a_drill_through_gateways_passes_over_long_links() {
+    let report = drill(&through_gateways("[network]\nround_trip_ms = 400"), true);
+    assert_eq!(report["blocks"]["final"], 10, "{report:#}");
+    assert_eq!(report["settings"]["genesis_fitted"], true);
+    assert!(report["fetch_s"]["p50"].as_f64() >= Some(0.4), "{report:#}");
+}
+
+#[test]
+fn a_load_that_the_stated_hardware_cannot_carry_fails_before_anything_starts() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = through_gateways("[hardware]\ncores = 2").replace("= 1500", "= 250");
+    fs::write(dir.path().join("s.toml"), scenario).unwrap();
+    let said = expect(lattice(dir.path(), "drill s.toml").output().unwrap(), false);
+    assert!(said.contains("must refuse toy-2 of class work, after 2 of 3 chains"), "{said}");
+    let said = expect(lattice(dir.path(), "drill s.toml --pace-ms 1").output().unwrap(), false);
+    assert!(said.contains("takes no --pace-ms"), "{said}");
+}
+
 #[test]
 fn strangers_flood_a_drill_and_every_block_becomes_final() {
     let dir = tempfile::tempdir().unwrap();

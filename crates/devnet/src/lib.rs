@@ -7,7 +7,7 @@ mod toy;
 mod traffic;
 
 pub use probe::Probe;
-pub use toy::{Toy, Work};
+pub use toy::{Toy, Work, random_bundle};
 
 use anyhow::{Context, Result, bail, ensure};
 use founding::Founding;

@@ -34,10 +34,8 @@ impl Toy {
 
     /// New random bytes that cost `rounds` to run. Making them takes as long.
     pub fn work(&self, parent: Head, bundle_bytes: u32, rounds: u32) -> Work {
-        let mut bundle = vec![0; bundle_bytes as usize];
-        blake3::Hasher::new_keyed(&rand::random()).finalize_xof().fill(&mut bundle);
-        toy::set_cost(&mut bundle, rounds);
-        Work { head: Head(toy::head(self.variant, parent.0, &bundle)), bundle: bundle.into() }
+        let bundle = random_bundle(bundle_bytes, rounds);
+        Work { head: Head(toy::head(self.variant, parent.0, &bundle)), bundle }
     }
 
     /// Encodes and signs.
@@ -58,4 +56,12 @@ impl Toy {
             work.bundle,
         )
     }
+}
+
+/// Incompressible bytes, of which the first four give the block's cost.
+pub fn random_bundle(bytes: u32, cost: u32) -> Bytes {
+    let mut bundle = vec![0; bytes as usize];
+    blake3::Hasher::new_keyed(&rand::random()).finalize_xof().fill(&mut bundle);
+    toy::set_cost(&mut bundle, cost);
+    bundle.into()
 }

@@ -84,10 +84,19 @@ struct Gateway {
 ///
 /// The future is boxed so that the gateway is compiled here, and not again for each caller.
 pub fn serve(config: Config, listener: TcpListener) -> BoxFuture<'static, Result<(), Error>> {
-    Box::pin(run(config, listener))
+    serve_through(Client::new(config.validator_set.clone()), config, listener)
 }
 
-async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
+/// As [`serve`], with a client of the caller's for the same network.
+pub fn serve_through(
+    client: Client,
+    config: Config,
+    listener: TcpListener,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(run(client, config, listener))
+}
+
+async fn run(client: Client, config: Config, listener: TcpListener) -> Result<(), Error> {
     let Config { validator_set, chain, producer, data, token, force_block } = config;
     let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
@@ -97,8 +106,8 @@ async fn run(config: Config, listener: TcpListener) -> Result<(), Error> {
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
     let gateway = Arc::new(Gateway {
-        pulse: pulse::Pulse::new(validator_set.clone()).into(),
-        client: Client::new(validator_set),
+        pulse: pulse::Pulse::new(validator_set).into(),
+        client,
         chain,
         key: SigningKey::new(&producer),
         disk: Arc::new(disk),

@@ -110,7 +110,7 @@ impl Config {
 
     /// `checkers`, or all cores but one.
     pub fn checker_count(&self) -> usize {
-        self.checkers.unwrap_or_else(|| (cores() - 1).clamp(1, 16))
+        self.checkers.unwrap_or_else(|| lattice_policy::default_checkers(cores()))
     }
 
     /// `threads`, or a quarter of the cores.

@@ -18,3 +18,8 @@ pub use backoff::Backoff;
 pub use config::Config;
 pub use deadline::Deadline;
 pub use latency::Latency;
+
+/// A validator's threads for checks, unless its operator says otherwise: all cores but one.
+pub fn default_checkers(cores: usize) -> usize {
+    cores.saturating_sub(1).clamp(1, 16)
+}

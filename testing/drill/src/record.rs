@@ -4,7 +4,7 @@
 
 use crate::{
     plan::NEVER,
-    scenario::{Links, Scenario},
+    scenario::{Hardware, Links, Scenario, Through},
 };
 use lattice_devnet::machine::Fitted;
 use lattice_protocol::{
@@ -73,15 +73,27 @@ pub struct Settings {
     pub start_up_s: f64,
     /// The links that the drill imposed.
     pub network: Option<Links>,
+    pub through: Option<Through>,
+    pub hardware: Option<Hardware>,
+    /// The genesis states whatever admits the load, however much that is.
+    #[serde(default = "yes")]
+    pub genesis_fitted: bool,
+    /// The checkers that the genesis says each validator has.
+    #[serde(default)]
+    pub least_checkers: u32,
+}
+
+fn yes() -> bool {
+    true
 }
 
 impl Settings {
-    /// The start-up time is filled in once it is known.
+    /// The start-up time and the stated checkers are filled in once they are known.
     pub(crate) fn new(
         fitted: Fitted,
         hosts: usize,
         rounds_per_ms: u32,
-        network: Option<Links>,
+        scenario: &Scenario,
     ) -> Self {
         Self {
             hosts,
@@ -94,7 +106,11 @@ impl Settings {
             rounds_per_ms,
             soundness_bits: lattice_protocol::SOUNDNESS_BITS,
             start_up_s: 0.0,
-            network,
+            network: scenario.network,
+            through: scenario.through,
+            hardware: scenario.hardware,
+            genesis_fitted: scenario.hardware.is_none(),
+            least_checkers: 0,
         }
     }
 }
@@ -266,6 +282,8 @@ pub struct Cost {
     pub validator: ValidatorIndex,
     pub up_s: f64,
     pub cpu_s: f64,
+    /// For how long its event loop was not waiting, by its own count, if that could be read.
+    pub busy_s: Option<f64>,
     pub rss_mb_mean: f64,
     pub rss_mb_max: f64,
     pub bytes_out: u64,

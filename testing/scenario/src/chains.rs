@@ -68,6 +68,13 @@ pub enum Producer {
     LargestModule,
 }
 
+impl Producer {
+    fn has_own_rules(self) -> bool {
+        use Producer::*;
+        matches!(self, SlowFuel | MemoryHog | SlowCompile | HostileModule | LargestModule)
+    }
+}
+
 impl Chains {
     /// Its `cost_ms` or its `work_ms`. Each block's is uniform between the two ends.
     pub fn run_ms(&self) -> [f64; 2] {
@@ -83,6 +90,8 @@ impl Chains {
         let costs = 0.0 <= cheapest && cheapest <= dearest && dearest <= MAX_RUN_MS;
         require(costs, "cost_ms and work_ms must be [least, most], from 0 to 5000")?;
         require(self.work_ms.is_none() || least >= 4, "work_ms needs bundle_bytes of at least 4")?;
+        let is_plain = self.work_ms.is_none() || !self.producer.has_own_rules();
+        require(is_plain, "this producer has rules of its own, so it takes cost_ms")?;
         let parts = self.parts.is_none_or(|parts| (1..=MAX_PARTS).contains(&parts));
         require(parts, "parts must be 1 to 64")?;
         require(self.class.as_deref() != Some(""), "a class needs a name")?;

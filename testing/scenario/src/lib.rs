@@ -12,7 +12,7 @@ pub use chains::{Chains, Phase, Producer};
 pub use features::Feature;
 
 use lattice_adversary::Behaviour;
-use lattice_protocol::MAX_VALIDATORS;
+use lattice_protocol::{MAX_VALIDATORS, Params};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -216,6 +216,18 @@ impl std::str::FromStr for Scenario {
     fn from_str(text: &str) -> Result<Self, ScenarioError> {
         let scenario: Self = toml::from_str(text)?;
         scenario.check().map(|()| scenario)
+    }
+}
+
+impl Hardware {
+    /// The threads for checks that a validator has there by default.
+    pub fn checkers(self) -> usize {
+        lattice_policy::default_checkers(self.cores)
+    }
+
+    /// A ceremony's defaults, with the checkers that such machines really have.
+    pub fn params(self) -> Params {
+        Params { least_checkers: self.checkers() as u32, ..Params::default() }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Times are milliseconds from the start of the scenario's clock.
 
-use crate::{Action, Chains, Links, Phase, Producer, Scenario};
+use crate::{Action, Chains, Hardware, Links, Phase, Producer, Scenario, Through};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{ChainName, Digest, Thresholds, ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub struct Plan {
     pub thresholds: Thresholds,
     pub duration_ms: u64,
     pub links: Option<Links>,
+    pub through: Option<Through>,
+    pub hardware: Option<Hardware>,
     pub chains: Vec<ChainPlan>,
     pub attackers: BTreeMap<ValidatorIndex, Attacker>,
     /// In order of time.
@@ -74,6 +76,8 @@ impl Plan {
             thresholds,
             duration_ms: ms(scenario.duration_s),
             links: scenario.network,
+            through: scenario.through,
+            hardware: scenario.hardware,
             chains,
             attackers,
             strikes,

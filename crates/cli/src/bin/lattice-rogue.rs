@@ -10,18 +10,24 @@ use std::path::PathBuf;
 #[command(name = "lattice-rogue", version)]
 struct Cli {
     /// What it is to do, and when, as the drill wrote it
-    #[arg(long, required_unless_present = "flood")]
+    #[arg(long, required_unless_present_any = ["flood", "gateway"])]
     orders: Option<PathBuf>,
     /// The same file as for `lattice validator`
-    #[arg(long, required_unless_present = "flood")]
+    #[arg(long, required_unless_present_any = ["flood", "gateway"])]
     config: Option<PathBuf>,
     /// Be no validator, but the strangers that the drill describes here
     #[arg(long, value_name = "JSON", conflicts_with_all = ["orders", "config"])]
     flood: Option<String>,
+    /// Be no validator, but an honest gateway behind the link that the drill describes here
+    #[arg(long, value_name = "JSON", conflicts_with_all = ["orders", "config", "flood"])]
+    gateway: Option<String>,
 }
 
 fn main() -> anyhow::Result<()> {
     let cli = Cli::parse();
+    if let Some(orders) = cli.gateway {
+        return rogue::gateway(&orders);
+    }
     match cli.orders.zip(cli.config) {
         Some((orders, config)) => rogue::run(Config::load(&config)?, &orders),
         None => rogue::flood(&cli.flood.unwrap_or_default()),

@@ -1,4 +1,4 @@
-//! The validator processes of this machine. None outlives the fleet.
+//! The validator processes of this machine, or its gateways. None outlives the fleet.
 
 use super::{last_words::last_words, os};
 use anyhow::{Context, Result};
@@ -32,6 +32,8 @@ struct Process {
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 pub struct Fleet {
+    /// What a message calls each process.
+    noun: &'static str,
     pub launches: BTreeMap<ValidatorIndex, Launch>,
     /// `None` once the fleet has stopped, so that a late restart leaves nothing behind.
     running: Mutex<Option<BTreeMap<ValidatorIndex, Process>>>,
@@ -43,6 +45,10 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn start(launches: BTreeMap<ValidatorIndex, Launch>) -> Result<Self> {
+        Self::start_as("validator", launches)
+    }
+
+    pub fn start_as(noun: &'static str, launches: BTreeMap<u16, Launch>) -> Result<Self> {
         let (nursery, orders) = mpsc::channel::<SpawnRequest>();
         thread::Builder::new().name("nursery".into()).spawn(move || {
             for (mut command, reply) in orders {
@@ -51,7 +57,7 @@ impl Fleet {
             }
         })?;
         let (running, ended) = (Mutex::new(Some(BTreeMap::new())), Mutex::default());
-        let fleet = Self { launches, running, ended, nursery };
+        let fleet = Self { noun, launches, running, ended, nursery };
         fleet.launches.keys().try_for_each(|&validator| fleet.restart(validator))?;
         Ok(fleet)
     }
@@ -65,6 +71,7 @@ impl Fleet {
         command.args(&launch.command[1..]).process_group(0);
         // Each has its own settings in its file, and these would give them all the same.
         lattice_node::Config::own_variables().for_each(|name| _ = command.env_remove(name));
+        command.env_remove("LATTICE_GATEWAY_TOKEN");
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, born) = mpsc::channel();
         self.nursery.send((command, reply))?;
@@ -128,7 +135,7 @@ impl Fleet {
         };
         running.remove(&validator);
         let words = last_words(&self.launches[&validator].log);
-        let description = format!("validator {validator} ended ({status}): {words}");
+        let description = format!("{} {validator} ended ({status}): {words}", self.noun);
         self.ended.lock().push((validator, description));
     }
 

@@ -16,6 +16,8 @@ pub struct Meter {
     samples: usize,
     load: Vec<Load>,
     sampled: Instant,
+    /// The drill and its gateways.
+    own_pids: Vec<u32>,
     own_cpu_s: f64,
 }
 
@@ -32,7 +34,12 @@ struct Gauge {
 
 impl Meter {
     /// Counts from now on.
-    pub fn new(fleet: &Fleet, validators: &[ValidatorIndex], peers: usize) -> Self {
+    pub fn new(
+        fleet: &Fleet,
+        gateways: &Fleet,
+        validators: &[ValidatorIndex],
+        peers: usize,
+    ) -> Self {
         let gauge = |&validator: &ValidatorIndex| {
             let mut gauge = Gauge::default();
             if let Some(pid) = fleet.pid(validator) {
@@ -44,21 +51,26 @@ impl Meter {
             gauge.cost = Cost { validator, ..Cost::default() };
             gauge
         };
+        let gateways = gateways.launches.keys().filter_map(|&chain| gateways.pid(chain));
         Self {
             gauges: validators.iter().map(gauge).collect(),
             stride: (validators.len() * peers).div_ceil(SOCKETS_A_SAMPLE).max(1),
             samples: 0,
             load: Vec::new(),
             sampled: Instant::now(),
+            own_pids: gateways.chain([std::process::id()]).collect(),
             own_cpu_s: 0.0,
         }
     }
 
     /// Forgets the CPU time used so far. Unlike [`Self::new`], it is quick.
     pub fn start(&mut self) {
-        let cpu_s = |pid| os::usage(pid).map_or(0.0, |usage| usage.0);
         self.gauges.iter_mut().for_each(|gauge| gauge.cpu_s = cpu_s(gauge.pid));
-        (self.sampled, self.own_cpu_s) = (Instant::now(), cpu_s(std::process::id()));
+        (self.sampled, self.own_cpu_s) = (Instant::now(), self.read_own_cpu_s());
+    }
+
+    fn read_own_cpu_s(&self) -> f64 {
+        self.own_pids.iter().copied().map(cpu_s).sum()
     }
 
     /// The sample stands for every second up to this one that has none yet.
@@ -77,10 +89,9 @@ impl Meter {
             load.rss_mb += rss_mb as f32;
             load.mbit_s_out += gauge.mbit_s_out as f32;
         }
-        if let Some((cpu_s, _)) = os::usage(std::process::id()) {
-            load.drill_cores = ((cpu_s - self.own_cpu_s) / span_s) as f32;
-            self.own_cpu_s = cpu_s;
-        }
+        let own_cpu_s = self.read_own_cpu_s();
+        load.drill_cores = ((own_cpu_s - self.own_cpu_s).max(0.0) / span_s) as f32;
+        self.own_cpu_s = own_cpu_s;
         self.samples += 1;
         self.load.resize(second, load);
     }
@@ -93,6 +104,10 @@ impl Meter {
         }
         (self.gauges.into_iter().map(|gauge| gauge.cost).collect(), self.load)
     }
+}
+
+fn cpu_s(pid: u32) -> f64 {
+    os::usage(pid).map_or(0.0, |usage| usage.0)
 }
 
 impl Gauge {

@@ -1,6 +1,7 @@
 //! Reads what the honest validators counted themselves while the scenario ran.
 
 use super::Stage;
+use crate::record::Cost;
 use futures::future::join_all;
 use lattice_protocol::ValidatorIndex;
 use std::collections::BTreeMap;
@@ -11,11 +12,22 @@ const BEFORE_A_STOP_MS: u64 = 500;
 /// Each series, by its name and labels.
 type Counters = BTreeMap<String, u64>;
 
-/// How much each counter grew during `duration_s`, summed over this host's honest validators.
-pub async fn count(stage: &Stage) -> Counters {
+const BUSY: &str = "event_loop_busy_nanoseconds_total";
+
+/// How much each counter grew during `duration_s`, at each of this host's honest validators.
+pub async fn count(stage: &Stage) -> BTreeMap<ValidatorIndex, Counters> {
+    let one = async |validator| (validator, growth(stage, validator).await);
+    join_all(stage.net.honest().map(one)).await.into_iter().collect()
+}
+
+/// Adds them up. The event loop's time goes to each one's cost instead, since the busiest matters.
+pub fn sum(mut counted: BTreeMap<ValidatorIndex, Counters>, costs: &mut [Cost]) -> Counters {
+    for cost in costs {
+        let busy_ns = counted.get_mut(&cost.validator).and_then(|counters| counters.remove(BUSY));
+        cost.busy_s = busy_ns.map(|ns| ns as f64 / 1e9);
+    }
     let mut sums = Counters::new();
-    let validators = stage.net.honest().map(|validator| growth(stage, validator));
-    for (series, count) in join_all(validators).await.into_iter().flatten() {
+    for (series, count) in counted.into_values().flatten() {
         *sums.entry(series).or_default() += count;
     }
     sums

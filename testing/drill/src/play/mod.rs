@@ -4,6 +4,8 @@ mod clock;
 mod counters;
 mod faults;
 mod follow;
+mod gateways;
+mod genesis;
 mod hosts;
 mod inspect;
 mod network;
@@ -21,7 +23,7 @@ use crate::{
     producer,
     record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
     rogue::Orders,
-    scenario::{Feature, Scenario},
+    scenario::Scenario,
 };
 use anyhow::{Context, Result, ensure};
 use hosts::Layout;
@@ -85,16 +87,16 @@ impl Run {
         check_playable(&scenario, &layout).context("this drill cannot play its scenario")?;
         let mut jobs = JoinSet::new();
         let busy = jobs.spawn(layout.show_busy().await?);
-        let retention_ms = tuning.retention_ms.or(scenario.retention_s.map(crate::plan::ms));
-        let tuning = Tuning { retention_ms, ..tuning };
+        let tuning = genesis::tuning(&scenario, tuning)?;
         let fitted = tuning.fit(scenario.validators.div_ceil(layout.count()), layout.count());
-        let settings =
-            Settings::new(fitted, layout.count(), producer::calibrate(), scenario.network);
+        let settings = Settings::new(fitted, layout.count(), producer::calibrate(), &scenario);
         let net = Arc::new(blocking(move || Network::found(plan, layout, site, &fitted)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
         jobs.spawn(follow::follow(net.clone()));
         let mut run = Self { scenario, settings, net, committed_ms: 0, jobs, busy };
         run.committed_ms = follow::ready(&run.net).await?;
+        run.net.gateways.ready().await?;
+        run.settings.least_checkers = run.net.validator_set.params().least_checkers;
         run.settings.start_up_s = began.elapsed().as_millis() as f64 / 1000.0;
         tracing::info!("the network is finalizing after {:.1} s", run.settings.start_up_s);
         Ok(run)
@@ -103,7 +105,8 @@ impl Run {
     pub async fn play(&mut self) -> Result<HostRecord> {
         let net = self.net.clone();
         let (size, honest) = (net.plan.thresholds.size(), net.honest().collect::<Vec<_>>());
-        let meter = blocking(move || Meter::new(&net.fleet, &honest, size)).await;
+        let meter =
+            blocking(move || Meter::new(&net.fleet, &net.gateways.fleet, &honest, size)).await;
         let stage = Arc::new(Stage {
             net: self.net.clone(),
             clock: self.start_clock()?,
@@ -128,10 +131,11 @@ impl Run {
                 strangers
             )
         };
-        let ((costs, load), counters, ended_ms, ()) = tokio::select! {
+        let ((mut costs, load), counted, ended_ms, ()) = tokio::select! {
             played = play => played,
             () = inspector.patrol(&stage.net) => unreachable!("a patrol has no end"),
         };
+        let counters = counters::sum(counted, &mut costs);
 
         tracing::info!("auditing");
         let (views, checks) = inspector.close(&stage, ended_ms).await;
@@ -171,7 +175,9 @@ impl Run {
     }
 
     fn start_clock(&self) -> Result<Clock> {
-        let alone_ms = || (unix_ms() + LEAD_MS).max(self.net.layout.hosts.start_at_ms);
+        let head_starts = self.scenario.chains.iter().map(producer::head_start_ms);
+        let lead_ms = LEAD_MS + head_starts.max().unwrap_or(0);
+        let alone_ms = || (unix_ms() + lead_ms).max(self.net.layout.hosts.start_at_ms);
         let started_ms =
             self.net.layout.shared_start_ms(self.committed_ms).unwrap_or_else(alone_ms);
         if let late_ms @ LATE_MS.. = unix_ms().saturating_sub(started_ms) {
@@ -198,12 +204,13 @@ impl Run {
 
 impl Drop for Run {
     fn drop(&mut self) {
+        self.net.gateways.fleet.stop(Duration::ZERO);
         self.net.fleet.stop(Duration::ZERO);
     }
 }
 
 fn check_playable(scenario: &Scenario, layout: &Layout) -> Result<()> {
-    scenario.check_features(&[Feature::FixedWork, Feature::Gateways, Feature::Hardware])?;
+    scenario.check_features(&[])?;
     let file_limit = machine::raise_file_limit();
     let links = scenario.network.unwrap_or_default();
     ensure!(

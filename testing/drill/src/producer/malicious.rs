@@ -108,7 +108,7 @@ impl Producer {
             }
             _ => draft.header,
         };
-        self.record(&draft, hash, turn.due_ms, flaw);
+        self.record(draft.id(), hash, turn.due_ms, flaw);
         draft
     }
 

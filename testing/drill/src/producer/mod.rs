@@ -2,9 +2,13 @@
 
 mod costly;
 mod honest;
+mod making;
 mod malicious;
+mod posting;
 mod rules;
+mod work;
 
+pub use making::head_start_ms;
 pub use rules::{calibrate, registration_for};
 
 use crate::{
@@ -15,7 +19,7 @@ use crate::{
 };
 use lattice_client::{Client, Draft, Progress, Undelivered};
 use lattice_devnet::{Toy, Work};
-use lattice_protocol::{BlockId, Digest, Head, Registration, Tip};
+use lattice_protocol::{BlockId, Digest, Head, Proof, Registration, Tip};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -36,7 +40,9 @@ pub async fn run(stage: Arc<Stage>, index: usize) {
         None => Client::over(validator_set, direct_carrier),
     };
     let producer = Producer { stage, index, rules, client };
-    if producer.plan().is_honest() {
+    if let Some(url) = producer.stage.net.gateways.urls.get(&index).cloned() {
+        posting::run(producer, url).await;
+    } else if producer.plan().is_honest() {
         honest::run(producer).await;
     } else {
         malicious::run(producer).await;
@@ -56,7 +62,11 @@ impl Producer {
         &self.stage.net.validator_set.genesis().chains[self.index]
     }
 
+    /// The toy's rounds, or the work program's steps.
     fn rounds(&self, turn: &Turn) -> u32 {
+        if self.plan().kind.work_ms.is_some() {
+            return work::steps_for(turn.cost_ms);
+        }
         // A lighter load than the scenario's could only help the network to pass.
         if let Some(what) = rules::shortening(turn.cost_ms, self.stage.rounds_per_ms) {
             self.stage.net.unplayed(what);
@@ -66,9 +76,12 @@ impl Producer {
 
     /// Also returns the bundle's hash, for the record.
     async fn work(&self, parent: Head, bundle_bytes: u32, rounds: u32) -> (Work, Digest) {
-        let toy = self.toy().clone();
+        let (toy, work_ms) = (self.toy().clone(), self.plan().kind.work_ms);
         blocking(move || {
-            let work = toy.work(parent, bundle_bytes, rounds);
+            let work = match work_ms {
+                Some(_) => work::Prepared::new(toy.variant, bundle_bytes, rounds).on(parent),
+                None => toy.work(parent, bundle_bytes, rounds),
+            };
             let hash = Sent::hash(&work.bundle);
             (work, hash)
         })
@@ -81,9 +94,8 @@ impl Producer {
         blocking(move || toy.draft(&validator_set, parent, rules, work)).await
     }
 
-    /// Call this before a block leaves.
-    fn record(&self, draft: &Draft, bundle: Digest, due_ms: u64, flaw: Option<Flaw>) {
-        let id = draft.header.body.id();
+    /// Call this as soon as a block has its id.
+    fn record(&self, id: BlockId, bundle: Digest, due_ms: u64, flaw: Option<Flaw>) {
         self.stage.sent.lock().entry(id).or_insert(Sent {
             id,
             chain: self.toy().name.clone(),
@@ -121,11 +133,15 @@ impl Producer {
         let proof = self.client.deliver(draft, progress).await.inspect_err(|undelivered| {
             self.update(id, |sent, _| sent.refusal = Some(undelivered.to_string()));
         })?;
-        // The client has verified it, but the audit takes nobody's word.
+        self.verify(id, &proof);
+        Ok(())
+    }
+
+    /// Ends the block's wait. A client has verified the proof, but the audit takes nobody's word.
+    fn verify(&self, id: BlockId, proof: &Proof) {
         match proof.verify(&self.stage.net.validator_set) {
             Ok(proven) if proven == id => self.update(id, |sent, now| sent.final_ms = Some(now)),
             other => self.stage.net.mishap(format!("the client took {other:?} as proof of {id}")),
         }
-        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! The rules and limits of a scenario's toy chains.
 
+use super::work;
 use crate::scenario::{Chains, Producer};
 use lattice_adversary::{
     costly,
@@ -44,6 +45,13 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let bundle_bytes = kind.bundle_bytes[1];
+    if let Some([_, most_ms]) = kind.work_ms {
+        let fuel = work::fuel_for(work::steps_for(most_ms), bundle_bytes);
+        let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
+        let rules = Rules { module: work::module(chain.variant).into(), limits };
+        let usual = Registration::new(chain.name.clone(), chain.key.public(), rules);
+        return Registration { interval_ms: kind.interval_ms, ..usual };
+    }
     let rounds = rounds_for(kind.run_ms()[1], MOST_ROUNDS_PER_MS);
     let fuel = toy::fuel_for(rounds, bundle_bytes as usize);
     let limits = Limits { fuel, bundle_bytes, ..Limits::default() };

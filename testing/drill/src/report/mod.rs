@@ -1,17 +1,20 @@
 //! The figures of a run, and whether it passed.
 
+mod classes;
 mod page;
 mod plot;
 mod score;
 mod summary;
 mod traffic;
 
+pub use classes::Class;
 pub use page::page;
 pub use plot::plot;
 pub use traffic::{Flow, Traffic};
 
 use crate::record::Settings;
 use serde::{Serialize, Serializer};
+use std::collections::BTreeMap;
 
 /// What JSON shows for a wait that never ended, since it has no infinity.
 pub const FOR_EVER_S: f64 = 1e9;
@@ -32,6 +35,7 @@ pub struct Report {
     pub scored_from_s: Figure,
     pub blocks: Blocks,
     pub wait_s: Waits,
+    pub classes: BTreeMap<String, Class>,
     /// From a block's acceptance by a backer until its proof.
     pub accepted_s: Tail,
     pub service: Service,
@@ -48,6 +52,10 @@ pub struct Report {
     pub witnessed: Witnessed,
     /// Of the final relay blocks that were proposed during the scenario's duration.
     pub relay_block_bytes: Sizes,
+    /// From one final relay block's proposal to the next one's, during the scenario's duration.
+    pub relay_gap_s: Gaps,
+    /// The share of its time in which an honest validator's event loop was not waiting.
+    pub event_loop_busy: Distribution,
     /// Changes of the validator set that took effect.
     pub epochs: usize,
     pub traffic: Traffic,
@@ -123,6 +131,13 @@ pub struct Sizes {
     pub p50: u64,
     pub max: u64,
     pub count: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Gaps {
+    pub p50: Figure,
+    pub p99: Figure,
+    pub max: Figure,
 }
 
 #[derive(Clone, Debug, Serialize)]

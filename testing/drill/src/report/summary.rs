@@ -1,6 +1,6 @@
 //! A report for the terminal.
 
-use super::{Figure, Flow, Report, Service};
+use super::{Class, Figure, Flow, Gaps, Report, Service};
 use std::fmt;
 
 /// The kinds of message that the summary names. The JSON has all.
@@ -28,7 +28,13 @@ impl fmt::Display for Report {
             settings.block_time_ms,
             settings.checkers
         )?;
-        let rows = [self.progress_rows(), self.audit_rows(), self.traffic_rows()];
+        let rows = [
+            self.setting_rows(),
+            self.progress_rows(),
+            self.class_rows(),
+            self.audit_rows(),
+            self.traffic_rows(),
+        ];
         for (label, text) in rows.into_iter().flatten() {
             writeln!(f, "  {label:<10}{text}")?;
         }
@@ -50,6 +56,24 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    fn setting_rows(&self) -> Vec<(&'static str, String)> {
+        let stated = self.settings.least_checkers;
+        let genesis = match self.settings.hardware {
+            Some(hardware) => format!("the default for machines of {} cores", hardware.cores),
+            None => format!("fitted to the load: it states {stated} checkers for each validator"),
+        };
+        let through = self.settings.through.map(|_| ("through", "a gateway for each chain".into()));
+        [("genesis", genesis)].into_iter().chain(through).collect()
+    }
+
+    fn class_rows(&self) -> Vec<(&'static str, String)> {
+        let row = |(name, Class { p50, p99, max, due, r#final, .. }): (&String, &Class)| {
+            let waits = format!("p50 {p50} s, p99 {p99} s, longest {max} s");
+            ("class", format!("{name}: {waits}; {} of {due} final", r#final))
+        };
+        self.classes.iter().map(row).collect()
+    }
+
     fn progress_rows(&self) -> Vec<(&'static str, String)> {
         let Self { blocks, wait_s: wait, fetch_s: fetch, .. } = self;
         let stages = self.stages_s.iter();
@@ -88,8 +112,12 @@ impl Report {
         let sizes = &self.relay_block_bytes;
         let relay =
             format!("{} blocks: p50 {} bytes, at most {}", sizes.count, sizes.p50, sizes.max);
+        let (Gaps { p50, p99, max }, busy) = (&self.relay_gap_s, &self.event_loop_busy);
+        let [mean, most] = [busy.mean, busy.max].map(|share| 100.0 * share.0);
         vec![
             ("relay", relay),
+            ("gaps", format!("p50 {p50} s between relay blocks, p99 {p99} s, longest {max} s")),
+            ("loop", format!("the event loop is busy {mean:.1}% of the time, at most {most:.1}%")),
             ("lanes", list(&self.traffic.lanes)),
             ("messages", list(&self.traffic.messages)),
             ("entries", list(&self.traffic.entries)),

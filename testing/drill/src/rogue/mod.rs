@@ -6,10 +6,13 @@
 
 mod cut;
 mod flood;
+mod gateway;
 mod slow;
 
 pub use flood::flood;
 pub(crate) use flood::{Flood, HELD_OPEN};
+pub(crate) use gateway::LinkedGateway;
+pub use gateway::gateway;
 
 use crate::{
     link::Link,

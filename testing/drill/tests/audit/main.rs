@@ -194,6 +194,31 @@ fn expectations_are_held() {
 }
 
 #[test]
+fn a_class_is_held_to_its_own_limit() {
+    let limit = |p99_s| {
+        move |r: &mut HostRecord| {
+            let chains = &mut r.scenario.chains[0];
+            (chains.class, chains.p99_s) = (Some("fast".into()), Some(p99_s));
+        }
+    };
+    caught("p99_s = 2.9 of class fast, measured 3.00", limit(2.9));
+    assert!(report_after(limit(3.0)).passed);
+}
+
+#[test]
+fn a_gap_between_relay_blocks_counts_although_it_outlasts_the_load_or_never_ends() {
+    let longest = |times_ms: &[u64]| {
+        let report = report_after(|r| {
+            r.ended_ms = 30_000;
+            r.log.sizes = times_ms.iter().map(|ms| (r.started_ms + ms, 0)).collect();
+        });
+        report.relay_gap_s.max.0
+    };
+    assert_eq!(longest(&[0, 4000, 8000, 11_000, 16_000, 29_000]), 5.0);
+    assert_eq!(longest(&[0, 1000, 2000]), 28.0);
+}
+
+#[test]
 fn in_an_overload_the_minute_counts_from_acceptance_and_no_chain_may_starve() {
     let overload = |overloaded, accepted_ms, final_ms| {
         move |r: &mut HostRecord| {
