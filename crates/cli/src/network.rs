@@ -40,10 +40,11 @@ impl Network {
 
 /// Reads a genesis, and checks its proofs of possession.
 pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
-    let validator_set = ValidatorSet::from_json(&read(path)?).and_then(|validator_set| {
-        validator_set.genesis().check_possession()?;
-        Ok(validator_set)
-    });
+    let validator_set =
+        ValidatorSet::from_json(read_text(path)?.as_bytes()).and_then(|validator_set| {
+            validator_set.genesis().check_possession()?;
+            Ok(validator_set)
+        });
     validator_set.with_context(|| format!("cannot use {}", path.display()))
 }
 
@@ -55,4 +56,9 @@ pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
         _ => std::fs::read(path),
     };
     read.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A file's text. `-` is standard input.
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    lattice_files::text(&read(path)?).with_context(|| format!("cannot read {}", path.display()))
 }

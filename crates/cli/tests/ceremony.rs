@@ -362,3 +362,34 @@ fn the_guide_makes_a_folder_that_founders_can_share() {
     let mode = fs::metadata(room.path("shared").join(plan)).unwrap().permissions().mode();
     assert_eq!(mode & 0o1777, 0o1777);
 }
+
+/// Bug 244.
+#[test]
+fn no_founder_is_left_out_for_the_way_its_card_was_saved() {
+    let room = Room::new(5);
+    let line = format!("ceremony plan --folder shared --registrar 0x{}", room.plan.registrar());
+    let plan =
+        || lattice(room.dir.path(), &format!("{line} 0.card 1.card 2.card 3.card 4.card")).output();
+    let card = fs::read_to_string(room.path("4.card")).unwrap();
+    fs::write(room.path("4.card"), format!("\u{feff}{card}")).unwrap();
+    let planned = Plan::load(&room.path("shared"), printed(plan()).parse().unwrap()).unwrap();
+    assert_eq!(planned.cards(), room.plan.cards());
+    for damaged in ["", &card[..100], &card.replace("h:4", "h:5")] {
+        fs::write(room.path("4.card"), damaged).unwrap();
+        assert!(refusal(plan()).contains("cannot use the card 4.card"));
+    }
+    fs::remove_file(room.path("4.card")).unwrap();
+    assert!(refusal(plan()).contains("cannot use the card 4.card"));
+}
+
+#[test]
+fn the_options_that_a_plan_shows_make_the_same_plan() {
+    let room = Room::new(4);
+    let shown = printed(room.ceremony("show", "").output());
+    let options = shown.lines().filter(|line| line.starts_with("--"));
+    let mut again =
+        lattice(room.dir.path(), "ceremony plan --folder shared 0.card 1.card 2.card 3.card");
+    let again = printed(again.args(options.flat_map(str::split_whitespace)).output());
+    let again = Plan::load(&room.path("shared"), again.parse().unwrap()).unwrap();
+    assert!(again.params() == room.plan.params() && shown.contains("--pace-ms"), "{shown}");
+}

@@ -31,7 +31,6 @@ fn it_refuses_to_start_wrongly_and_says_why() {
         refuses(&mut validator(), words);
     }
     refuses(validator().env("LATTICE_KEYS", &theirs.configs[0].keys), "does not list");
-    refuses(validator().env("LATTICE_GENESIS", ours.dir.path().join("0.toml")), "not well formed");
     refuses(validator().env("LATTICE_THREADS", "many"), "`threads`");
     refuses(ours.command("validator", 1).env("LATTICE_DATA", &config.data), "another validator");
     refuses(theirs.command("validator", 0).env("LATTICE_DATA", &config.data), "another network");
@@ -41,6 +40,17 @@ fn it_refuses_to_start_wrongly_and_says_why() {
     eventually("it answers", || ours.status(0));
     refuses(&mut validator(), "another process");
     assert!(first.terminate().success());
+
+    // Bug 246: the variable that clients use does not hide what the configured file says.
+    let copy = ours.dir.path().join("copy.json");
+    fs::rename(&config.genesis, &copy).unwrap();
+    fs::write(&config.genesis, "edited").unwrap();
+    let _taken = TcpListener::bind(config.listen).unwrap();
+    refuses(validator().env("LATTICE_GENESIS", copy), "not well formed");
+    refuses(
+        validator().env("LATTICE_CHECKERS", "2"),
+        "LATTICE_CHECKERS=2 overrides `checkers = 1`",
+    );
 }
 
 #[test]
@@ -166,4 +176,31 @@ fn a_validator_whose_start_is_held_up_says_that_it_lives() {
     assert_eq!(health.as_deref(), Some("ok\n"));
     // Any other request waits for the start.
     assert!(early.join().unwrap().unwrap().contains("\"synced\":false"));
+}
+
+/// Bug 241. No validator is started, so nothing calls these addresses.
+#[test]
+fn init_listens_where_the_card_sends_validators_and_clients() {
+    let network = Network::found();
+    let Config { genesis, keys, listen, api, .. } = &network.configs[0];
+    let either = if TcpListener::bind("[::]:0").is_ok() { "[::]" } else { "0.0.0.0" };
+    let cases = [
+        ("192.0.2.1", "0.0.0.0"),
+        ("[2001:db8::1]", "[::]"),
+        ("relay.example.org", either),
+        ("localhost", "127.0.0.1"),
+        ("127.0.0.9", "127.0.0.9"),
+    ];
+    for (host, bound) in cases {
+        let home = tempfile::tempdir().unwrap();
+        let text = fs::read_to_string(genesis).unwrap();
+        let text = text.replace(&listen.to_string(), &format!("{host}:7001"));
+        let text = text.replace(&api.to_string(), &format!("{host}:7002"));
+        fs::write(home.path().join("genesis.json"), text).unwrap();
+        fs::copy(keys, home.path().join("validator.key")).unwrap();
+        assert!(common::lattice().arg("init").arg(home.path()).output().unwrap().status.success());
+        let config = Config::load_with(&home.path().join("config.toml"), |_| None).unwrap();
+        let written = format!("{} {}", config.listen, config.api);
+        assert_eq!(written, format!("{bound}:7001 {bound}:7002"));
+    }
 }

@@ -3,7 +3,7 @@
 use lattice_protocol::{BlockId, Verdict};
 use lattice_relay::testing::{Net, chain};
 use serde_json::{Value, json};
-use std::process::Command;
+use std::process::{Command, Output};
 use tempfile::TempDir;
 
 /// A genuine finality proof, and genuine evidence against the backers of an invalid block.
@@ -33,12 +33,16 @@ impl Papers {
         Self { folder, proof, evidence, innocent }
     }
 
-    /// What it printed, if it passed. A refusal must print nothing that a pipe could match.
-    fn verify(&self, options: &[&str], file: impl ToString) -> Option<String> {
-        std::fs::write(self.folder.path().join("file"), file.to_string()).unwrap();
+    fn run(&self, options: &[&str], file: impl AsRef<[u8]>) -> Output {
+        std::fs::write(self.folder.path().join("file"), file).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
         command.args(["verify", "--genesis", "genesis", "file"]).args(options);
-        let output = command.current_dir(&self.folder).output().unwrap();
+        command.current_dir(&self.folder).output().unwrap()
+    }
+
+    /// What it printed, if it passed. A refusal must print nothing that a pipe could match.
+    fn verify(&self, options: &[&str], file: impl ToString) -> Option<String> {
+        let output = self.run(options, file.to_string());
         assert!(output.status.success() || output.stdout.is_empty(), "{output:?}");
         assert!(!output.stderr.contains(&0x1b), "{output:?}");
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
@@ -117,5 +121,53 @@ fn an_offence_at_another_height_fails() {
         let mut moved = papers.evidence.clone();
         moved["offence"]["height"] = json!(other);
         assert_eq!(papers.verify(&["--offences"], moved), None);
+    }
+}
+
+/// Bug 245.
+#[test]
+fn what_is_no_proof_is_called_what_it_is() {
+    let papers = Papers::new();
+    let id = papers.proof["ruling"]["block"].as_str().unwrap();
+    let error = json!(lattice_client::Code::NotFinal.because("block 99 is not final"));
+    let cases = [
+        (error.to_string(), "block 99 is not final"),
+        (json!({"id": id, "stage": "final"}).to_string(), "this is not a proof"),
+        ("<html>502 Bad Gateway</html>".into(), "it is not JSON"),
+        (String::new(), "the input is empty"),
+        (papers.proof.to_string().replace(id, &id.to_uppercase()), "/ruling/block must be hex"),
+        (papers.proof.to_string().replace(id, &format!("0x{id}")), "/ruling/block must be hex"),
+    ];
+    for (file, why) in cases {
+        let output = papers.run(&[], file);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains(why), "{said}");
+    }
+}
+
+/// `text` as Notepad and PowerShell save it.
+fn as_windows_saves(text: &str) -> [Vec<u8>; 2] {
+    let text = format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"));
+    [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.into()]
+}
+
+/// Bug 244.
+#[test]
+fn a_genesis_a_proof_and_rules_are_read_as_windows_saves_them() {
+    let papers = Papers::new();
+    let id = format!("0x{}", papers.proof["ruling"]["block"].as_str().unwrap().to_uppercase());
+    let path = papers.folder.path().join("genesis");
+    let geneses = as_windows_saves(&std::fs::read_to_string(&path).unwrap());
+    for (genesis, proof) in geneses.iter().zip(as_windows_saves(&format!("{:#}", papers.proof))) {
+        std::fs::write(&path, genesis).unwrap();
+        let output = papers.run(&["--block", &id], proof);
+        assert!(output.status.success(), "{output:?}");
+    }
+    for rules in as_windows_saves(include_str!("../../../examples/checksum.wat")) {
+        std::fs::write(papers.folder.path().join("rules.wat"), rules).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
+        command.args(["chain", "check", "rules.wat", "file"]).current_dir(&papers.folder);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
     }
 }

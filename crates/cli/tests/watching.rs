@@ -75,6 +75,23 @@ fn the_doctor_tells_a_healthy_validator_from_a_lonely_one_and_a_dead_one() {
     assert_eq!((finding(&report, "cpu").0, &report["passed"]), ("fail", &false.into()));
 }
 
+/// Bug 240.
+#[test]
+fn the_doctor_fails_closed_ports_and_checkers_without_cores() {
+    let mut network = Network::found();
+    let hidden = &mut network.configs[2];
+    (hidden.listen, hidden.api) = (common::free_address(), common::free_address());
+    let _running: Vec<_> = (0..4).map(|n| network.start(n)).collect();
+    eventually("3 has all", || network.status(3).filter(|s| s["validator"]["peers"] == 3));
+    network.configs[2].checkers = Some(1024);
+    for (n, grades) in [(3, ["ok", "ok", "warn"]), (2, ["fail"; 3])] {
+        let output = network.command("doctor", n).arg("--json").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let found = ["listen", "api", "checkers"].map(|check| finding(&report, check).0);
+        assert_eq!(found, grades, "{report:#}");
+    }
+}
+
 #[test]
 fn the_doctor_does_not_take_another_validator_on_its_port_for_its_own() {
     let mut network = Network::found();

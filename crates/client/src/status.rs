@@ -30,6 +30,7 @@ impl Client {
             disabled: everyone.filter(|one| is_vouched(&|it| it.disabled.contains(one))).collect(),
             genesis: Some(self.validator_set().hash()),
             validator: None,
+            queue: None,
         })
     }
 }

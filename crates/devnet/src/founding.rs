@@ -110,8 +110,9 @@ impl Founding {
     }
 
     fn resume(site: &Site, options: &Options, mut manifest: Manifest) -> Result<Self> {
-        let json = fs::read(site.genesis()).context("cannot read the devnet's genesis")?;
-        let mut genesis: Genesis = serde_json::from_slice(&json)?;
+        let json = lattice_files::read_text(&site.genesis())
+            .context("cannot read the devnet's genesis")?;
+        let mut genesis: Genesis = serde_json::from_str(&json)?;
         let known = |name: &ChainName| genesis.chains.iter().any(|chain| chain.name == *name);
         ensure!(
             options.validators.is_none_or(|size| usize::from(size) == genesis.validators.len())
@@ -206,7 +207,7 @@ fn toy_chain(variant: u64) -> (Registration, Seed) {
 fn user_chain(name: &ChainName, file: &Path) -> Result<(Registration, Seed)> {
     let limits = Limits::default();
     let read = || {
-        let module = lattice_executor::to_binary(&fs::read(file)?)?;
+        let module = lattice_executor::to_binary(&lattice_files::wasm_or_text(&fs::read(file)?)?)?;
         let (fuel, memory_bytes) = (limits.fuel, limits.memory_bytes);
         lattice_executor::admit(&module, lattice_executor::Limits { fuel, memory_bytes })?;
         anyhow::Ok(Rules { module: module.into(), limits })

@@ -1,4 +1,4 @@
-//! Files that appear whole or not at all.
+//! Files that appear whole or not at all, and text as people save it.
 
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -67,6 +67,25 @@ pub fn is_at(file: &File, path: &Path) -> io::Result<bool> {
 /// The folder that holds `path`.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// The text in a file that a person may have saved. See [`text`].
+pub fn read_text(path: &Path) -> io::Result<String> {
+    text(&fs::read(path)?)
+}
+
+/// Decodes UTF-8, or what a byte order mark names. Notepad and PowerShell's `>` write such marks.
+pub fn text(bytes: &[u8]) -> io::Result<String> {
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+    if is_malformed || text.contains('\0') {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8"));
+    }
+    Ok(text.into_owned())
+}
+
+/// A file of rules: a binary module as it is, and the text format as [`text`].
+pub fn wasm_or_text(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    if bytes.starts_with(b"\0asm") { Ok(bytes.into()) } else { text(bytes).map(Into::into) }
 }
 
 fn stage(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {

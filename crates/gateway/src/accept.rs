@@ -240,16 +240,8 @@ impl Gateway {
         if !is_fresh {
             return Err(self.turn_away(terms_are_old()));
         }
-        let (waiting, producer) = (self.ledger.borrow().alive.len(), self.key.public());
-        if !terms.producers.contains(&producer) {
-            let why = format!("the gateway's key {producer} is not a producer of {}", self.chain);
-            return Err(Code::UnknownProducer.because(why));
-        }
-        if terms.suspended {
-            return Err(
-                Code::Suspended.because(format!("the registrar has suspended {}", self.chain))
-            );
-        }
+        self.may_produce(terms)?;
+        let waiting = self.ledger.borrow().alive.len();
         let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes;
         if post.bundle.len() > limit as usize {
             return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));

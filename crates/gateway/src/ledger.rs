@@ -48,6 +48,8 @@ pub(super) struct Alive {
     pub header: Header,
     pub id: BlockId,
     pub stage: Stage,
+    /// When this run of the gateway took it up.
+    pub since: Instant,
     /// Its delivery. Only the first [`WINDOW`] have one.
     pub task: Option<AbortHandle>,
 }
@@ -123,7 +125,8 @@ impl Ledger {
         self.dead.retain(|dead| dead.id != id);
         self.spares.retain(|spare| *spare != header);
         self.held.retain(|held| held.body != header);
-        self.alive.insert(header.number, Alive { header, id, stage: Stage::Received, task: None });
+        let (stage, since) = (Stage::Received, Instant::now());
+        self.alive.insert(header.number, Alive { header, id, stage, since, task: None });
     }
 
     pub fn alive(&self, id: BlockId) -> Option<&Alive> {

@@ -8,6 +8,7 @@ mod accept;
 mod carry;
 mod disk;
 mod follow;
+mod health;
 mod ledger;
 mod parents;
 mod proofs;
@@ -125,6 +126,7 @@ async fn run(client: Client, config: Config, listener: TcpListener) -> Result<()
         never = gateway.recover() => match never {},
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
+        never = gateway.log_bars() => match never {},
         error = gateway.watch_folder() => Err(error.into()),
     }
 }

@@ -81,6 +81,7 @@ impl Pulse {
             disabled: named.into_keys().collect(),
             genesis: Some(self.validator_set.hash()),
             validator: None,
+            queue: None,
         }
     }
 

@@ -164,6 +164,7 @@ async fn post_block(
         let problem = code.because(format!("the block is {}: {reason}", status.stage));
         return Err(Problem { block: Some(Box::new(status)), ..problem });
     }
+    let status = gateway.with_place_in_queue(status);
     Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))
 }
 

@@ -228,7 +228,7 @@ pub struct NodeStatus {
     #[serde(default)]
     pub relay_age_s: f64,
     /// How long a saved block has been kept off the relay chain, or most chains have waited for
-    /// finality.
+    /// finality. At a gateway, it is at least the age of the oldest block in its queue.
     #[serde(default)]
     pub waiting_s: f64,
     /// Chains that must wait for an approval before their next block is accepted.
@@ -238,6 +238,22 @@ pub struct NodeStatus {
     pub genesis: Option<Digest>,
     /// Only from a validator.
     pub validator: Option<ValidatorStatus>,
+    /// Only from a gateway.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<QueueStatus>,
+}
+
+/// A gateway's blocks that have not ended, and the rate at which their chain may bring them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueueStatus {
+    pub blocks: usize,
+    pub interval_ms: u32,
+    pub burst: u32,
+}
+
+/// For [`BlockStatus::waiting_for`].
+pub fn rate_in_words(interval_ms: u32, burst: u32) -> String {
+    format!("its chain's registered rate of a block in {interval_ms} ms, after a burst of {burst}")
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ use lattice_protocol::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -26,6 +26,7 @@ pub enum ConfigError {
 const MAX_THREADS: usize = 1024;
 
 /// The settings that the environment may override: `data` by `LATTICE_DATA`, and so on.
+/// `LATTICE_GENESIS` is also exported for clients, so it counts only if the file names no genesis.
 const TEXTS: [&str; 5] = ["genesis", "keys", "data", "listen", "api"];
 const NUMBERS: [&str; 2] = ["checkers", "threads"];
 
@@ -81,7 +82,7 @@ impl Config {
         path: &Path,
         variable: impl Fn(&str) -> Option<String>,
     ) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|e| ConfigError::File(path.into(), e))?;
+        let text = files::read_text(path).map_err(|e| ConfigError::File(path.into(), e))?;
         let mut table: toml::Table =
             text.parse().map_err(|e| ConfigError::Malformed(path.into(), Box::new(e)))?;
         for name in ["genesis", "keys", "data"] {
@@ -90,10 +91,19 @@ impl Config {
             }
         }
         for name in TEXTS.into_iter().chain(NUMBERS) {
-            if let Some(text) = variable(&variable_of(name)) {
-                let number = text.parse().ok().filter(|_| NUMBERS.contains(&name));
-                table.insert(name.into(), number.map_or(text.into(), toml::Value::Integer));
+            let shown = variable_of(name);
+            let Some(text) = variable(&shown) else { continue };
+            let number = text.parse().ok().filter(|_| NUMBERS.contains(&name));
+            let value = number.map_or(text.into(), toml::Value::Integer);
+            match table.get(name).filter(|own| **own != value) {
+                Some(own) if name == "genesis" => {
+                    tracing::info!("{shown} is not used, since the configuration names {own}");
+                    continue;
+                }
+                Some(own) => tracing::warn!("{shown}={value} overrides `{name} = {own}`"),
+                None => {}
             }
+            table.insert(name.into(), value);
         }
         let config: Self = toml::from_str(&table.to_string()).map_err(|mut e| {
             // Its line numbers would be those of the merged text.
@@ -111,6 +121,11 @@ impl Config {
     /// `checkers`, or all cores but one.
     pub fn checker_count(&self) -> usize {
         self.checkers.unwrap_or_else(|| lattice_policy::default_checkers(cores()))
+    }
+
+    /// The checkers that can work at once. More threads than cores check no faster.
+    pub fn checkers_with_a_core(&self) -> usize {
+        self.checker_count().min(cores())
     }
 
     /// `threads`, or a quarter of the cores.

@@ -3,12 +3,13 @@
 use crate::{Config, keyfile};
 use anyhow::{Context, ensure};
 use lattice_protocol::{ValidatorIndex, ValidatorKeys, ValidatorSet};
-use std::{fs, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 /// Reads a `genesis.json`. See also [`lattice_protocol::Genesis::check_possession`].
 pub fn read_genesis(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
     let unusable = || format!("cannot use the genesis {}", path.display());
-    ValidatorSet::from_json(&fs::read(path).with_context(unusable)?).with_context(unusable)
+    let json = lattice_files::read_text(path).with_context(unusable)?;
+    ValidatorSet::from_json(json.as_bytes()).with_context(unusable)
 }
 
 /// Keys that the genesis lists.

@@ -35,7 +35,7 @@ pub enum Error {
     Version(PathBuf, UnknownVersion),
     #[error("{0} is encrypted; set LATTICE_PASSPHRASE or LATTICE_PASSPHRASE_FILE")]
     Locked(PathBuf),
-    #[error("the passphrase does not open {0}")]
+    #[error("the passphrase does not open {0}; spaces count, also at its end")]
     WrongPassphrase(PathBuf),
 }
 
@@ -101,10 +101,14 @@ pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Resul
     }
     let mut bytes = Zeroizing::new(Vec::new());
     file.read_to_end(&mut bytes).map_err(failed)?;
+    bytes = Zeroizing::new(files::text(&bytes).map_err(failed)?.into());
     KEY_FILE.check_json(&bytes).map_err(|unknown| Error::Version(path.into(), unknown))?;
     if let Some(Encrypted::V1 { salt, nonce, ciphertext }) = from_json(&bytes) {
         let passphrase = passphrase.ok_or_else(|| Error::Locked(path.into()))?;
-        let opened = cipher(passphrase, &salt).decrypt(&nonce.into(), &*ciphertext);
+        let open =
+            |passphrase: &str| cipher(passphrase, &salt).decrypt(&nonce.into(), &*ciphertext);
+        // An earlier release took a passphrase file's byte order mark for a part of the passphrase.
+        let opened = open(passphrase).or_else(|_| open(&format!("\u{feff}{passphrase}")));
         bytes = Zeroizing::new(opened.map_err(|_| Error::WrongPassphrase(path.into()))?);
     }
     from_json(&bytes).ok_or_else(|| Error::Malformed(path.into()))
@@ -116,6 +120,6 @@ pub fn passphrase_from_environment() -> Result<Option<String>, Error> {
         return Ok(Some(passphrase));
     }
     let Some(path) = std::env::var_os("LATTICE_PASSPHRASE_FILE") else { return Ok(None) };
-    let text = std::fs::read_to_string(&path).map_err(|error| Error::File(path.into(), error))?;
+    let text = files::read_text(path.as_ref()).map_err(|error| Error::File(path.into(), error))?;
     Ok(Some(text.trim_end_matches(['\r', '\n']).into()))
 }

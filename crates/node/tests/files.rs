@@ -85,3 +85,15 @@ fn documents_of_another_version_are_refused_as_such_whatever_their_shape() {
     ];
     assert!(errors.iter().all(|error| error.contains("format version 200")), "{errors:#?}");
 }
+
+/// Bug 244. The second passphrase is what an earlier release took from a file with such a mark.
+#[test]
+fn a_byte_order_mark_locks_no_key() {
+    for passphrase in [None, Some("\u{feff}sesame")] {
+        let dir = TempDir::new().unwrap();
+        let (path, seed) = (dir.path().join("key"), Seed([0xab; 32]));
+        keyfile::write(&path, &seed, passphrase).unwrap();
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+        assert_eq!(keyfile::read::<Seed>(&path, Some("sesame")).unwrap(), seed);
+    }
+}

@@ -12,7 +12,7 @@ macro_rules! hex_bytes {
             borsh::BorshSchema, utoipa::ToSchema,
         )]
         #[schema(value_type = String, pattern = "^[0-9a-f]+$")]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $len]);
+        pub struct $name(#[serde(with = "crate::hex_text")] pub [u8; $len]);
 
         impl $name {
             pub const ZERO: Self = Self([0; $len]);
@@ -31,10 +31,10 @@ macro_rules! hex_bytes {
         }
 
         impl std::str::FromStr for $name {
-            type Err = hex::FromHexError;
+            type Err = $crate::hex_text::BadHex;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                hex::FromHex::from_hex(text).map(Self)
+                $crate::hex_text::parse(text).map(Self)
             }
         }
     };

@@ -32,12 +32,11 @@ pub struct Format {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the {} has format version {found}, and this software reads only version {}; \
-     use a release of that version",
+     if it is the right file, use a release of that version",
     format.name, format.version
 )]
 pub struct UnknownVersion {
     pub format: Format,
-    /// Zero if it names none.
     pub found: u64,
 }
 
@@ -54,11 +53,10 @@ impl Format {
     }
 
     /// Checks a JSON object's `version`. Do this before parsing it, as another version may have any
-    /// shape. What is no JSON object passes, so that the parser can say what is wrong with it.
+    /// shape. What names no version passes, so that the parser can say what is wrong with it.
     pub fn check_json(self, json: &[u8]) -> Result<(), UnknownVersion> {
         #[derive(Deserialize)]
         struct Versioned {
-            #[serde(default)]
             version: u64,
         }
         serde_json::from_slice(json).map_or(Ok(()), |Versioned { version }| self.check(version))

@@ -24,7 +24,7 @@ pub const UNSTATED_CHECKERS: u32 = 48;
 pub enum GenesisError {
     #[error(transparent)]
     Version(#[from] format::UnknownVersion),
-    #[error("the genesis is not well formed: {0}")]
+    #[error("the genesis is not well formed")]
     Json(#[from] serde_json::Error),
     #[error("a network has 4 to {MAX_VALIDATORS} validators, not {0}")]
     Size(usize),

@@ -18,6 +18,7 @@ mod finalization;
 pub mod format;
 mod founding;
 mod genesis;
+pub mod hex_text;
 mod keys;
 mod lately;
 pub mod merkle;

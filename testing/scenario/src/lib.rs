@@ -179,7 +179,7 @@ pub struct Expect {
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
-        std::fs::read_to_string(path)?.parse()
+        lattice_files::read_text(path)?.parse()
     }
 
     /// Parsing does this too. It is for those who change a scenario afterwards.

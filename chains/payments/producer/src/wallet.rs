@@ -25,8 +25,9 @@ pub fn create(path: &Path) -> Result<SigningKey, Error> {
 /// # Errors
 /// If the file cannot be read, or holds no key.
 pub fn load(path: &Path) -> Result<SigningKey, Error> {
-    let seed = files::read(path, |text| {
-        FromHex::from_hex(text.trim_ascii()).map_err(|_| io::Error::other("not an account's key"))
+    let seed = files::read(path, |bytes| {
+        let text = lattice_files::text(bytes)?;
+        FromHex::from_hex(text.trim()).map_err(|_| io::Error::other("not an account's key"))
     })?;
     Ok(SigningKey::from_bytes(&seed))
 }

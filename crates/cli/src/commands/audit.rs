@@ -30,7 +30,8 @@ pub struct Outputs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let read = |path: &PathBuf| {
-        let read = || anyhow::Ok(serde_json::from_slice::<HostRecord>(&fs::read(path)?)?);
+        let read =
+            || anyhow::Ok(serde_json::from_str::<HostRecord>(&lattice_files::read_text(path)?)?);
         read().with_context(|| format!("cannot read the record {}", path.display()))
     };
     let mut records = args.records.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;

@@ -1,13 +1,14 @@
 use crate::secrets;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use lattice_client::printable;
 use lattice_files as files;
 use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
     keyfile, logs, read_genesis,
 };
 use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
+use serde_json::{Value, json};
 use std::{
-    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -91,9 +92,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn plan(gather: Gather) -> anyhow::Result<Digest> {
     let mut cards: Vec<Card> = Vec::new();
     for path in &gather.cards {
-        match read_card(path, &cards) {
-            Ok(card) => cards.push(card),
-            Err(error) => eprintln!("left out {}: {error:#}", path.display()),
+        // The validators are fixed for good, so only what is no further founder's card is left out.
+        let card =
+            read_card(path).with_context(|| format!("cannot use the card {}", path.display()))?;
+        let repeats = |other: &Card| other.identity == card.identity || other.voting == card.voting;
+        if let Err(error) = card.check() {
+            eprintln!("left out {}: {error}", path.display());
+        } else if cards.iter().any(repeats) {
+            eprintln!("left out {}: an earlier card has the same key", path.display());
+        } else {
+            cards.push(card);
         }
     }
     let plan = Plan::new(
@@ -111,18 +119,36 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     Ok(plan.fingerprint())
 }
 
-fn read_card(path: &Path, earlier: &[Card]) -> anyhow::Result<Card> {
-    let json = fs::read(path)?;
-    lattice_protocol::format::CEREMONY.check_json(&json)?;
-    let card: Card = serde_json::from_slice(&json).context("it is not a card")?;
-    card.check()?;
-    let repeats = |other: &Card| other.identity == card.identity || other.voting == card.voting;
-    ensure!(!earlier.iter().any(repeats), "an earlier card has the same key");
+fn read_card(path: &Path) -> anyhow::Result<Card> {
+    let json = files::read_text(path)?;
+    lattice_protocol::format::CEREMONY.check_json(json.as_bytes())?;
+    let card: Card = serde_json::from_str(&json).map_err(|why| anyhow!(printable(why)))?;
+    let advice = "its owner can print another with `lattice keygen --show`";
+    ensure!(card.is_intact(), "it was changed after it was signed; {advice}");
     Ok(card)
 }
 
+/// Prints each setting under the name of its option, or else under its name in the genesis.
+fn show_settings(path: &str, value: &Value) {
+    if let Value::Object(members) = value {
+        let dot = if path.is_empty() { "" } else { "." };
+        return members
+            .iter()
+            .for_each(|(name, it)| show_settings(&format!("{path}{dot}{name}"), it));
+    }
+    let option = match path {
+        "caps.memory_bytes" => "max-memory".into(),
+        "module_bytes" => "max-module-bytes".into(),
+        _ => path.replace("caps.", "max-").replace('_', "-"),
+    };
+    let options = <Gather as clap::Args>::augment_args(clap::Command::new("plan"));
+    let exists = options.get_arguments().any(|it| it.get_long() == Some(&option));
+    println!("{:<22}{value}", if exists { format!("--{option}") } else { path.into() });
+}
+
 fn show(plan: &Plan) {
-    println!("registrar {}\n{:#?}", plan.registrar(), plan.params());
+    println!("{:<22}{}", "--registrar", plan.registrar());
+    show_settings("", &json!(plan.params()));
     for (index, card) in plan.cards().iter().enumerate() {
         // Quoted, since a stranger's text could hold terminal escapes.
         println!("{index:>4}  {}  {:?}  {:?}", card.identity, card.address, card.api);

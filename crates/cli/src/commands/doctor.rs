@@ -20,6 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    lattice_node::logs::init();
     let config = Config::load(&args.config)?;
     if !args.json {
         eprintln!("measuring for a few seconds...");

@@ -41,7 +41,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
     let token = match &args.token_file {
-        Some(path) => Some(String::from_utf8(network::read(path)?).context("a token is text")?),
+        Some(path) => Some(network::read_text(path)?),
         None => std::env::var("LATTICE_GATEWAY_TOKEN").ok(),
     };
     let token = token.map(|token| token.trim().to_owned());

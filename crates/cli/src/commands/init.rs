@@ -1,9 +1,8 @@
 use crate::secrets;
 use anyhow::{Context, ensure};
 use lattice_node::{Config, Identity, read_genesis};
-use lattice_protocol::Member;
 use std::{
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     path::PathBuf,
 };
 
@@ -18,7 +17,7 @@ pub struct Args {
     /// Where to listen for other validators [default: the port on its card]
     #[arg(long)]
     listen: Option<SocketAddr>,
-    /// Where to serve the API [default: loopback, at the port on its card]
+    /// Where to serve the API [default: the port on its card]. Behind a proxy, give a loopback address
     #[arg(long)]
     api: Option<SocketAddr>,
     /// This key has run before, on any disk: found nothing, so that it starts fenced
@@ -42,15 +41,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Identity { validator_set, me, .. } =
         Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
     let member = &validator_set.genesis().validators[usize::from(me)];
+    // A URL without a port, or with a path, is a proxy's.
+    let published =
+        member.api.strip_prefix("http://").and_then(|it| bound_for(it.trim_end_matches('/')));
     let config = Config {
         genesis: "genesis.json".into(),
         keys: "validator.key".into(),
         data: args.data.map_or(Ok("data".into()), std::path::absolute)?,
         listen: args
             .listen
-            .or_else(|| listen(member))
+            .or_else(|| bound_for(&member.address))
             .context("its card has no port; use --listen")?,
-        api: args.api.unwrap_or_else(|| api(member)),
+        api: args.api.or(published).unwrap_or_else(Config::default_api),
         checkers: None,
         threads: None,
         peers: Default::default(),
@@ -61,26 +63,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .context("if this validator was founded before, use --rejoin")?;
     }
     config.save(&path)?;
+    if Some(config.api) != published && config.api.ip().is_loopback() {
+        eprintln!(
+            "clients will call {}, so a proxy must lead from there to {}",
+            member.api, config.api
+        );
+    }
     println!("validator {me} is ready: lattice validator --config {}", path.display());
     Ok(())
 }
 
-fn port(address: &str) -> Option<u16> {
-    address.rsplit_once(':')?.1.parse().ok()
-}
-
-/// A loopback card stays on loopback. Any other address may be behind a NAT, so it is not bound.
-fn listen(member: &Member) -> Option<SocketAddr> {
-    match member.address.parse::<SocketAddr>() {
-        Ok(address) if address.ip().is_loopback() => Some(address),
-        Ok(SocketAddr::V6(address)) => Some((IpAddr::from([0; 16]), address.port()).into()),
-        _ => Some((Ipv4Addr::UNSPECIFIED, port(&member.address)?).into()),
-    }
-}
-
-fn api(member: &Member) -> SocketAddr {
-    let literal = member.api.trim_start_matches("http://").parse::<SocketAddr>().ok();
-    let on_loopback = || Some((Ipv4Addr::LOCALHOST, port(&member.api)?).into());
-    let literal = literal.filter(|address| address.ip().is_loopback());
-    literal.or_else(on_loopback).unwrap_or_else(Config::default_api)
+/// Where to listen, to be found at a card's `host:port`. A loopback card stays on loopback. Any other
+/// address may be a NAT's, so it is not bound, and a name may stand for addresses of either family.
+fn bound_for(published: &str) -> Option<SocketAddr> {
+    let (host, port) = published.rsplit_once(':')?;
+    let has_ipv6 = || UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Err(_) if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) if has_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Some((ip, port.parse().ok()?).into())
 }

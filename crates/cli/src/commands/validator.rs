@@ -4,11 +4,12 @@ use std::path::PathBuf;
 /// Run a validator until SIGTERM or SIGINT
 #[derive(clap::Args)]
 pub struct Args {
-    /// Its TOML file. LATTICE_DATA, LATTICE_API and so on override what is in it
+    /// Its TOML file. LATTICE_DATA, LATTICE_API and so on override what is in it, but for its genesis
     #[arg(long, env = "LATTICE_CONFIG")]
     config: PathBuf,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    lattice_node::logs::init();
     lattice_node::run(Config::load(&args.config)?, Box::new(()))
 }

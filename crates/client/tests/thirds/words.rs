@@ -18,6 +18,7 @@ fn liars_set_no_figure_of_the_status() {
         lag_s: wait_s,
         relay_age_s: wait_s,
         waiting_s: wait_s,
+        queue: None,
         waiting_chains: height as u32,
         disabled,
         genesis,

@@ -4,6 +4,7 @@ mod answers;
 mod disks;
 mod endings;
 mod gaps;
+mod health;
 mod key_changes;
 mod lagging;
 mod long_lists;

@@ -3,6 +3,7 @@
 //! The figure raises an alert, so it counts only waits that a single chain or a single liar
 //! cannot bring about. All times are relay time.
 
+use lattice_http::wire::{BlockStatus, Stage, rate_in_words};
 use lattice_protocol::{BlockId, Candidate, ChainName, Entry, ValidatorSet, WINDOW};
 use lattice_relay::{Standing, State};
 use std::collections::BTreeMap;
@@ -30,6 +31,17 @@ fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
             && chain.next_token_ms() <= state.time_ms()
             && state.admit_held(header, true).is_ok()
     })
+}
+
+/// Names the chain's rate, if that is what keeps the block off the relay chain.
+pub fn with_rate(state: &State, mut status: BlockStatus) -> BlockStatus {
+    if let Some(chain) = state.chain(&status.chain)
+        && status.stage < Stage::Included
+        && chain.next_token_ms() > state.time_ms()
+    {
+        status.waiting_for = Some(rate_in_words(chain.interval_ms, chain.burst));
+    }
+    status
 }
 
 impl Saved {

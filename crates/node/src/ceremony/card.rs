@@ -33,7 +33,7 @@ pub struct Card {
     pub voting: BlsKey,
     pub possession: BlsSignature,
     /// The X25519 key to which its shares are encrypted.
-    #[serde(with = "hex")]
+    #[serde(with = "lattice_protocol::hex_text")]
     pub exchange: [u8; 32],
     pub address: String,
     pub api: String,
@@ -57,8 +57,13 @@ impl Card {
 
     pub fn check(&self) -> Result<(), Error> {
         format::CEREMONY.check(self.version)?;
-        let signed = verify(&self.identity, &self.message(), &self.signature);
-        (signed && self.member(BlsKey::ZERO).holds_its_key()).then_some(()).ok_or(Error::BadCard)
+        let is_sound = self.is_intact() && self.member(BlsKey::ZERO).holds_its_key();
+        is_sound.then_some(()).ok_or(Error::BadCard)
+    }
+
+    /// Whether it is as its maker signed it.
+    pub fn is_intact(&self) -> bool {
+        verify(&self.identity, &self.message(), &self.signature)
     }
 
     pub(super) fn member(&self, beacon: BlsKey) -> Member {

@@ -60,8 +60,9 @@ impl Plan {
     /// Reads the plan from the shared folder. The fingerprint must come by a trusted road.
     pub fn load(shared: &Path, fingerprint: Digest) -> Result<Self, Error> {
         let json = folder::read(&shared.join(fingerprint.to_string()).join("plan.json")).ok();
-        format::CEREMONY.check_json(json.as_deref().unwrap_or_default())?;
-        let terms = json.and_then(|json| serde_json::from_slice::<Terms>(&json).ok());
+        let json = json.and_then(|bytes| files::text(&bytes).ok()).unwrap_or_default();
+        format::CEREMONY.check_json(json.as_bytes())?;
+        let terms = serde_json::from_str::<Terms>(&json).ok();
         let terms = terms.filter(|terms| Digest::of("plan", terms) == fingerprint);
         Self::checked(terms.ok_or(Error::NoPlan(fingerprint))?)
     }

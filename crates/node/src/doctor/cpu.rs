@@ -2,6 +2,7 @@
 //! real one must still end within a minute.
 
 use super::{Finding, Grade, millis};
+use crate::Config;
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_executor::{Limits, Program, toy};
 use lattice_protocol::{MAX_BUNDLE_BYTES, Params, Thresholds};
@@ -18,11 +19,18 @@ const FLOOD_BUDGET_S: f64 = 30.0;
 const DISPUTES_SHARE: f64 = 1.0 / 3.0;
 
 /// The relay chain includes as much work as the genesis says that validators can check.
-pub fn against_genesis(params: &Params, checkers: usize) -> Finding {
+pub fn against_genesis(params: &Params, config: &Config) -> Finding {
+    let (checkers, cores) = (config.checker_count(), config.checkers_with_a_core());
     let stated = params.least_checkers as usize;
-    let found = format!("it has {checkers} checkers, and the genesis counts on {stated}");
-    let advice = "raise `checkers`, or hostile chains' blocks may take over a minute to end";
-    Finding::new("checkers", Grade::of(checkers < stated, false), found, advice)
+    let found = format!(
+        "it has {checkers} checkers, {cores} with a core, and the genesis counts on {stated}"
+    );
+    let advice = if checkers > cores {
+        "lower `checkers` to the number of cores; more take memory, and check no faster"
+    } else {
+        "give it a core for each, or hostile chains' blocks may take over a minute to end"
+    };
+    Finding::new("checkers", Grade::of(cores < stated, checkers > cores), found, advice)
 }
 
 pub fn examine(thresholds: Thresholds, checkers: usize, rules_ms: u32) -> Finding {

@@ -2,6 +2,7 @@
 
 mod cpu;
 mod disk;
+mod inbound;
 mod metrics;
 mod peers;
 mod tcp;
@@ -62,24 +63,36 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let own = own_url(config.api);
     let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains?hint=true"));
     let identity = Identity::load(config);
-    let me = identity.as_ref().ok().map(|identity| identity.me);
     // If the keys are locked, the data directory still tells whose it is.
-    let is_me = |index| match (me, validator_set.member(index)) {
-        (Some(me), _) => me == index,
-        (None, Some(member)) => {
-            crate::data::belongs_to(&config.data, validator_set.hash(), member.identity)
-        }
-        (None, None) => false,
-    };
-    let mut findings = vec![keys(identity)];
-    findings.extend(runtime.block_on(peers::examine(config, &validator_set, &http)));
-    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, is_me, &http)));
+    let me = identity.as_ref().ok().map(|identity| identity.me).or_else(|| {
+        let mut all = validator_set.genesis().validators.iter().map(|member| member.identity);
+        let owner =
+            all.find(|&key| crate::data::belongs_to(&config.data, validator_set.hash(), key));
+        validator_set.index_of(&owner?)
+    });
+    let calls = runtime.block_on(peers::call_all(config, &validator_set));
+    let mut findings = vec![keys(identity), peers::reach(&calls, &validator_set)];
+    if let Some(me) = me {
+        findings.extend(runtime.block_on(inbound::examine(
+            config,
+            &validator_set,
+            me,
+            &calls,
+            &http,
+        )));
+    }
+    findings.push(runtime.block_on(peers::clock(&validator_set, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &http)));
     findings.extend(tcp::examine());
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));
-    findings.push(cpu::against_genesis(validator_set.params(), config.checker_count()));
-    findings.push(cpu::examine(validator_set.thresholds(), config.checker_count(), rules_ms));
+    findings.push(cpu::against_genesis(validator_set.params(), config));
+    findings.push(cpu::examine(
+        validator_set.thresholds(),
+        config.checkers_with_a_core(),
+        rules_ms,
+    ));
     Ok(findings)
 }
 

@@ -3,8 +3,11 @@
 use super::{Finding, Grade, Http, TIMEOUT, median, millis};
 use crate::Config;
 use futures::{StreamExt, stream};
-use lattice_protocol::{Digest, ValidatorSet};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use lattice_protocol::{Digest, Member, ValidatorIndex, ValidatorSet};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 use tokio::{net::TcpStream, time::timeout};
 
 const AT_ONCE: usize = 128;
@@ -12,16 +15,19 @@ const CLOCKS_ASKED: usize = 31;
 /// Voters refuse a relay block that is more than a second ahead of them.
 const CLOCK_LIMIT_MS: u64 = 1000;
 
-pub async fn examine(config: &Config, validator_set: &ValidatorSet, http: &Http) -> [Finding; 2] {
-    [reach(config, validator_set).await, clock(validator_set, http).await]
+/// How long each validator that took a connection needed for that.
+pub type Calls = BTreeMap<ValidatorIndex, Duration>;
+
+pub async fn call_all(config: &Config, validator_set: &ValidatorSet) -> Calls {
+    let call = async |(index, member): (_, &Member)| {
+        Some((index, connect(config.peers.get(&index).unwrap_or(&member.address)).await?))
+    };
+    let members = stream::iter((0..).zip(&validator_set.genesis().validators));
+    members.map(call).buffer_unordered(AT_ONCE).filter_map(async |call| call).collect().await
 }
 
-async fn reach(config: &Config, validator_set: &ValidatorSet) -> Finding {
-    let members = (0..).zip(&validator_set.genesis().validators);
-    let addresses =
-        members.map(|(index, member)| config.peers.get(&index).unwrap_or(&member.address));
-    let calls = stream::iter(addresses).map(connect).buffer_unordered(AT_ONCE);
-    let times: Vec<_> = calls.filter_map(async |time| time).collect().await;
+pub fn reach(calls: &Calls, validator_set: &ValidatorSet) -> Finding {
+    let times: Vec<_> = calls.values().copied().collect();
     let (reached, size, quorum) =
         (times.len(), validator_set.thresholds().size(), validator_set.thresholds().quorum());
     let usual = millis(median(times).unwrap_or_default());
@@ -43,7 +49,7 @@ async fn connect(address: &String) -> Option<Duration> {
     timeout(TIMEOUT, TcpStream::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
 }
 
-async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
+pub async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
     let advice = "keep the clock with NTP, for instance with chrony";
     let asked = validator_set.thresholds().draw(&Digest(rand::random()), CLOCKS_ASKED);
     let urls = asked.iter().filter_map(|&index| Some(&validator_set.member(index)?.api));
@@ -52,7 +58,7 @@ async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
     let answers = offsets.len();
     let Some(offset) = median(offsets).filter(|_| answers > 1) else {
         let found = "too few validators' APIs answer to compare clocks".into();
-        return Finding::new("clock", Grade::Warn, found, advice);
+        return Finding::new("clock", Grade::Warn, found, "`lattice status` names the silent ones");
     };
     let (ms, side) = (offset.unsigned_abs(), if offset < 0 { "behind" } else { "ahead of" });
     let found = match ms {

@@ -35,7 +35,7 @@ pub const SYMPTOMS: [(&str, &str, &str); 5] = [
 pub async fn examine(
     url: &str,
     validator_set: &ValidatorSet,
-    is_me: impl Fn(ValidatorIndex) -> bool,
+    me: Option<ValidatorIndex>,
     http: &Http,
 ) -> Vec<Finding> {
     let metrics = async || {
@@ -51,7 +51,7 @@ pub async fn examine(
         let found = format!("it misses all of them: no validator answers at {url}");
         return vec![Finding::new("votes", Grade::Fail, found, "start it, or read its log")];
     };
-    if status.genesis == Some(validator_set.hash()) && !is_me(own.index) {
+    if status.genesis == Some(validator_set.hash()) && me != Some(own.index) {
         let found = format!("it misses all of them: validator {} answers at {url}", own.index);
         return vec![Finding::new("votes", Grade::Fail, found, "give each its own `api` port")];
     }

@@ -115,11 +115,12 @@ impl LimitArgs {
     fn admitted(&self, path: &Path, file: &[u8], usual: Limits) -> anyhow::Result<Rules> {
         let limits = self.or(usual);
         let Limits { fuel, memory_bytes, .. } = limits;
-        let admitted = lattice_executor::to_binary(file).and_then(|module| {
+        let admit = || {
+            let module = lattice_executor::to_binary(&lattice_files::wasm_or_text(file)?)?;
             lattice_executor::admit(&module, lattice_executor::Limits { fuel, memory_bytes })?;
-            Ok(module)
-        });
-        let module = admitted.with_context(|| format!("{} is refused", path.display()))?;
+            anyhow::Ok(module)
+        };
+        let module = admit().with_context(|| format!("{} is refused", path.display()))?;
         Ok(Rules { module: module.into(), limits })
     }
 }

@@ -1,0 +1,70 @@
+//! What the gateway says of itself: whether it can take a post, and what its queue waits for.
+
+use super::{Gateway, ledger::Ledger};
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, ChainInfo, NodeStatus, QueueStatus, Stage, rate_in_words},
+};
+use std::{convert::Infallible, time::Duration};
+
+impl Gateway {
+    /// Why the chain's terms let this gateway sign nothing at all, if they do.
+    pub(super) fn may_produce(&self, terms: &ChainInfo) -> Result<(), Problem> {
+        let (producer, chain) = (self.key.public(), &self.chain);
+        if !terms.producers.contains(&producer) {
+            let why = format!("the gateway's key {producer} is not a producer of {chain}");
+            return Err(Code::UnknownProducer.because(why));
+        }
+        if terms.suspended {
+            return Err(Code::Suspended.because(format!("the registrar has suspended {chain}")));
+        }
+        Ok(())
+    }
+
+    fn bar(&self, ledger: &Ledger) -> Option<Problem> {
+        self.may_produce(ledger.terms.as_ref().ok()?).err()
+    }
+
+    /// Why every post would be refused now, if it would. A full queue does not count: a post's 429
+    /// tells when it will have room.
+    pub(super) fn can_post(&self, ledger: &Ledger) -> Result<(), Problem> {
+        ledger.readiness().and(self.bar(ledger).map_or(Ok(()), Err))
+    }
+
+    pub(super) async fn log_bars(&self) -> Infallible {
+        let mut last = None;
+        loop {
+            self.until(Duration::MAX, |ledger| self.bar(ledger) != last).await;
+            last = self.bar(&self.ledger.borrow());
+            match &last {
+                Some(why) => tracing::warn!("posts are refused: {why}"),
+                None => tracing::info!("the chain's terms allow posts again"),
+            }
+        }
+    }
+
+    /// Validators leave out a wait that one chain can cause, but that chain's team must see it.
+    pub(super) fn own_status(&self) -> NodeStatus {
+        let network = self.pulse.lock().status();
+        let ledger = self.ledger.borrow();
+        let waits = ledger.alive.values().map(|block| block.since.elapsed().as_secs_f64());
+        let waiting_s = waits.fold(network.waiting_s, f64::max);
+        let queue = ledger.terms.as_ref().ok().map(|&ChainInfo { interval_ms, burst, .. }| {
+            QueueStatus { blocks: ledger.alive.len(), interval_ms, burst }
+        });
+        let synced = ledger.readiness().is_ok();
+        NodeStatus { synced, waiting_s, lag_s: network.lag_s.max(waiting_s), queue, ..network }
+    }
+
+    /// Only the gateway knows how many of its blocks must be included before this one.
+    pub(super) fn with_place_in_queue(&self, mut status: BlockStatus) -> BlockStatus {
+        let ledger = self.ledger.borrow();
+        let earlier = ledger.alive.range(..status.number).rev();
+        let ahead = earlier.take_while(|(_, block)| block.stage < Stage::Included).count();
+        if let (Ok(terms), 1.., true) = (&ledger.terms, ahead, status.stage < Stage::Included) {
+            let rate = rate_in_words(terms.interval_ms, terms.burst);
+            status.waiting_for = Some(format!("the {ahead} before it in the queue, within {rate}"));
+        }
+        status
+    }
+}

@@ -1,0 +1,40 @@
+//! What a gateway says of itself.
+
+use crate::stand_in::{Validators, until};
+use lattice_client::wire::ChainInfo;
+use std::time::Instant;
+
+/// Bug 242.
+#[tokio::test]
+async fn it_is_not_ready_while_the_chains_terms_refuse_every_post() {
+    let validators = Validators::start(4).await;
+    let (gateway, usual) = (validators.gateway().await, validators.chain.lock().clone());
+    let retired = ChainInfo { producers: Vec::new(), ..usual.clone() };
+    let suspended = ChainInfo { suspended: true, ..usual.clone() };
+    for (round, (terms, why)) in (0..).zip([(retired, "not a producer"), (suspended, "suspended")])
+    {
+        *validators.chain.lock() = ChainInfo { sequence: 2 * round, ..usual.clone() };
+        until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+        *validators.chain.lock() = ChainInfo { sequence: 2 * round + 1, ..terms };
+        assert_eq!(gateway.patiently("", "one").await.0, 403);
+        let (status, body) = gateway.get("/readyz").await;
+        assert!(status == 503 && body["detail"].to_string().contains(why), "{status} {body}");
+    }
+}
+
+/// Bug 243. These validators take no block, and say that nothing waits.
+#[tokio::test]
+async fn its_status_counts_the_wait_of_its_own_queue() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    gateway.patiently("", "one").await;
+    let accepted = Instant::now();
+    gateway.patiently("", "two").await;
+    let (_, third) = gateway.patiently("", "three").await;
+    let least_s = accepted.elapsed().as_secs_f64();
+    let (_, status) = gateway.get("/v1/status").await;
+    assert!(status["waiting_s"].as_f64() >= Some(least_s), "{status}");
+    assert_eq!(status["queue"], serde_json::json!({"blocks": 3, "interval_ms": 6000, "burst": 16}));
+    let words = third["waiting_for"].to_string();
+    assert!(words.contains("the 2 before it") && words.contains("6000 ms"), "{words}");
+}

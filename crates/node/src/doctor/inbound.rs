@@ -1,0 +1,58 @@
+//! Whether validators and clients find this validator at its addresses in the genesis.
+
+use super::{Finding, Grade, Http, own_url, peers::Calls};
+use crate::Config;
+use lattice_http::wire::ValidatorStatus;
+use lattice_protocol::{Member, ValidatorIndex, ValidatorSet};
+
+/// There is nothing to find unless the validator runs, which the check of its votes tells.
+pub async fn examine(
+    config: &Config,
+    validator_set: &ValidatorSet,
+    me: ValidatorIndex,
+    calls: &Calls,
+    http: &Http,
+) -> Vec<Finding> {
+    let own_status = async |url: &str| -> Option<ValidatorStatus> {
+        let status = http.status(url.trim_end_matches('/')).await?;
+        status.validator.filter(|it| it.index == me && status.genesis == Some(validator_set.hash()))
+    };
+    let Member { address, api, .. } = &validator_set.genesis().validators[usize::from(me)];
+    let Some(own) = own_status(&own_url(config.api)).await else { return Vec::new() };
+    let (grade, found) = match own_status(api).await {
+        Some(_) => (Grade::Ok, format!("it answers at {api}, as seen from this machine")),
+        None => (Grade::Fail, format!("clients call {api}, but it answers only at {}", config.api)),
+    };
+    let advice = "set `api` to an address that they reach, or have a proxy or the NAT pass them on";
+    vec![mesh(address, me, calls, own.peers), Finding::new("api", grade, found, advice)]
+}
+
+/// Of two validators, the one with the lower index makes the connection. So peers beyond those that
+/// this one can call show that its port is open from outside, which no call from here can show.
+fn mesh(address: &str, me: ValidatorIndex, calls: &Calls, peers: usize) -> Finding {
+    let (is_open, callers) = (calls.contains_key(&me), calls.range(..me).count());
+    let called_in = peers.saturating_sub(calls.range(me + 1..).count());
+    let takes = if is_open { "takes a" } else { "takes no" };
+    let found = format!(
+        "{address} {takes} connection from here, and {called_in} of the {} running validators \
+         that must call it are connected",
+        callers.max(called_in)
+    );
+    let is_amiss = !is_open || called_in < callers;
+    let advice = "open that port in the firewall and the NAT, and have it lead to `listen`";
+    Finding::new("listen", Grade::of(is_amiss, is_amiss && called_in == 0), found, advice)
+}
+
+/// Bug 240.
+#[cfg(test)]
+#[test]
+fn a_port_that_is_open_only_from_inside_fails_and_one_that_is_open_only_from_outside_does_not() {
+    let grade = |reached: &[ValidatorIndex], peers| {
+        let calls = reached.iter().map(|&index| (index, Default::default())).collect();
+        mesh("host:1", 2, &calls, peers).grade
+    };
+    assert_eq!(grade(&[0, 1, 2, 3], 3), Grade::Ok);
+    assert_eq!(grade(&[0, 1, 2, 3], 1), Grade::Fail, "a firewall");
+    assert_eq!(grade(&[0, 1, 3], 3), Grade::Warn, "a NAT that does not turn calls back");
+    assert_eq!(grade(&[2, 3], 1), Grade::Ok, "its callers are down");
+}
