@@ -1,6 +1,6 @@
 # Bug 37: The guard against a module's panic did nothing, and exits went unexplained
 
-**Fixed in part.** The guard and the slow admission are fixed. The old exits are still unexplained, and no test can show them, since they have not come again.
+**Fixed.** Runs are in [workers](confined-workers.md), and admission is guarded. The old exits were never explained, and have not come again.
 
 **The guard.** Admission caught a panic of the interpreter. But a validator's panic hook ends the process, and a hook runs before any unwinding. Now `executor/src/guard.rs` marks
 the thread, and the hook returns while it is marked. All of preparing is guarded, and so is each slice of a run. A panic refuses the module, or ends the run without a verdict. A panic for
@@ -24,5 +24,11 @@ It held, by reading. No instruction gives more than one operand, so reachable co
 Honest backers decline it, and `stalls/unchecked.rs` shows that it stops no other chain when liars back it.
 
 `dead_calls.rs` keeps its workload and its limit, and measures the thread's CPU time. `a_panic_in_any_task_ends_the_process` only moved into a shared function, and still needs exit code 70.
+
+## The guard did nothing for runs either
+
+On x86-64 the interpreter's handlers are `extern "sysv64"`, through which a panic cannot unwind. So a panic in an instruction or a host function aborted the validator.
+Our test had panicked outside the interpreter. A tester found it by making `sha256` panic under gdb. Done to a worker, the same now logs one failed check, and later blocks become final.
+The guard around runs and its test are gone, and `cli/tests` kills the workers of real validators and of a gateway.
 
 **Who found it.** The review of commit 5a09828.

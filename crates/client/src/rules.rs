@@ -1,8 +1,9 @@
 //! Running a chain's rules on the client's own machine.
 
 use bytes::Bytes;
-use lattice_executor::{Limits, Outcome, Program, Refused};
+use lattice_executor::{Fault, Limits, Outcome, Program, Refused};
 use lattice_protocol::{Digest, Head, Rules};
+use lattice_sandbox::Sandbox;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::OnceCell;
@@ -42,7 +43,7 @@ pub enum RunError {
     Fault(String),
 }
 
-/// Runs rules as validators do.
+/// Runs rules as validators do: in the program's [`Sandbox`], or without one in this process.
 #[derive(Default)]
 pub struct Runner {
     programs: Mutex<VecDeque<(Digest, Program)>>,
@@ -51,20 +52,26 @@ pub struct Runner {
 impl Runner {
     /// Blocks for as long as the rules run.
     pub fn run(&self, rules: &Rules, parent_head: Head, bundle: Bytes) -> Result<Ran, RunError> {
-        let program = self.program(rules).map_err(|why| RunError::Fault(why.to_string()))?;
-        let outcome = program.run(parent_head.0, bundle);
+        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
+        let outcome = if let Some(sandbox) = Sandbox::own() {
+            let (hash, module) = (rules.hash().0, rules.module.clone());
+            let rules = lattice_sandbox::Rules { hash, module, limits };
+            sandbox.start(rules, parent_head.0, bundle).finish()
+        } else {
+            let program = self.program(rules, limits).map_err(Fault::new);
+            program.and_then(|program| program.run(parent_head.0, bundle))
+        };
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
             Outcome::Head { head, fuel_used } => Ok(Ran { head: Head(head), fuel: fuel_used }),
             Outcome::Invalid(why) => Err(RunError::Invalid(why.to_string())),
         }
     }
 
-    fn program(&self, rules: &Rules) -> Result<Program, Refused> {
+    fn program(&self, rules: &Rules, limits: Limits) -> Result<Program, Refused> {
         let hash = rules.hash();
         if let Some((_, program)) = self.programs.lock().iter().find(|kept| kept.0 == hash) {
             return Ok(program.clone());
         }
-        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
         let program = Program::prepare(&rules.module, limits)?;
         let mut programs = self.programs.lock();
         programs.push_front((hash, program.clone()));

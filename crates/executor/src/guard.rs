@@ -1,5 +1,5 @@
-//! Every validator prepares and runs what any owner sends, so a panic that one module can reach
-//! must fail that module, and not stop them all.
+//! Every validator admits what any owner sends, so a panic that one module can reach must refuse
+//! that module, and not stop them all. A panic in a run cannot be caught, so runs need a sandbox.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::cell::Cell;

@@ -51,7 +51,7 @@ pub use program::Program;
 pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Limits {
     /// Roughly, WebAssembly instructions. Slow ones cost more.
     pub fuel: u64,

@@ -1,7 +1,9 @@
 //! The two kinds of ending: a verdict on the block, or a fault of this machine.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 /// What the rules made of a bundle. It is the same on every machine.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
     /// The rules accepted the bundle.
     Head {
@@ -15,7 +17,7 @@ pub enum Outcome {
 }
 
 /// Why the rules gave no head.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Invalid {
     /// The module trapped, which is how rules refuse a block.
     #[error("the rules trapped: {0}")]
@@ -35,12 +37,13 @@ pub enum Invalid {
 }
 
 /// This machine could not run the rules, for want of memory, say. It is never a verdict (R1).
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[error("the rules could not be run here: {0}")]
 pub struct Fault(String);
 
 impl Fault {
-    pub(crate) fn new(cause: impl std::fmt::Display) -> Self {
+    /// A fault with this cause.
+    pub fn new(cause: impl std::fmt::Display) -> Self {
         Self(format!("{cause:#}"))
     }
 }

@@ -1,10 +1,11 @@
 //! One block's run, in a fresh instance, a slice of fuel at a time.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::io::Read;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use wasmi::errors::{ErrorKind, InstantiationError};
 use wasmi::{
     Error, Instance, Memory, Store, TrapCode, TypedResumableCall, WasmParams, WasmResults,
@@ -13,7 +14,7 @@ use wasmi::{
 use crate::growth::Growth;
 use crate::host::{self, Host};
 use crate::rewrite::START_EXPORT;
-use crate::{Fault, Invalid, Outcome, Program, guarded};
+use crate::{Fault, Invalid, Outcome, Program};
 
 /// The fuel in one [`Run::step`]: about 4 ms of ordinary work, but 60 ms of nothing but cache
 /// misses. To share a core by the clock, take small slices with [`Program::start_sliced`].
@@ -39,11 +40,9 @@ impl Run {
             State::Ended(ending) => return Some(ending.clone()),
             // The future waits for nothing: it is pending only when its slice is used up.
             State::Running(run) => {
-                match guarded(|| run.as_mut().poll(&mut Context::from_waker(Waker::noop()))) {
-                    Some(Poll::Pending) => return None,
-                    Some(Poll::Ready(ending)) => ending,
-                    // Nothing shows that every machine would panic, so it is no verdict.
-                    None => Err(Fault::new("the interpreter panicked")),
+                match run.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                    Poll::Pending => return None,
+                    Poll::Ready(ending) => ending,
                 }
             }
         };
@@ -72,6 +71,7 @@ impl Program {
 
     /// As [`Program::start`], with slices of another size. The outcome does not depend on it.
     pub fn start_sliced(&self, parent_head: [u8; 32], bundle: Bytes, slice_fuel: u64) -> Run {
+        let bundle = (bundle.len(), bundle.reader());
         Run(State::Running(Box::pin(self.clone().judge(parent_head, bundle, slice_fuel))))
     }
 
@@ -83,7 +83,26 @@ impl Program {
         self.start(parent_head, bundle).finish()
     }
 
-    async fn judge(self, parent_head: [u8; 32], bundle: Bytes, slice_fuel: u64) -> Ending {
+    /// As [`Program::run`], for a bundle that is read straight into the module's memory.
+    ///
+    /// # Errors
+    /// On a fault of this machine, or of the reader.
+    pub fn run_from(&self, parent_head: [u8; 32], bundle: impl Read, bytes: usize) -> Ending {
+        let mut run = pin!(self.clone().judge(parent_head, (bytes, bundle), u64::MAX));
+        loop {
+            if let Poll::Ready(ending) = run.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+            {
+                return ending;
+            }
+        }
+    }
+
+    async fn judge(
+        self,
+        parent_head: [u8; 32],
+        bundle: (usize, impl Read),
+        slice_fuel: u64,
+    ) -> Ending {
         let growth = Growth::new(self.limits.memory_bytes);
         let host = Host { growth, reserve: self.limits.fuel, memory: None };
         let mut store = Store::new(self.module.engine(), host);
@@ -154,13 +173,16 @@ impl<'a> Guest<'a> {
         Ok(guest)
     }
 
-    async fn validate(mut self, parent_head: [u8; 32], bundle: Bytes) -> Result<[u8; 32], Stop> {
+    async fn validate(
+        mut self,
+        parent_head: [u8; 32],
+        bundle: (usize, impl Read),
+    ) -> Result<[u8; 32], Stop> {
         if self.instance.get_func(&*self.store, START_EXPORT).is_some() {
             self.call::<(), ()>(START_EXPORT, ()).await?;
         }
-        let (parent_at, _) = self.hand_over(&parent_head).await?;
-        let (bundle_at, bundle_len) = self.hand_over(&bundle).await?;
-        drop(bundle);
+        let (parent_at, _) = self.hand_over((32, &parent_head[..])).await?;
+        let (bundle_at, bundle_len) = self.hand_over(bundle).await?;
         let head_at: u32 = self.call("validate", (parent_at, bundle_at, bundle_len)).await?;
         let mut head = [0; 32];
         let read = self.memory.read(&*self.store, head_at as usize, &mut head);
@@ -169,11 +191,16 @@ impl<'a> Guest<'a> {
     }
 
     /// Copies bytes to where the module wants them, and returns their place and length.
-    async fn hand_over(&mut self, bytes: &[u8]) -> Result<(u32, u32), Stop> {
-        let len = u32::try_from(bytes.len()).map_err(|_| Stop::Invalid(Invalid::Memory))?;
+    async fn hand_over(
+        &mut self,
+        (count, mut bytes): (usize, impl Read),
+    ) -> Result<(u32, u32), Stop> {
+        let len = u32::try_from(count).map_err(|_| Stop::Invalid(Invalid::Memory))?;
         let at: u32 = self.call("alloc", len).await?;
-        let written = self.memory.write(&mut *self.store, at as usize, bytes);
-        written.map_err(|_| Stop::Invalid(Invalid::BadPointer))?;
+        let place =
+            self.memory.data_mut(&mut *self.store).get_mut(at as usize..at as usize + count);
+        let read = bytes.read_exact(place.ok_or(Stop::Invalid(Invalid::BadPointer))?);
+        read.map_err(|error| Stop::Fault(Fault::new(error)))?;
         Ok((at, len))
     }
 
@@ -221,11 +248,4 @@ async fn end_slice() {
         false => Poll::Pending,
     };
     poll_fn(poll).await;
-}
-
-#[cfg(test)]
-#[test]
-fn a_run_that_panics_ends_without_a_verdict() {
-    let mut run = Run(State::Running(Box::pin(async { panic!("a bug in the interpreter") })));
-    assert!(matches!(run.step(), Some(Err(_))) && matches!(run.step(), Some(Err(_))));
 }

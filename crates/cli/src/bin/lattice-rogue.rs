@@ -24,6 +24,7 @@ struct Cli {
 }
 
 fn main() -> anyhow::Result<()> {
+    lattice_sandbox::enter();
     let cli = Cli::parse();
     if let Some(orders) = cli.gateway {
         return rogue::gateway(&orders);

@@ -65,21 +65,23 @@ impl Meter {
 
     /// Forgets the CPU time used so far. Unlike [`Self::new`], it is quick.
     pub fn start(&mut self) {
-        self.gauges.iter_mut().for_each(|gauge| gauge.cpu_s = cpu_s(gauge.pid));
-        (self.sampled, self.own_cpu_s) = (Instant::now(), self.read_own_cpu_s());
+        let usages = os::usages();
+        self.gauges.iter_mut().for_each(|gauge| gauge.cpu_s = cpu_s(&usages, gauge.pid));
+        (self.sampled, self.own_cpu_s) = (Instant::now(), self.read_own_cpu_s(&usages));
     }
 
-    fn read_own_cpu_s(&self) -> f64 {
-        self.own_pids.iter().copied().map(cpu_s).sum()
+    fn read_own_cpu_s(&self, usages: &os::Usages) -> f64 {
+        self.own_pids.iter().map(|&pid| cpu_s(usages, pid)).sum()
     }
 
     /// The sample stands for every second up to this one that has none yet.
     pub fn sample(&mut self, fleet: &Fleet, second: usize) {
         let span_s = std::mem::replace(&mut self.sampled, Instant::now()).elapsed().as_secs_f64();
-        let mut load = Load::default();
+        let (mut load, usages) = (Load::default(), os::usages());
         for (nth, gauge) in self.gauges.iter_mut().enumerate() {
             let Some(pid) = fleet.pid(gauge.cost.validator) else { continue };
-            let Some((cpu_s, rss_mb)) = gauge.read_usage(pid, span_s) else { continue };
+            let Some(&usage) = usages.get(&pid) else { continue };
+            let (cpu_s, rss_mb) = gauge.note_usage(pid, usage, span_s);
             if (nth + self.samples).is_multiple_of(self.stride) {
                 // It fails if the process has just been killed.
                 let _ = gauge.read_sockets(pid);
@@ -89,7 +91,7 @@ impl Meter {
             load.rss_mb += rss_mb as f32;
             load.mbit_s_out += gauge.mbit_s_out as f32;
         }
-        let own_cpu_s = self.read_own_cpu_s();
+        let own_cpu_s = self.read_own_cpu_s(&usages);
         load.drill_cores = ((own_cpu_s - self.own_cpu_s).max(0.0) / span_s) as f32;
         self.own_cpu_s = own_cpu_s;
         self.samples += 1;
@@ -106,14 +108,13 @@ impl Meter {
     }
 }
 
-fn cpu_s(pid: u32) -> f64 {
-    os::usage(pid).map_or(0.0, |usage| usage.0)
+fn cpu_s(usages: &os::Usages, pid: u32) -> f64 {
+    usages.get(&pid).map_or(0.0, |usage| usage.0)
 }
 
 impl Gauge {
     /// The CPU seconds since the last reading, and the megabytes now.
-    fn read_usage(&mut self, pid: u32, span_s: f64) -> Option<(f64, f64)> {
-        let (cpu_s, rss_bytes) = os::usage(pid)?;
+    fn note_usage(&mut self, pid: u32, (cpu_s, rss_bytes): (f64, u64), span_s: f64) -> (f64, f64) {
         let used_s = if pid == self.pid { cpu_s - self.cpu_s } else { cpu_s };
         (self.pid, self.cpu_s) = (pid, cpu_s);
         let (cost, rss_mb) = (&mut self.cost, rss_bytes as f64 / 1e6);
@@ -121,7 +122,7 @@ impl Gauge {
         cost.cpu_s += used_s;
         cost.rss_mb_mean += (rss_mb - cost.rss_mb_mean) * span_s / cost.up_s;
         cost.rss_mb_max = cost.rss_mb_max.max(rss_mb);
-        Some((used_s, rss_mb))
+        (used_s, rss_mb)
     }
 
     /// What a socket sent between its last reading and its closing is missed.

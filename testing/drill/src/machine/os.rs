@@ -1,16 +1,41 @@
 //! The system calls that measure processes.
 
-use std::io;
+use std::{collections::HashMap, io};
 
-/// A process's CPU seconds so far, and its resident bytes. It needs Linux's `/proc`.
-pub(super) fn usage(pid: u32) -> Option<(f64, u64)> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+/// Each process's CPU seconds so far and its resident bytes, with its workers'.
+pub(super) type Usages = HashMap<u32, (f64, u64)>;
+
+/// It needs Linux's `/proc`.
+pub(super) fn usages() -> Usages {
+    let mut all = Usages::new();
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    for (payer, cpu_s, bytes) in pids.filter_map(usage) {
+        let sum = all.entry(payer).or_default();
+        *sum = (sum.0 + cpu_s, sum.1 + bytes);
+    }
+    all
+}
+
+/// The process that pays for this one, and this one's CPU seconds and bytes.
+fn usage(pid: u32) -> Option<(u32, f64, u64)> {
+    let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+    let stat = read("stat")?;
     // The fields are numbered from 1, and the name, which may hold spaces, is the second.
-    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let (name, fields) = stat.rsplit_once(") ")?;
+    let fields = Vec::from_iter(fields.split(' '));
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let ticks = rustix::param::clock_ticks_per_second();
-    let page = rustix::param::page_size();
-    Some(((field(14)? + field(15)?) as f64 / ticks as f64, field(24)? * page as u64))
+    let (mut payer, mut ticks, mut pages) = (pid, field(14)? + field(15)?, field(24)?);
+    if name.ends_with(lattice_sandbox::WORKER_NAME) {
+        // The pages of the program's file are its parent's too.
+        let shared = read("statm")?.split(' ').nth(2)?.parse().ok()?;
+        (payer, pages) = (field(4)? as u32, pages.saturating_sub(shared));
+    } else if pid != std::process::id() {
+        // A validator's children that have ended were workers. The drill's were validators.
+        ticks += field(16)? + field(17)?;
+    }
+    let cpu_s = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
+    Some((payer, cpu_s, pages * rustix::param::page_size() as u64))
 }
 
 /// How many more files all processes together may open. It needs Linux's `/proc`.

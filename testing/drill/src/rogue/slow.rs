@@ -30,13 +30,17 @@ impl Validation for Slow<Arc<dyn Validation>> {
 impl Check for Slow<Box<dyn Check>> {
     fn step(&mut self) -> CheckStep {
         // CPU time, or the wait for a core of a crowded machine would be multiplied too.
-        let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        let (began, cpu_before) = (Instant::now(), thread_cpu_time() + self.cpu_elsewhere());
         let step = self.inner.step();
-        let worked = thread_cpu_time() - cpu_before;
+        let worked = thread_cpu_time() + self.cpu_elsewhere() - cpu_before;
         let factor = || self.schedule.in_force(Action::Slow).map(|s| s.factor).fold(1.0, f64::max);
         while let Some(left) = worked.mul_f64(factor()).checked_sub(began.elapsed()) {
             std::thread::sleep(left.min(NAP));
         }
         step
+    }
+
+    fn cpu_elsewhere(&self) -> Duration {
+        self.inner.cpu_elsewhere()
     }
 }

@@ -1,0 +1,152 @@
+//! Chains' rules run in worker processes, whose end is no verdict and stops nobody else.
+
+#![cfg(target_os = "linux")]
+
+mod common;
+
+use common::{Network, Running, eventually, free_address, lattice};
+use lattice_executor::{Invalid, Limits, Outcome, to_binary, toy};
+use lattice_sandbox::{Rules, Sandbox, WORKER_NAME};
+use std::{fs, process::Command, sync::Mutex, thread, time::Duration};
+
+const LIMITS: Limits = Limits { fuel: 1 << 50, memory_bytes: 64 << 20 };
+
+/// Tests that look at this process's workers take turns.
+static ALONE: Mutex<()> = Mutex::new(());
+
+fn with_a_sandbox(test: impl FnOnce(&Sandbox)) {
+    let _alone = ALONE.lock();
+    eventually("no worker is left", || own_workers().is_empty().then_some(()));
+    test(&Sandbox::new(env!("CARGO_BIN_EXE_lattice").into()));
+}
+
+fn rules(module: Vec<u8>, limits: Limits) -> Rules {
+    Rules { hash: rand::random(), module: module.into(), limits }
+}
+
+fn status(pid: u32, field: &str) -> Option<String> {
+    let all = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    Some(all.lines().find_map(|line| line.strip_prefix(field))?.trim().into())
+}
+
+fn workers_of(parent: u32) -> Vec<u32> {
+    let all = fs::read_dir("/proc").unwrap().flatten();
+    let pids = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let has = |pid, field, value: &str| status(pid, field).is_some_and(|found| found == value);
+    let children = pids.filter(|&pid| has(pid, "PPid:", &parent.to_string()));
+    children.filter(|&pid| has(pid, "Name:", WORKER_NAME)).collect()
+}
+
+fn own_workers() -> Vec<u32> {
+    workers_of(std::process::id())
+}
+
+fn wait_for_end(pid: u32) {
+    let is_left = || status(pid, "State:").zip(status(pid, "Threads:"));
+    let has_ended =
+        || is_left().is_none_or(|(state, count)| state.starts_with('Z') && count == "1");
+    eventually("it has ended", || has_ended().then_some(()));
+}
+
+fn kill(pid: u32) {
+    assert!(Command::new("sh").args(["-c", &format!("kill -9 {pid}")]).status().unwrap().success());
+    wait_for_end(pid);
+}
+
+fn assert_runs_the_toy(sandbox: &Sandbox, (variant, rules): (u64, &Rules), bytes: usize) {
+    let mut bundle = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
+    toy::set_cost(&mut bundle, 9);
+    let expected = toy::head(variant, [7; 32], &bundle);
+    let outcome = sandbox.start(rules.clone(), [7; 32], bundle.into()).finish();
+    assert!(matches!(outcome, Ok(Outcome::Head { head, .. }) if head == expected), "{outcome:?}");
+}
+
+#[test]
+fn one_worker_serves_chain_after_chain_and_holds_nothing() {
+    with_a_sandbox(|sandbox| {
+        let toys = [0, 1].map(|variant| rules(toy::module(variant), LIMITS));
+        let takes_no_bundle =
+            toy::source(0).replace("(local $at i32)", "(local $at i32) unreachable");
+        let takes_no_bundle = rules(to_binary(takes_no_bundle.as_bytes()).unwrap(), LIMITS);
+        for (variant, bytes) in [(0, 0), (0, 5 << 20), (1, 70_000), (1, 100), (0, 65_536)] {
+            (0..2).for_each(|_| {
+                assert_runs_the_toy(sandbox, (variant, &toys[variant as usize]), bytes)
+            });
+            let mut run = sandbox.start(takes_no_bundle.clone(), [0; 32], vec![1; bytes].into());
+            assert!(matches!(run.finish(), Ok(Outcome::Invalid(Invalid::Trap(_)))));
+        }
+        let [worker] = own_workers()[..] else { panic!("{:?}", own_workers()) };
+        let filters = |pid| status(pid, "Seccomp_filters:").unwrap().parse::<u32>().unwrap();
+        assert_eq!(filters(worker), filters(std::process::id()) + 1);
+        assert_eq!(fs::read(format!("/proc/{worker}/environ")).unwrap(), b"");
+        let files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap();
+        let kind = |file: fs::DirEntry| fs::read_link(file.path()).unwrap().display().to_string();
+        let kinds =
+            Vec::from_iter(files.flatten().map(|file| kind(file).replace(char::is_numeric, "")));
+        assert_eq!(kinds, ["pipe:[]", "pipe:[]", "/dev/null"]);
+    });
+}
+
+#[test]
+fn a_run_stands_still_between_steps_and_its_workers_end_is_no_verdict() {
+    with_a_sandbox(|sandbox| {
+        let toy = rules(toy::module(0), LIMITS);
+        let begin = || {
+            let mut run = sandbox.start(toy.clone(), [0; 32], vec![0xff; 4].into());
+            while run.cpu_time() < Duration::from_millis(100) {
+                assert_eq!(run.step(), None);
+            }
+            let is_stopped =
+                |&pid: &u32| status(pid, "State:").is_some_and(|it| it.starts_with('T'));
+            (run, eventually("it stands still", || own_workers().into_iter().find(is_stopped)))
+        };
+        let (run, worker) = begin();
+        drop(run);
+        wait_for_end(worker);
+
+        // Its worker outlives the thread that asked for it.
+        let (mut run, worker) = thread::scope(|scope| scope.spawn(begin).join().unwrap());
+        assert_eq!(run.step(), None);
+        kill(worker);
+        let fault = run.finish().unwrap_err().to_string();
+        assert!(fault.contains("SIGKILL"), "{fault}");
+
+        assert_runs_the_toy(sandbox, (0, &toy), 100);
+        own_workers().into_iter().for_each(kill);
+        assert_runs_the_toy(sandbox, (0, &toy), 100);
+    });
+}
+
+/// Bug 37. A panic in a run ends the process that runs it, just as these kills do.
+#[test]
+fn validators_and_gateways_outlive_their_workers_and_take_them_along() {
+    let network = Network::found();
+    let mut parents = network.start_all();
+    assert!(parents.iter().all(|parent| workers_of(parent.0.id()).is_empty()));
+    let (door, path) = (free_address(), |name| network.dir.path().join(name));
+    lattice_node::keyfile::write(&path("toy.key"), &lattice_protocol::Seed([1; 32]), None).unwrap();
+    let mut gateway = lattice();
+    gateway.args(["gateway", "--chain", "toy", "--genesis", "genesis.json", "--key", "toy.key"]);
+    gateway.args(["--data", "gateway", "--listen", &door.to_string()]);
+    gateway.current_dir(&network.dir).stderr(fs::File::create(path("gateway.log")).unwrap());
+    parents.push(Running(gateway.spawn().unwrap()));
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let finalize = |number: u8| {
+        let post = http.post(format!("http://{door}/v1/chains/toy/blocks?wait=final"));
+        let answer = post.body(vec![number, 0, 0, 0]).send().ok()?;
+        (answer.json::<serde_json::Value>().ok()?["stage"] == "final").then_some(())
+    };
+    let mut workers = Vec::new();
+    for number in 1..=3 {
+        workers.into_iter().for_each(kill);
+        eventually("a block is final", || finalize(number));
+        let each = Vec::from_iter(parents.iter().map(|parent| workers_of(parent.0.id())));
+        workers = each.concat();
+        assert!(!each[4].is_empty() && workers.len() >= 3, "{each:?}");
+    }
+    for parent in &mut parents {
+        assert_eq!(parent.0.try_wait().unwrap(), None);
+        parent.0.kill().unwrap();
+    }
+    workers.into_iter().for_each(wait_for_end);
+}

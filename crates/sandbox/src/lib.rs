@@ -1,0 +1,77 @@
+//! Runs chains' rules in worker processes that hold no key, file or socket.
+//!
+//! Every validator runs what any owner sends. In its own process, one bug in an engine would let
+//! an owner stop them all, or read their keys. Here it costs a worker, and that run has no verdict.
+//!
+//! A worker is the same program under another name, so `main` must begin with [`enter`]. Workers
+//! start when they are needed, serve one run at a time, and end after a minute without one.
+
+#![warn(missing_docs)]
+
+#[cfg_attr(target_os = "linux", path = "os/linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "os/other.rs")]
+mod os;
+mod pool;
+mod run;
+mod serve;
+mod wire;
+mod worker;
+
+pub use run::Run;
+
+use bytes::Bytes;
+use lattice_executor::Limits;
+use pool::Pool;
+use std::{
+    env,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+/// What a worker is called, in its arguments and in the list of processes.
+pub const WORKER_NAME: &str = "lattice-worker";
+
+static OWN: OnceLock<Sandbox> = OnceLock::new();
+
+/// In a worker, this serves runs and never returns. Anywhere else it makes [`Sandbox::own`] exist.
+pub fn enter() {
+    if env::args_os().next().is_some_and(|name| name == WORKER_NAME) {
+        serve::serve();
+    }
+    OWN.get_or_init(|| Sandbox::new(os::own_program()));
+}
+
+/// A chain's rules, which were admitted.
+#[derive(Clone)]
+pub struct Rules {
+    /// A hash of the other fields.
+    pub hash: [u8; 32],
+    /// The binary module.
+    pub module: Bytes,
+    /// What one block may use.
+    pub limits: Limits,
+}
+
+/// A set of workers. Clones share it.
+#[derive(Clone)]
+pub struct Sandbox {
+    pool: Arc<Pool>,
+}
+
+impl Sandbox {
+    /// Its workers are processes of `program`, whose `main` begins with [`enter`].
+    pub fn new(program: PathBuf) -> Self {
+        Self { pool: Arc::new(Pool::new(program)) }
+    }
+
+    /// The sandbox of this program, if that has called [`enter`].
+    pub fn own() -> Option<Self> {
+        OWN.get().cloned()
+    }
+
+    /// Begins a run. It takes a worker from its first step until it ends or is dropped, so the caller
+    /// bounds the workers by the runs that it has under way.
+    pub fn start(&self, rules: Rules, parent_head: [u8; 32], bundle: Bytes) -> Run {
+        Run::new(self.clone(), rules, parent_head, bundle)
+    }
+}

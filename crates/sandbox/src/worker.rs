@@ -1,0 +1,140 @@
+//! A worker, from the outside. Nothing that it does or omits can hold up the caller.
+
+use crate::{WORKER_NAME, os};
+use borsh::BorshDeserialize;
+use bytes::{Buf, Bytes};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::{Errno, ioctl_fionbio, ioctl_fionread},
+};
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, Read},
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+pub(crate) use rustix::process::Signal;
+
+const MOST_ANSWER_BYTES: usize = 1 << 16;
+
+/// Dropping it kills the process, and waits for its end.
+pub(crate) struct Worker {
+    child: Child,
+    input: ChildStdin,
+    output: ChildStdout,
+    /// The pipe points at these bytes. If they were freed while it still held some, the worker could
+    /// read whatever took their place.
+    lent: Vec<Bytes>,
+    unsent: VecDeque<Bytes>,
+    received: Vec<u8>,
+    /// The hash of the rules that it has prepared.
+    pub holds: Option<[u8; 32]>,
+}
+
+impl Worker {
+    /// The worker ends with the calling thread, and has its priority.
+    pub fn spawn(program: &Path) -> io::Result<Self> {
+        let mut command = Command::new(program);
+        // In the parent's group, a terminal's signals would end or resume it.
+        command.arg0(WORKER_NAME).env_clear().current_dir("/").process_group(0);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut child = command.spawn()?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        let (lent, unsent, received) = Default::default();
+        let worker = Self { child, input, output, lent, unsent, received, holds: None };
+        ioctl_fionbio(&worker.input, true)?;
+        ioctl_fionbio(&worker.output, true)?;
+        Ok(worker)
+    }
+
+    pub fn is_alive(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(None))
+    }
+
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        Ok(rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal)?)
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        os::cpu_time(&self.child).unwrap_or_default()
+    }
+
+    /// Gives it an order, for which it may use so much memory. [`Self::listen`] does the sending.
+    pub fn ask(&mut self, pieces: Vec<Bytes>, memory_bytes: u64) {
+        os::limit_memory(&self.child, memory_bytes);
+        self.unsent = pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
+        self.lent = pieces;
+    }
+
+    /// Waits for the answer, but not past `deadline`. After an error the worker is of no more use.
+    pub fn listen<T: BorshDeserialize>(&mut self, deadline: Instant) -> io::Result<Option<T>> {
+        loop {
+            self.send()?;
+            let left = deadline.saturating_duration_since(Instant::now());
+            let mut pipes = [
+                PollFd::new(&self.output, PollFlags::IN),
+                PollFd::new(&self.input, PollFlags::OUT),
+            ];
+            let watched = if self.unsent.is_empty() { 1 } else { 2 };
+            match poll(&mut pipes[..watched], left.try_into().ok().as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+            let answer = self.receive()?;
+            if answer.is_some() || Instant::now() >= deadline {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Frees what its order had borrowed, unless it has left some of that unread.
+    pub fn settle(&mut self) -> bool {
+        let has_read_all = self.unsent.is_empty() && ioctl_fionread(&self.input) == Ok(0);
+        self.lent.retain(|_| !has_read_all);
+        has_read_all
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        while let Some(piece) = self.unsent.front_mut() {
+            match os::lend(&self.input, piece) {
+                Ok(sent) if sent == piece.len() => _ = self.unsent.pop_front(),
+                Ok(sent) => piece.advance(sent),
+                // If it has ended, its output tells why.
+                Err(e) if matches!(e.kind(), ErrorKind::WouldBlock | ErrorKind::BrokenPipe) => {
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn receive<T: BorshDeserialize>(&mut self) -> io::Result<Option<T>> {
+        let room = (MOST_ANSWER_BYTES - self.received.len()) as u64;
+        let read = (&mut self.output).take(room).read_to_end(&mut self.received);
+        if let Some((length, answer)) = self.received.split_first_chunk()
+            && u32::from_le_bytes(*length) as usize <= answer.len()
+        {
+            return borsh::from_slice(&std::mem::take(&mut self.received)[4..]).map(Some);
+        }
+        match read {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            Err(error) => Err(error),
+            Ok(_) => Err(io::Error::other(format!("its worker ended with {}", self.end()?))),
+        }
+    }
+
+    fn end(&mut self) -> io::Result<std::process::ExitStatus> {
+        self.child.kill()?;
+        self.child.wait()
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        _ = self.end();
+    }
+}
