@@ -7,7 +7,7 @@ groups:
         expr: lattice_alarms_total > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }}: It found a final block invalid. Check that block on another machine, and tell everybody."
+          summary: "{{ $labels.instance }}: The network contradicts its verdict on a block. Check that block on another machine, and tell everybody."
 
       - alert: LatticeDown
         expr: up{job="lattice"} == 0

@@ -272,7 +272,7 @@ pub struct ValidatorStatus {
     pub chunks_restored: u64,
     pub checks_begun: u64,
     pub checks_waiting: usize,
-    /// Final blocks that it found invalid (R8).
+    /// Its verdicts that the network has contradicted (R8).
     pub alarms: u64,
     /// Its own clock, in milliseconds since 1970.
     pub clock_ms: u64,

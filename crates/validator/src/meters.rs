@@ -61,7 +61,7 @@ impl Meters {
             lag_ms: context.gauge("lag_ms", "How old the newest relay block is, or may be"),
             peers: context.gauge("peers", "Validators that are connected"),
             checks_begun: context.counter("checks_begun", "Checks begun for approval"),
-            alarms: context.counter("alarms", "Final blocks that this validator found invalid"),
+            alarms: context.counter("alarms", "Verdicts of this validator that were refuted"),
             chunks_restored: context.counter("chunks_restored", "Chunks rebuilt by repair"),
             saving: Stopwatch::new(context, "saving_seconds", "From chunks out to a certificate"),
             drawing: Stopwatch::new(context, "drawing_seconds", "From our share to the beacon"),

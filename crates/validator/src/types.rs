@@ -166,6 +166,6 @@ pub struct Status {
     pub repair: Progress,
     pub checks_begun: u64,
     pub checks_waiting: usize,
-    /// Final blocks that this validator found invalid (R8).
+    /// Verdicts of this validator that were refuted (R8).
     pub alarms: u64,
 }

@@ -114,7 +114,7 @@ fn duties(status: &NodeStatus, own: &ValidatorStatus) -> Finding {
         "{checks_begun} checks begun, {checks_waiting} waiting; {chunks_missing} chunks to restore"
     );
     let (grade, found, advice) = if *alarms > 0 {
-        (Grade::Fail, format!("it found {alarms} final blocks invalid"), "see docs/operating.md")
+        (Grade::Fail, format!("{alarms} of its verdicts were refuted"), "see docs/operating.md")
     } else if status.disabled.contains(&own.index) {
         (Grade::Fail, "it is disabled, for losing a dispute (R9)".into(), "see /v1/offences")
     } else {

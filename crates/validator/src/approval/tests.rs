@@ -78,6 +78,19 @@ fn an_invalid_verdict_gives_no_approval() {
 }
 
 #[test]
+fn a_verdict_that_the_votes_refute_gives_no_approval() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    told(&mut h, &mut assignments);
+    let others = h.net.everyone().filter(|&other| other != h.ctx.me);
+    let votes = others.map(|other| h.net.votes(other, &[(0, Verdict::Invalid)]));
+    let votes = Vec::from_iter(votes.take(h.ctx.thresholds().faulty() + 1));
+    h.net.step(&votes);
+    h.follow();
+    h.record(DRAWN.block(0).id, Verdict::Valid);
+    assert_eq!(told(&mut h, &mut assignments), NOBODY);
+}
+
+#[test]
 fn only_a_collector_that_was_shown_a_ticket_can_call_it() {
     let (mut h, mut assignments) = (checker(bounds(0).1, bounds(2000).1), Assignments::default());
     assert_eq!(told(&mut h, &mut assignments), NOBODY, "it is above the ceiling");

@@ -22,6 +22,10 @@ pub(super) fn wrap(inner: Arc<dyn Validation>, schedule: Arc<Schedule>) -> Arc<d
 }
 
 impl Validation for Slow<Arc<dyn Validation>> {
+    fn is_sincere(&self) -> bool {
+        self.inner.is_sincere()
+    }
+
     fn begin(&self, case: Case) -> Box<dyn Check> {
         Box::new(Slow { inner: self.inner.begin(case), schedule: self.schedule.clone() })
     }
