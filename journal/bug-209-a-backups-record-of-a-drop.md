@@ -18,3 +18,9 @@ The record still wins if the block's parent is dead, or if a queued block withou
 **A hole in that fix.** Another tester showed on real processes that the block was still deleted if its parent had been posted again too, and had become final. The parent's record came back, and had no file in the queue to outweigh it.
 Such a record now ends a child only if another queued block has the parent's number. `nor_does_the_record_of_its_parents_drop` failed before. So that a power cut cannot leave the same files, a burial syncs the queue once for each block, and not once in all.
 Its cost: a backup that was taken in the middle of a burial, and has a child's file without its parent's, now leaves a gap. The gateway then says 503 and names the missing block, as in bug 95. A third tester showed that once, and no loss or fork.
+
+**A second hole, and the end of the rule.** A tester's backup also had a replacement of the first block in its queue. That number was final, but the file counted as a rival, so 14 of 20 blocks that had got 200 were deleted.
+Ignoring final numbers would have been a third exception, and a lost disk does not know them. Either file can be the backup's, so no rule about files can be right.
+
+A start now deletes nothing for a record of a drop. A block with both files waits behind its siblings, like [two files with one number](bug-196-two-files-with-one-number.md), until it is the next or the chain has passed it. Its delivery then ends it on a fact.
+That also removes the gap above, and the sync for each buried block. `nor_does_the_record_of_its_parents_drop` has the new case, and `reposted_on_new_disk` and `replaced` in `testing/promises` play both directions on real processes.

@@ -457,3 +457,14 @@ It now asks for 500 to that repeat, and for the 503 to another bundle. Both must
 | The test that bug 197 replaced | a tester of that fix | The old one demanded the bug. The new one is as strict, and also demands the wait after the drop. |
 | `posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial`, with bug 200 | that tester, and a maintainer who did not write it | It demanded the false 503. It still demands a prompt and clear 503 for a new block, and now a 500 for the repeat. |
 | The rule `schema` of `testing/promises/judge.py` | a maintainer who did not write it | It refused the members of a block's status in a problem document, which the schema allows in words. It now holds them to `BlockStatus`, and still refuses any stray member. One tampering was added. |
+
+## Saved at inclusion
+
+| old test | why | now |
+|---|---|---|
+| The nine of `gateway/rivals`, one of them expected to fail | They demanded the contest between a queued block and a stored sibling, which is gone. | `nothing_is_built_on_a_queued_block_whose_sibling_is_saved`, among four and five with both siblings held by all: the case that was open. `a_stored_block_is_called_saved_only_once_it_is_included`. |
+| Four of `gateway/key_changes`, two of `lost_disks` and one of `long_lists` | They demanded a wait for a retired key's block that is not included. | `no_disk_signs_a_sibling_of_a_saved_block_that_a_retired_key_signed_first`, on an empty disk and on copies from before and after the drop. `a_dropped_block_does_not_hold_its_gateway_up` demands the opposite of the wait. |
+| `of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kept` | Saved meant held. | Both are held, and the saved one is included. |
+| Three of bug 209 in `gateway/src/disk/tests.rs` | They read which files a start deletes. | The same files. They demand that the block is kept and queued, or that the replacement goes first. |
+| The acts `forgetful` and `crowds` | `wait=saved` no longer ends before inclusion. | They wait until the block is stored. Only `once_dropped` waits for inclusion the second time, since holders list its retired key. |
+| Both outside checks' lists of saved blocks | They went by the stage. | `is_stored` also counts a block that waits for inclusion, so each must still last its day. |

@@ -9,7 +9,7 @@ import math
 import rules
 from history import History, block_of
 from impostors import NO_BLOCK
-from record import SAVED
+from record import SAVED, is_stored
 
 LAG_S = 60
 HEALTHY_WAIT_S = 6
@@ -83,7 +83,7 @@ def saved_blocks_are_rebuilt(h, verify):
             yield f"no bundle: {brief(e)}"
     if h.of["finished"]:
         saved = h.finals.keys() | {status["id"] for e, status in h.statuses if e["at"] == "cli"}
-        saved |= {status["id"] for e, status in h.statuses if e.get("post") and status["stage"] in SAVED}
+        saved |= {status["id"] for e, status in h.statuses if e.get("post") and is_stored(status)}
         yield from (f"{block} was not rebuilt at the end" for block in saved - fetched)
 
 

@@ -7,7 +7,7 @@ import re
 import rules
 from history import block_of
 from judge import LAG_S, brief, promise, validity
-from record import SAVED
+from record import is_stored
 
 DEAD = ("refused", "invalid", "orphaned")
 LOST_DISK = ("wipe", "rollback")
@@ -23,10 +23,10 @@ def lacks(h, **wanted):
 
 
 def saved_since(h):
-    """When a client was first told that each block is saved, or has come further."""
+    """When a client was first told that each block is stored, or has come further."""
     since = h.first_proofs()
     for e, status in h.statuses:
-        if status["stage"] in SAVED:
+        if is_stored(status):
             since[status["id"]] = min(e["t"], since.get(status["id"], math.inf))
     return since
 

@@ -230,9 +230,10 @@ def forgetful(net):
         parent = rules.ZERO
         while net.now() < until:
             wiped.copy_disk()
-            if not (block := post(wiped, parent, rules.recipe(net.rng, 5000), "&wait=saved")):
+            if not (block := post(wiped, parent, rules.recipe(net.rng, 5000))):
                 sleep(1)
                 continue
+            assert net.until_stored(wiped, block), "a block is not stored"
             if net.rng.random() < 0.3:
                 each(Server.kill, v + [wiped]), each(Server.start, v)
             net.rng.choice([wiped.wipe, wiped.roll_back])(), wiped.start()
@@ -832,7 +833,7 @@ def crowds(net):
 
     def save(recipe):
         """A power cut makes its backers forget it. Gives whether that came before its inclusion."""
-        block = until_taken(recipe, "&wait=saved")
+        assert net.until_stored(gateway, block := until_taken(recipe, "")), "a block is not stored"
         each(Server.kill, v + [gateway]), bring_back(v), sleep(2)
         return net.ask(v[0], "/v1/chains/own")["got"]["included"]["id"] != block
 
@@ -855,9 +856,9 @@ def crowds(net):
         gateway.start(), sleep(8), gateway.kill(), gateway.copy_disk()
         gateway.command = [part.replace(f"/{old}.key", f"/{key}.key") for part in gateway.command]
         gateway.start()
-        if is_open := save(recipe):
-            gateway.roll_back()
-        return is_open
+        until_taken(recipe, "&wait=saved")  # Holders list the retired key, so only its inclusion keeps its place.
+        each(Server.kill, v + [gateway]), bring_back(v), gateway.roll_back()
+        return True
 
     for harm in (among_failures, once_dropped) * 2:
         net.step(harm.__name__)

@@ -9,7 +9,7 @@ import struct
 import subprocess
 import tempfile
 
-from net import LATTICE, SAVED, at_once, rules
+from net import LATTICE, SAVED, at_once, is_stored, rules
 
 BEHIND_S = 13  # api.md allows an answer to be about 12 s behind.
 SETTLED_S = 15
@@ -84,7 +84,7 @@ class History:
         note = lambda table, block, t: table.__setitem__(block, min(t, table.get(block, math.inf)))
         for e, status in self.statuses:
             self.headers.setdefault(status["id"], status["header"])
-            if status["stage"] in SAVED:
+            if is_stored(status):
                 note(self.saved, status["id"], e["t"])
             if status["stage"] == "final":
                 note(self.final, status["id"], e["t"])
@@ -521,7 +521,7 @@ def siblings(h):
     """A gateway signs no sibling of a block that it called saved, even after it has lost its disk."""
     saved, ended = {}, {status["id"] for _, status in h.statuses if status["stage"] in ("invalid", "orphaned", "dropped", "expired")}
     for e, status in h.statuses:
-        if status["stage"] in SAVED and status["id"] not in ended:
+        if is_stored(status) and status["id"] not in ended:
             saved.setdefault((e["at"], status["parent"]), []).append((e["t"], status["id"]))
     drops = [(e["at"], status["id"], e["t"]) for e, status in h.statuses if status["stage"] == "dropped"]
 

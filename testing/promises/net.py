@@ -21,13 +21,13 @@ LATTICE = os.path.abspath(os.environ.get("LATTICE", "target/release/lattice"))
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "outside"))
 import rules  # noqa: E402  The project's test chain, and its twin.
+from record import SAVED, is_stored  # noqa: E402, F401
 from wires import Wires  # noqa: E402
 
 DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7, flaky_reads=8, chunk_reads_fail=9, reads_fail_after=100)
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 # A tied process dies with the thread that started it, so one lasting thread starts them all.
 STARTER = concurrent.futures.ThreadPoolExecutor(1)
-SAVED = ("saved", "included", "approved", "disputed", "final")
 
 
 def at_once(work, items, threads=16):
@@ -309,9 +309,13 @@ class Net:
         return self.add("http", **event)
 
     def note_saved(self, status):
-        if isinstance(status, dict) and status.get("stage") in SAVED and status["id"] not in self.saved_at:
+        if isinstance(status, dict) and is_stored(status) and status["id"] not in self.saved_at:
             self.saved_at[status["id"]] = self.now()
             self.saved.append((status["chain"], status["number"], status["id"]))
+
+    def until_stored(self, gateway: Server, block: str, wait_ms: int = 20000) -> bool:
+        """Waits at the gateway that took the block. It need not be included."""
+        return is_stored(self.ask(gateway, f"/v1/blocks/{block}?until=backed&hint=true&wait_ms={wait_ms}")["got"] or {})
 
     def listen(self, answer, events, until):
         fields = {}

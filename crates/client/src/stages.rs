@@ -85,7 +85,8 @@ impl Client {
         }
         let plain = BlockStatus::new(&said.header, said.stage);
         let waiting_for = said.waiting_for.filter(|_| !is_ruled);
-        Ok(BlockStatus { waiting_for, timeline: said.timeline, ..plain })
+        let stored = plain.stored || said.stored;
+        Ok(BlockStatus { stored, waiting_for, timeline: said.timeline, ..plain })
     }
 
     /// A block's status. An end is verified by its proof. Any other stage but `received`, and each

@@ -11,7 +11,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{BlockId, Head, Header, SignedHeader, Tip};
+use lattice_protocol::{BlockId, Head, Header, SignedHeader, Tip, ValidatorSet};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -29,6 +29,14 @@ pub(super) struct Post {
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
     pub arrived: Instant,
+}
+
+impl Post {
+    /// Whether it is this block, if it has this block's parent. It encodes the bundle.
+    pub fn repeats(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
+        self.head.is_none_or(|head| head == header.head)
+            && describes(validator_set, header, &self.bundle)
+    }
 }
 
 /// A 429 or 503 would promise that the block is not taken.
@@ -75,10 +83,7 @@ impl Gateway {
             return Err(problem);
         }
         let validator_set = self.client.validator_set().clone();
-        let is_same = move |header: &Header| {
-            post.head.is_none_or(|head| head == header.head)
-                && describes(&validator_set, header, &post.bundle)
-        };
+        let is_same = move |header: &Header| post.repeats(&validator_set, header);
         let Some(child) = blocking(move || children.into_iter().find(is_same)).await else {
             return Err(problem);
         };
@@ -119,7 +124,7 @@ impl Gateway {
             }
             return Err(problem);
         }
-        if let Some(draft) = self.repeated(&terms, is_fresh, parent, &post).await? {
+        if let Some(draft) = self.repeated(&terms, parent, post.clone()).await {
             return self.enqueue(draft).await;
         }
         let may_sign = self.ledger.borrow().may_sign();
@@ -182,12 +187,9 @@ impl Gateway {
     ) -> Result<BlockStatus, Problem> {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
-        let same = move |header: &Header| {
-            header.parent == parent.id
-                && post.head.is_none_or(|head| head == header.head)
-                && describes(&validator_set, header, &post.bundle)
-        };
-        if blocking(move || same(&header)).await {
+        if blocking(move || header.parent == parent.id && post.repeats(&validator_set, &header))
+            .await
+        {
             return self.keep(terms, &child.header, bundle).await.map(|()| child);
         }
         let BlockStatus { number, id, stage, .. } = child;
@@ -229,7 +231,7 @@ impl Gateway {
     }
 
     /// Whether the chain's terms allow the gateway to sign `post`, and its queue has room.
-    pub(super) fn may_take(
+    fn may_take(
         &self,
         terms: &ChainInfo,
         is_fresh: bool,
@@ -253,12 +255,7 @@ impl Gateway {
         Ok(())
     }
 
-    pub(super) async fn draft(
-        &self,
-        terms: &ChainInfo,
-        parent: Tip,
-        post: Post,
-    ) -> Result<Draft, Problem> {
+    async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
         let (number, Post { bundle, head, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
         let head = match head {

@@ -1,9 +1,9 @@
 //! Seeing accepted blocks to their ends.
 
-use super::{DiskError, Gateway, ledger::Alive};
+use super::{DiskError, Gateway, ledger::open_status};
 use lattice_client::{Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{BlockId, Header, Proof, WINDOW};
+use lattice_protocol::{Header, Proof, WINDOW};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The pause before something that must not be given up is tried again.
@@ -14,10 +14,6 @@ impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
     pub(super) fn start_deliveries(self: &Arc<Self>, mut fresh: Option<Draft>) {
         self.change(|ledger| {
-            // Until the lists are in, a queued block may be the sibling of a saved one.
-            if ledger.terms.is_err() {
-                return;
-            }
             let window = ledger.alive.values_mut().take(WINDOW as usize);
             for block in window.filter(|block| block.task.is_none()) {
                 let draft = fresh.take_if(|draft| draft.header.body == block.header);
@@ -53,7 +49,7 @@ impl Gateway {
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
-            let saved = tokio::sync::Notify::new();
+            let stored = tokio::sync::Notify::new();
             let ending = self.client.deliver(draft, |progress| match progress {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
@@ -61,14 +57,15 @@ impl Gateway {
                 Progress::Delayed(why) => {
                     tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
                 }
-                Progress::Saved(_) => {
-                    self.reach(header, Stage::Saved);
-                    saved.notify_one();
+                Progress::Stored(_) => {
+                    self.reach(header, Stage::Backed);
+                    stored.notify_one();
                 }
             });
             let inclusion = async {
-                saved.notified().await;
+                stored.notified().await;
                 self.client.wait_included(header.id()).await;
+                self.reach(header, Stage::Saved);
                 self.reach(header, Stage::Included);
                 std::future::pending().await
             };
@@ -102,7 +99,7 @@ impl Gateway {
                 block.stage = block.stage.max(stage);
             }
         });
-        let _ = self.stages.send(BlockStatus::new(header, stage));
+        let _ = self.stages.send(open_status(header, stage));
     }
 
     /// Ends a block, and the descendants that end with it.
@@ -113,29 +110,16 @@ impl Gateway {
         let mut family = vec![own_end(header, &why)];
         // If a block of its number is final, it may be this one, so each child has its own end.
         if family[0].stage != Stage::Expired || number > self.ledger.borrow().final_number() {
-            for descendant in self.ledger.borrow().family(block).into_iter().skip(1) {
-                descendant.task.iter().for_each(|task| task.abort());
-                let end = inherited_end(&descendant.header, &why);
+            let ledger = self.ledger.borrow();
+            for descendant in ledger.descendants(block) {
+                ledger.stop_delivery(descendant.id());
+                let end = inherited_end(&descendant, &why);
                 tracing::debug!(target: "lattice::block", block = %end.id, "{}", end.stage);
                 family.push(end);
             }
         }
-        self.record_deaths(family).await;
-    }
-
-    /// Gives up a block that has no delivery, and its descendants, in favour of its sibling `rival`.
-    pub(super) async fn give_way(self: &Arc<Self>, block: BlockId, rival: BlockId) {
-        tracing::warn!(target: "lattice::block", %block, %rival, "dropped for a held sibling");
-        let _writing = self.writing.lock().await;
-        let why = format!("block {block} is not saved, and its sibling {rival} may be");
-        let end = |one: &Alive| ended(&one.header, Stage::Dropped, why.clone());
-        let family = self.ledger.borrow().family(block).into_iter().map(end).collect();
-        self.record_deaths(family).await;
-    }
-
-    /// The family's parent is free only once this is on disk, or a restart would deliver them beside
-    /// their replacements. The caller holds `writing`.
-    async fn record_deaths(self: &Arc<Self>, family: Vec<BlockStatus>) {
+        // The parent is free only once this is on disk, or a restart would deliver the family beside
+        // its replacements.
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;
         let forgotten = self.change(|ledger| ledger.bury(&family));
         family.into_iter().for_each(|status| drop(self.stages.send(status)));

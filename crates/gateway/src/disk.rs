@@ -51,6 +51,9 @@ fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
 #[derive(Default)]
 pub(super) struct Found {
     pub queue: Vec<Header>,
+    /// Queued blocks that have a record of a drop too. A backup that is copied over the folder can
+    /// bring back either file, so the block may have been posted again, or replaced.
+    pub once_dropped: Vec<Header>,
     pub dead: Vec<BlockStatus>,
     pub finalized: Option<Tip>,
 }
@@ -98,16 +101,16 @@ impl Disk {
             .filter(|it| it.owner == disk.owner)
             .map(|it| it.tip);
         *disk.final_number.lock() = found.finalized.map_or(0, |tip| tip.number);
-        disk.forget_outdated_drops(&mut found.dead)?;
         for path in disk.list("queue")? {
             let header = disk.read(&path)?.header.body;
-            // A crash may come between recording a death and removing the block.
-            if found.dead.iter().any(|dead| dead.header == header) {
-                disk.remove(&path)?
-            } else {
-                found.queue.push(header)
+            match found.dead.iter().find(|dead| dead.header == header).map(|dead| dead.stage) {
+                None => found.queue.push(header),
+                Some(Stage::Dropped) => found.once_dropped.push(header),
+                // Nothing undoes any other end. A crash may come between its record and this.
+                Some(_) => disk.remove(&path)?,
             }
         }
+        found.dead.retain(|dead| !found.once_dropped.contains(&dead.header));
         Ok((disk, found))
     }
 
@@ -175,34 +178,6 @@ impl Disk {
         Ok(())
     }
 
-    /// A dropped block can be posted again, and a backup that is copied over the folder brings the
-    /// record of its drop back. So a block that has both files lives, unless its parent is dead or
-    /// another has its number. After a crash in [`bury`](Self::bury), nobody was told of that drop.
-    fn forget_outdated_drops(&self, dead: &mut Vec<BlockStatus>) -> Result<(), DiskError> {
-        let queue = self.list("queue")?;
-        let buried = Vec::from_iter(dead.iter().map(|it| self.path("queue", &it.header)));
-        let living = queue.iter().filter(|path| !buried.contains(path));
-        let taken = Vec::from_iter(living.filter_map(|path| number_in(path)));
-        // A dropped parent that has left the queue, and was not replaced, was posted again too.
-        let stays_dead = |it: &BlockStatus| {
-            it.stage != Stage::Dropped
-                || taken.contains(&it.number)
-                || queue.contains(&self.path("queue", &it.header))
-        };
-        // Parents come first.
-        for (status, path) in dead.clone().into_iter().zip(&buried) {
-            if status.stage == Stage::Dropped
-                && queue.contains(path)
-                && !taken.contains(&status.number)
-                && !dead.iter().any(|other| other.id == status.header.parent && stays_dead(other))
-            {
-                self.forget(&status.header)?;
-                dead.retain(|other| other.id != status.id);
-            }
-        }
-        Ok(())
-    }
-
     pub fn load(&self, header: &Header) -> Result<Draft, DiskError> {
         self.read(&self.path("queue", header))
     }
@@ -212,10 +187,8 @@ impl Disk {
         for status in family.iter().rev() {
             self.write(&self.path("dead", &status.header), &json(status))?;
             self.remove(&self.path("queue", &status.header))?;
-            // A child that outlasted its parent's file would pass for one that was posted again.
-            sync(&self.root.join("queue"))?;
         }
-        Ok(())
+        sync(&self.root.join("queue"))
     }
 
     pub fn finalize(&self, header: &Header) -> Result<(), DiskError> {
@@ -225,6 +198,7 @@ impl Disk {
             self.write(&self.root.join("final"), &json(&newest))?;
             *number = header.number;
         }
+        self.forget(header)?;
         self.remove(&self.path("queue", header))
     }
 
@@ -284,10 +258,6 @@ impl Disk {
 fn is_a_blocks_name(path: &Path) -> bool {
     let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
     parts.is_some_and(|(number, id)| number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok())
-}
-
-fn number_in(path: &Path) -> Option<u64> {
-    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
 }
 
 /// Locks the directory, and checks that it is new or has this `owner`.

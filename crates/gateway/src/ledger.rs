@@ -32,7 +32,7 @@ pub(super) fn disk_fails() -> Problem {
 pub(super) fn waits_for(what: &str, number: u64) -> Problem {
     Code::NotSynced.because(format!(
         "the gateway waits for {what}; restarted with --force-block {number} it would go on, and \
-         might sign a sibling of a saved block"
+         might sign a sibling of a stored block"
     ))
 }
 
@@ -42,6 +42,15 @@ pub(super) fn lacks(Tip { number, id, .. }: Tip) -> Problem {
         "the gateway's queue lacks block {number}, which is {id}; post each lost block again, and \
          name its parent, or delete the queue's later files and restart"
     ))
+}
+
+/// A delivery learns that its block is backed only from the certificate that it is stored.
+pub(super) fn open_status(header: &Header, stage: Stage) -> BlockStatus {
+    if stage == Stage::Backed {
+        BlockStatus::stored(header)
+    } else {
+        BlockStatus::new(header, stage)
+    }
 }
 
 pub(super) struct Alive {
@@ -65,7 +74,8 @@ pub(super) struct Counts {
 pub(super) struct Ledger {
     /// By number. With one block to a number, the gateway cannot fork its own chain.
     pub alive: BTreeMap<u64, Alive>,
-    /// Queued blocks that share a number, in order. Each waits here for [its turn](Self::next_spare).
+    /// Queued blocks that share a number, and then those that were once dropped. Each waits here for
+    /// [its turn](Self::next_spare).
     spares: Vec<Header>,
     /// Blocks whose chunks validators held at the start, and that are not alive here.
     pub held: Vec<SignedHeader>,
@@ -117,6 +127,7 @@ impl Ledger {
                 several => ledger.spares.extend_from_slice(several),
             }
         }
+        ledger.spares.extend(found.once_dropped);
         ledger
     }
 
@@ -151,26 +162,20 @@ impl Ledger {
         own >= stage || self.queued(id).is_none()
     }
 
-    /// A spare that may be alive now. Its number is free, and its delivery cannot make a saved
-    /// sibling lose: either that number is decided, or validators hold no other block for it.
+    /// A spare that may be alive now: its number is free, and it is decided or the next.
     pub fn next_spare(&self) -> Option<&Header> {
         let terms = self.spares.first().and(self.terms.as_ref().ok())?;
         let mut free = self.spares.iter().filter(|spare| !self.alive.contains_key(&spare.number));
         if let Some(passed) = free.clone().find(|spare| self.has_passed(spare)) {
             return Some(passed);
         }
-        let (tip, held) = (self.newest(terms)?, self.held_children());
-        let is_unopposed = |spare: &Header| held.iter().all(|one| one.body == *spare);
-        let is_included = |spare: &Header| spare.id() == terms.included.id;
-        free.find(|spare| is_included(spare) || spare.extends(&tip) && is_unopposed(spare))
+        let tip = self.newest(terms)?;
+        free.find(|spare| spare.id() == terms.included.id || spare.extends(&tip))
     }
 
-    /// Makes that spare alive. It stays in `held`, as any block that a start finds.
     pub fn take_up_spare(&mut self) {
         if let Some(header) = self.next_spare().cloned() {
-            let held = std::mem::take(&mut self.held);
             self.add(header);
-            self.held = held;
         }
     }
 
@@ -186,7 +191,7 @@ impl Ledger {
 
     pub fn status(&self, id: BlockId) -> Option<BlockStatus> {
         // A block is not called dead before its parent is free for another.
-        let alive = self.alive(id).map(|block| BlockStatus::new(&block.header, block.stage));
+        let alive = self.alive(id).map(|block| open_status(&block.header, block.stage));
         let ruled = || self.proof(id).map(BlockStatus::ruled);
         let dead = || self.dead.iter().find(|dead| dead.id == id).cloned();
         let spare = || self.queued(id).map(|header| BlockStatus::new(header, Stage::Received));
@@ -218,16 +223,13 @@ impl Ledger {
 
     /// The same, for a block that may be one that is [missing](Self::missing).
     pub fn may_sign(&self) -> Result<(), Problem> {
-        let terms = self.terms.as_ref().map_err(Clone::clone)?;
+        self.terms.as_ref().map_err(Clone::clone)?;
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
-        if let Some(SignedHeader { body, key, .. }) = self.held_children().first() {
-            let what = if terms.producers.contains(key) {
-                format!("block {}, which it lacks, to be rebuilt or posted again", body.id())
-            } else {
-                format!("block {}, which a retired key signed, to be posted again", body.id())
-            };
+        if let Some(SignedHeader { body, .. }) = self.held_children().first() {
+            let what =
+                format!("block {}, which it lacks, to be rebuilt or posted again", body.id());
             return Err(waits_for(&what, body.number));
         }
         if self.next_spare().is_some() {
@@ -280,11 +282,6 @@ impl Ledger {
         self.alive(id).is_none() && !self.status(id).is_some_and(|own| own.stage.is_dead())
     }
 
-    /// The blocks that have ended here, and cannot come back.
-    pub fn never_final(&self) -> impl Iterator<Item = BlockId> {
-        self.dead.iter().filter(|own| own.stage.is_dead()).map(|own| own.id)
-    }
-
     /// The newest block on the relay chain, unless that is one of those alive here.
     fn foundation(&self, terms: &ChainInfo) -> Tip {
         let finalized = self.final_tip(terms);
@@ -323,15 +320,16 @@ impl Ledger {
     }
 
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's
-    /// rules allow. One by a retired key counts, since this gateway may have signed it too.
+    /// terms allow.
     pub fn held_children(&self) -> Vec<SignedHeader> {
         let Ok(terms) = &self.terms else { return Vec::new() };
         let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
             return Vec::new();
         };
         let rules = terms.rules_at(tip.number + 1);
-        let is_child = |SignedHeader { body, .. }: &&SignedHeader| {
+        let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
             body.extends(&tip)
+                && terms.producers.contains(key)
                 && body.rules == rules.hash
                 && body.bundle_bytes <= rules.limits.bundle_bytes
                 && self.is_foreign(body.id())
@@ -340,7 +338,7 @@ impl Ledger {
     }
 
     /// The headers of blocks that are alive here are kept too. Such a block may yet be dropped,
-    /// although it was saved after this disk was copied.
+    /// although it was stored under another key after this disk was copied.
     pub fn catch_up(&mut self, terms: ChainInfo, held: Vec<SignedHeader>) {
         self.held = held;
         self.adopt(terms);
@@ -390,23 +388,29 @@ impl Ledger {
         }
     }
 
-    /// Block `id` and its descendants, oldest first.
-    pub fn family(&self, id: BlockId) -> Vec<&Alive> {
-        let mut family: Vec<&Alive> = Vec::new();
-        for block in self.alive.values() {
-            if family.last().map_or(block.id == id, |parent| block.header.parent == parent.id) {
-                family.push(block);
-            }
+    /// The queued descendants of block `id`, oldest first.
+    pub fn descendants(&self, id: BlockId) -> Vec<Header> {
+        let (mut all, mut next) = (self.queued_children(Some(id)), 0);
+        while let Some(parent) = all.get(next) {
+            all.extend(self.queued_children(Some(parent.id())));
+            next += 1;
         }
-        family
+        all
+    }
+
+    pub fn stop_delivery(&self, id: BlockId) {
+        self.alive(id).and_then(|block| block.task.as_ref()).inspect(|task| task.abort());
     }
 
     /// Frees the parent of `family`. Returns the deaths that are no longer remembered.
     pub fn bury(&mut self, family: &[BlockStatus]) -> Vec<BlockStatus> {
         for (generation, status) in family.iter().enumerate() {
             // One that began meanwhile would later end whichever block has taken its number.
-            let delivery = self.alive.remove(&status.number).and_then(|block| block.task);
-            delivery.filter(|_| generation > 0).inspect(AbortHandle::abort);
+            if generation > 0 {
+                self.stop_delivery(status.id);
+            }
+            self.alive.retain(|_, block| block.id != status.id);
+            self.spares.retain(|spare| *spare != status.header);
             self.dead.push_back(status.clone());
             self.counts.dead += u64::from(status.stage != Stage::Expired);
         }
@@ -415,4 +419,4 @@ impl Ledger {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -1,7 +1,7 @@
 //! The producers' library behind plain HTTP, run by a chain's team beside its own node.
 //!
 //! `accept` takes a bundle and writes it down, `carry` sees it to its end, `follow` keeps up with
-//! the network, and `reads` passes on what it has verified. `recover` finds the saved blocks
+//! the network, and `reads` passes on what it has verified. `recover` finds the stored blocks
 //! that an old or empty disk lacks. `ledger` is what they share.
 
 mod accept;
@@ -43,7 +43,7 @@ pub struct Config {
     /// What every request must carry as `Authorization: Bearer`.
     // `lattice gateway --token-file` says what it gains, why it is off and when to turn it on.
     pub token: Option<String>,
-    /// An operator's leave to sign a block with this number, although another may be saved there.
+    /// An operator's leave to sign a block with this number, although another may be stored there.
     /// It counts only if that is the next number at the start.
     // It ends a wait for silent validators, and is off because it can fork the chain. Turn it on
     // only if nothing else can end that wait. The time that it saves was not measured. See

@@ -1,6 +1,9 @@
 //! Finding the parent that a post names, and whether it may get another child.
 
-use super::{Gateway, ledger::lacks};
+use super::{
+    Gateway,
+    ledger::{lacks, open_status},
+};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -78,7 +81,7 @@ impl Gateway {
         let number = parent.number + 1;
         let (alive, final_number, included) = {
             let ledger = self.ledger.borrow();
-            let alive = ledger.alive.get(&number).map(|b| BlockStatus::new(&b.header, b.stage));
+            let alive = ledger.alive.get(&number).map(|b| open_status(&b.header, b.stage));
             let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
             let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
             (alive, ledger.final_number(), foreign)

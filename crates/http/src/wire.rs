@@ -28,7 +28,10 @@ pub const AHEAD_TIME: Duration = Duration::from_secs(300);
 #[serde(rename_all = "lowercase")]
 pub enum Stage {
     Received,
+    /// Two backers have signed it. It stays here once it is stored, since a sibling may be stored too.
     Backed,
+    /// Two thirds have stored it, and it has its place on the relay chain. So it is included too, and
+    /// a status says that.
     Saved,
     Included,
     Approved,
@@ -84,8 +87,7 @@ impl Stage {
         match self {
             Self::Received => Some("two backers to check it"),
             Self::Backed => Some("two thirds of the validators to store their chunks"),
-            Self::Saved => Some("the log to include it"),
-            Self::Included => Some("approvals"),
+            Self::Saved | Self::Included => Some("approvals"),
             Self::Approved => Some("its parent to be final"),
             Self::Disputed => Some("the dispute to end"),
             _ => None,
@@ -108,6 +110,10 @@ pub struct BlockStatus {
     pub parent: BlockId,
     pub head: Head,
     pub stage: Stage,
+    /// Whether two thirds are known to have stored it, so that its bundle lasts its day. That comes
+    /// before `saved`. False claims nothing.
+    #[serde(default)]
+    pub stored: bool,
     /// Why it is expired, dropped, refused, invalid or orphaned.
     pub reason: Option<String>,
     /// What must happen next, unless it has ended.
@@ -130,12 +136,19 @@ impl BlockStatus {
             parent: header.parent,
             head: header.head,
             stage,
+            stored: (Stage::Saved..=Stage::Final).contains(&stage),
             reason: stage.reason().map(Into::into),
             waiting_for: stage.waiting_for().map(Into::into),
             header: header.clone(),
             saved_ms: None,
             timeline: None,
         }
+    }
+
+    /// The status of a block that has a saved certificate, and is not known to be included.
+    pub fn stored(header: &Header) -> Self {
+        let waiting_for = Some("the log to include it".into());
+        Self { stored: true, waiting_for, ..Self::new(header, Stage::Backed) }
     }
 
     /// The status that `proof` stands for.

@@ -28,9 +28,9 @@ pub struct Args {
     // was measured, and no journal entry covers it.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Sign the block with this number, if it is the next, although another may be saved in its place
+    /// Sign the block with this number, if it is the next, although another may be stored in its place
     // It ends a wait for silent validators, which no timer ends. It is off because the new block may
-    // be the sibling of a saved one, and only one of them can be final. Turn it on for one start,
+    // be the sibling of a stored one, and only one of them can be final. Turn it on for one start,
     // when the gateway's 503 asks for it and you can neither bring those validators back nor post
     // the block again. The time that it saves was not measured. See
     // `journal/bug-13-gateway-lost-disk.md`.

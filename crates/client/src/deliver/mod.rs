@@ -18,18 +18,20 @@ use lattice_protocol::{BlockId, Candidate, Proof, ValidatorSet};
 use lineage::{Fate, Own};
 use tokio::time::Instant;
 
-/// Inclusion is not reported, since only a third and one can tell it: see [`Client::wait_included`].
+/// A block is called saved once it is included. That is not reported, since only a third and one can
+/// tell it: see [`Client::wait_included`].
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Progress {
     /// When a backer that did not turn it down later first agreed to take it. That is only known
-    /// once the block is saved, so it is reported just before. If the proof comes first, it is when
+    /// once the block is stored, so it is reported just before. If the proof comes first, it is when
     /// any backer first agreed.
     Accepted(Instant),
-    /// Why it is not saved yet, every few seconds. Backers may lie, so this ends nothing.
+    /// Why it is not stored yet, every few seconds. Backers may lie, so this ends nothing.
     Delayed(String),
     /// Verified and recent: the bundle can be rebuilt whatever happens to a third of the validators.
-    Saved(Candidate),
+    /// A sibling may be stored too, and take its place.
+    Stored(Candidate),
 }
 
 /// Why a delivery ended without a finality proof. `docs/answers.md` has the fact behind each.

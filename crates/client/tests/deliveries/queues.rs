@@ -64,7 +64,7 @@ async fn last_saved(pairs: Vec<Pair>) -> Duration {
     client.prepare(&network.info.name, 1).await.unwrap();
     let (start, times) = (Instant::now(), Mutex::new(Vec::new()));
     let note = |progress| {
-        times.lock().extend(matches!(progress, Progress::Saved(_)).then(|| start.elapsed()));
+        times.lock().extend(matches!(progress, Progress::Stored(_)).then(|| start.elapsed()));
     };
     let all = join_all(drafts.iter().map(|draft| client.deliver(draft, note)));
     timeout(Duration::from_secs(120), all).await.unwrap_err();

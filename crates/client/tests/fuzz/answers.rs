@@ -71,7 +71,7 @@ async fn deliveries_among_liars_report_only_the_truth() {
     let validators = Validators::start().await;
     let (draft, mut deliveries) = (&validators.draft, 0);
     let progress = |progress| {
-        if let Progress::Saved(candidate) = progress {
+        if let Progress::Stored(candidate) = progress {
             assert_eq!(candidate.header, draft.header);
         }
     };

@@ -41,7 +41,7 @@ fn at(height: u64) -> NodeStatus {
 
 async fn is_reported_saved(client: &Client) -> bool {
     let (draft, is_saved) = (NETWORK.draft(NETWORK.info.included, 8), Mutex::new(false));
-    let note = |progress| *is_saved.lock() |= matches!(progress, Progress::Saved(_));
+    let note = |progress| *is_saved.lock() |= matches!(progress, Progress::Stored(_));
     client.prepare(&NETWORK.info.name, 8).await.unwrap();
     timeout(Duration::from_secs(3), client.deliver(&draft, note)).await.unwrap_err();
     is_saved.into_inner()

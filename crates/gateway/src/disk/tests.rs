@@ -1,6 +1,7 @@
 //! What was confirmed must survive a kill, a failed sync and a power cut, in any order.
 
 use super::*;
+use crate::ledger::{Ledger, tests::first_terms};
 use lattice_files::testing::{Fault, cut_power, follow, set_fault};
 use lattice_http::wire::Stage;
 use lattice_protocol::{Digest, Head};
@@ -32,6 +33,15 @@ impl Machine {
         let Net { validator_set: set, producer: key, state, .. } = &self.net;
         let origin = state.chain(&chain(0)).unwrap().included;
         Draft::new(set, key, chain(0), origin, Digest::ZERO, Head::ZERO, bundle.into())
+    }
+
+    /// A block and its child.
+    fn family(&self) -> [Draft; 2] {
+        let (Net { validator_set: set, producer: key, .. }, first) =
+            (&self.net, self.draft("first"));
+        let child =
+            Draft::new(set, key, chain(0), first.tip(), Digest::ZERO, Head::ZERO, "child".into());
+        [first, child]
     }
 
     fn queue_after_a_power_cut(&self, disk: Disk) -> Vec<Header> {
@@ -99,39 +109,42 @@ fn a_backups_record_of_a_drop_does_not_remove_a_block_that_was_posted_again() {
     drop(disk);
     fs::write(record, backup).unwrap();
     let found = machine.start().1;
-    assert_eq!((found.queue, found.dead.len()), (vec![draft.header.body], 0));
+    assert_eq!((found.once_dropped, found.dead.len()), (vec![draft.header.body], 0));
 }
 
-/// Its parent was posted again too, and has left the queue because it is final.
+/// Its parent was posted again too, and has left the queue because it is final. The backup may
+/// also have a replacement of that parent.
 #[test]
 fn nor_does_the_record_of_its_parents_drop() {
-    let machine = Machine::new();
-    let ((disk, _), first) = (machine.start(), machine.draft("first"));
-    let Net { validator_set: set, producer: key, .. } = &machine.net;
-    let parent = first.header.body.tip();
-    let child = Draft::new(set, key, chain(0), parent, Digest::ZERO, Head::ZERO, "child".into());
-    disk.bury(&[&first, &child].map(|it| BlockStatus::new(&it.header.body, Stage::Dropped)))
-        .unwrap();
-    disk.restore(&child).unwrap();
-    drop(disk);
-    assert_eq!(machine.start().1.queue, [child.header.body]);
+    for has_replacement in [false, true] {
+        let machine = Machine::new();
+        let ((disk, _), [_, child]) = (machine.start(), machine.family());
+        disk.bury(&machine.family().map(|it| BlockStatus::new(&it.header.body, Stage::Dropped)))
+            .unwrap();
+        disk.restore(&child).unwrap();
+        if has_replacement {
+            disk.accept(&machine.draft("other")).unwrap();
+        }
+        drop(disk);
+        let (disk, found) = machine.start();
+        disk.confirm(&child.header.body).unwrap();
+        assert_eq!(Ledger::resume(found).status(child.id()).unwrap().stage, Stage::Received);
+    }
 }
 
 #[test]
 fn a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement() {
     let machine = Machine::new();
-    let ((disk, _), old, new) = (machine.start(), machine.draft("old"), machine.draft("new"));
-    let Net { validator_set: set, producer: key, .. } = &machine.net;
-    let parent = old.header.body.tip();
-    let child = Draft::new(set, key, chain(0), parent, Digest::ZERO, Head::ZERO, "child".into());
-    let family = [old, child];
+    let ((disk, _), family, new) = (machine.start(), machine.family(), machine.draft("new"));
     disk.bury(&family.each_ref().map(|it| BlockStatus::new(&it.header.body, Stage::Dropped)))
         .unwrap();
     disk.accept(&new).unwrap();
     family.iter().for_each(|draft| disk.restore(draft).unwrap());
     drop(disk);
-    let found = machine.start().1;
-    assert_eq!((found.queue, found.dead.len()), (vec![new.header.body], 2));
+    let (mut ledger, terms) = (Ledger::resume(machine.start().1), first_terms(&machine.net));
+    ledger.catch_up(terms.clone(), family.map(|draft| draft.header).into());
+    assert_eq!((ledger.alive.len(), ledger.next_spare()), (1, None));
+    assert_eq!(ledger.newest(&terms), Some(new.tip()));
 }
 
 #[test]
@@ -207,7 +220,7 @@ fn nothing_is_written_or_removed_in_a_folder_that_came_after_the_start() {
     for tried in tries {
         assert!(matches!(tried, Err(DiskError::Replaced(_))), "{tried:?}");
     }
-    let Found { queue, dead, finalized } = machine.start().1;
+    let Found { queue, dead, finalized, .. } = machine.start().1;
     assert_eq!((queue, dead.len(), finalized), (vec![kept.header.body], 0, None));
 }
 
@@ -221,4 +234,18 @@ fn another_chains_final_tip_is_not_believed() {
     let (_, found) =
         Disk::open(other.path(), machine.net.validator_set.clone(), &chain(1)).unwrap();
     assert_eq!(found.finalized, None);
+}
+
+#[test]
+fn a_death_that_the_first_release_recorded_is_still_read() {
+    let machine = Machine::new();
+    let ((disk, _), header) = (machine.start(), machine.draft("block").header.body);
+    let record = serde_json::json!({
+        "id": header.id(), "chain": header.chain, "number": 1, "parent": header.parent,
+        "head": header.head, "stage": "refused", "reason": null, "waiting_for": null,
+        "header": header, "saved_ms": null, "timeline": null,
+    });
+    disk.write(&disk.path("dead", &header), &json(&record)).unwrap();
+    drop(disk);
+    assert_eq!(machine.start().1.dead, [BlockStatus::new(&header, Stage::Refused)]);
 }

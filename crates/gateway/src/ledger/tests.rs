@@ -28,7 +28,7 @@ fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
     assert_eq!(hear(&before, 3), Some(before.included), "an orphaning is followed");
 }
 
-fn first_terms(net: &lattice_relay::testing::Net) -> ChainInfo {
+pub fn first_terms(net: &lattice_relay::testing::Net) -> ChainInfo {
     let own = &net.validator_set.genesis().chains[0];
     ChainInfo {
         name: lattice_relay::testing::chain(0),

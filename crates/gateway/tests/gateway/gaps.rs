@@ -97,7 +97,7 @@ async fn a_lost_block_whose_child_is_included_is_no_gap() {
     assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
 }
 
-/// Bug 196. Whichever id is higher, the block that validators hold goes first.
+/// Bug 196. Whichever id is higher, the block that is included goes first.
 #[tokio::test]
 async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kept() {
     for saved in 0..2 {
@@ -112,7 +112,8 @@ async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kep
             let name = format!("queue/{:020}-{}", 1, draft.id());
             fs::copy(gateway.data.path().join(&name), disk.path().join(&name)).unwrap();
         }
-        validators.script(holding(vec![drafts[saved].clone()], 0, None));
+        validators.script(holding(drafts.to_vec(), 0, None));
+        validators.chain.lock().included = drafts[saved].tip();
         let gateway = validators.gateway_on(disk, None).await;
         assert_eq!(gateway.patiently("", "next").await.1["parent"], drafts[saved].id().to_string());
         let other = format!("/v1/blocks/{}?hint=true", drafts[1 - saved].id());

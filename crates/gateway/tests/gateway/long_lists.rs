@@ -1,7 +1,7 @@
 //! A gateway that has lost its disk, while validators hold more of its blocks than fit on a page.
 
 use crate::{
-    lost_disks::{by_another_key, draft, holding, waiting_for},
+    lost_disks::{by_another_key, draft, holding},
     stand_in::{PRODUCER, Validators, ZEROS, no},
 };
 use axum::{Json, response::IntoResponse};
@@ -35,19 +35,9 @@ async fn a_saved_block_is_found_behind_pages_of_failed_siblings() {
     assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
 }
 
+/// All four list a retired key's blocks: 768 for good, or 77,000 until those have expired.
 #[tokio::test]
-async fn a_retired_keys_block_is_waited_for_behind_a_page_of_failed_siblings() {
-    let validators = Validators::start(4).await;
-    let origin = validators.chain.lock().included;
-    let saved = draft(&validators, origin, 8);
-    let all = [failed_siblings(&validators, &saved, 64), vec![saved.clone()]].concat();
-    hold(&validators, all.into_iter().map(|one| by_another_key(&validators, one)).collect());
-    waiting_for(&validators.gateway().await, &saved).await;
-}
-
-/// All four list a retired key's blocks: 768 for good, or too many until those have expired.
-#[tokio::test]
-async fn many_blocks_of_a_retired_key_hold_a_gateway_up_only_while_they_are_too_many() {
+async fn many_blocks_of_a_retired_key_do_not_hold_a_gateway_up() {
     for (pages, do_expire) in [(6, false), (601, true)] {
         let validators = Validators::start(4).await;
         let origin = validators.chain.lock().included;

@@ -1,4 +1,4 @@
-//! A gateway that has lost its disk, while a block of its own is saved and not included.
+//! A gateway that has lost its disk, while a block of its own is stored and not included.
 
 use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no, until};
 use axum::{
@@ -174,46 +174,6 @@ pub fn by_another_key(validators: &Validators, mut block: Draft) -> Draft {
     let key = SigningKey::new(&Seed([2; 32]));
     block.header = SignedHeader::new(&validators.set, &key, block.header.body);
     block
-}
-
-/// A key that is now retired had the block spread first, so its holders list that signature. The
-/// gateway then had the same block saved under its own key. Or else the block is a thief's.
-#[tokio::test]
-async fn a_wiped_gateway_signs_no_sibling_of_a_block_that_a_retired_key_signed_first() {
-    let validators = Validators::start(4).await;
-    let origin = validators.chain.lock().included;
-    let saved = by_another_key(&validators, draft(&validators, origin, 8));
-    let gateway = wiped(&validators, vec![saved.clone()], 2, None).await;
-    waiting_for(&gateway, &saved).await;
-    // It has the bundle by now, and still neither adopts the block nor passes it over.
-    for _ in 0..20 {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        waiting_for(&gateway, &saved).await;
-    }
-    let again = until(async || {
-        Some(gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await).filter(|answer| answer.0 != 503)
-    });
-    assert_eq!(again.await.1["id"], saved.id().to_string());
-    let file = std::fs::read_dir(gateway.data.path().join("queue")).unwrap().next().unwrap();
-    let (written, own) = (std::fs::read(file.unwrap().path()).unwrap(), SigningKey::new(&PRODUCER));
-    assert!(written.windows(32).any(|bytes| bytes == own.public().0), "it has not signed it");
-    assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
-    let forced = validators.forced_gateway(Some(1)).await;
-    assert_eq!(forced.patiently("", "next").await.1["parent"], ZEROS);
-}
-
-/// Of the two honest holders, one is out of reach. The liar who signed for the block denies it.
-#[tokio::test]
-async fn one_list_with_a_retired_keys_block_makes_a_gateway_wait_for_more() {
-    let validators = Validators::start(4).await;
-    let origin = validators.chain.lock().included;
-    let saved = by_another_key(&validators, draft(&validators, origin, 8));
-    let usual = holding(vec![saved.clone()], 2, None);
-    validators.script(move |at, path| match path {
-        ["chains", _, "held"] if at == 3 => no(Code::Unavailable),
-        _ => usual(at, path),
-    });
-    waiting_for(&validators.gateway().await, &saved).await;
 }
 
 /// The liars sign a valid block with a key of their own, and serve its bundle.

@@ -1,183 +1,97 @@
-//! A gateway that starts with a block queued, while validators hold a sibling of it.
+//! Bug 197. Siblings can both be stored, so only the one that the relay chain takes is called saved.
 
 use crate::{
     key_changes::copy_of,
-    lost_disks::{by_another_key, draft, holding, waiting_for},
-    stand_in::{Gateway, Validators, no, until},
+    lost_disks::{draft, holding},
+    stand_in::{Answer, Gateway, Validators, ZEROS, until},
 };
 use axum::{Json, response::IntoResponse};
-use lattice_client::{Code, Draft};
-use lattice_protocol::Head;
-use std::sync::Arc;
-use tempfile::TempDir;
+use lattice_client::{
+    Draft,
+    wire::{BlockStatus, HandInStep, Stage},
+};
+use lattice_protocol::Entry;
 
-struct Case {
-    validators: Arc<Validators>,
-    /// It has `own` queued, and `child` on top of that.
-    disk: TempDir,
-    own: Draft,
-    child: String,
-    rival: Draft,
-    _earlier: Gateway,
-}
+const BUNDLE: &str = "\0\0\0\0\0\0\0\0";
 
-async fn case() -> Case {
-    case_among(4).await
-}
-
-async fn case_among(size: u16) -> Case {
-    let validators = Validators::start(size).await;
+fn siblings(validators: &Validators) -> [Draft; 2] {
     let origin = validators.chain.lock().included;
-    let (own, rival) = (draft(&validators, origin, 8), draft(&validators, origin, 9));
-    let gateway = validators.gateway().await;
-    let query = format!("head={}", own.header.body.head);
-    let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
-    until(async || (post().await.0 == 200).then_some(())).await;
-    let child = gateway.patiently("", "child").await.1["id"].as_str().unwrap().to_owned();
-    Case { disk: copy_of(&gateway), validators, own, child, rival, _earlier: gateway }
+    [BUNDLE.len(), 9].map(|bytes| draft(validators, origin, bytes))
 }
 
-/// Each block is listed by the validators from its number on, and its bundle is served. Validator
-/// `down` gives no list.
-fn hold(validators: &Validators, blocks: &[(&Draft, u16)], down: Option<u16>) {
-    let blocks = Vec::from_iter(blocks.iter().map(|&(block, first)| (block.clone(), first)));
-    let usual = holding(blocks.iter().map(|(block, _)| block.clone()).collect(), 0, None);
+/// Everybody holds both, and backers give the first's certificate. The first `claimants` call it included.
+fn store(validators: &Validators, both: &[Draft; 2], claimants: u16) {
+    let header = both[0].header.body.clone();
+    let certificate = HandInStep::Saved(Box::new(validators.net().candidate(header.clone())));
+    let usual = holding(both.to_vec(), 0, None);
     validators.script(move |at, path| match path {
-        ["chains", _, "held"] if Some(at) == down => no(Code::Unavailable),
-        ["chains", _, "held"] => {
-            let held = blocks.iter().filter(|(_, first)| at >= *first);
-            Some(Json(Vec::from_iter(held.map(|(block, _)| &block.header))).into_response())
+        ["hand-in"] => Some((serde_json::to_string(&certificate).unwrap() + "\n").into_response()),
+        ["blocks", id] if at < claimants && *id == header.id().to_string() => {
+            Some(Json(BlockStatus::new(&header, Stage::Included)).into_response())
         }
         _ => usual(at, path),
     });
 }
 
-async fn next_parent(gateway: &Gateway) -> String {
-    gateway.patiently("", "next").await.1["parent"].as_str().unwrap().to_owned()
+async fn post(gateway: &Gateway, wait: &str) -> Answer {
+    let query = format!("parent={ZEROS}&{wait}");
+    until(async || Some(gateway.post_as_is(&query, BUNDLE).await).filter(|it| it.0 != 503)).await
 }
 
-/// Returns once the gateway names `block` as what it waits for, with its queue as it was.
-async fn names(gateway: &Gateway, block: &Draft) {
-    until(async || {
-        let (status, body) = gateway.post("", "next").await;
-        assert_eq!(status, 503, "it went on: {body}");
-        let queued = std::fs::read_dir(gateway.data.path().join("queue")).unwrap().count();
-        assert_eq!(queued, 2, "it has handed its blocks in");
-        let reason = body["detail"].as_str()?;
-        (reason.contains(&block.id().to_string()) && reason.contains("--force-block 3"))
-            .then_some(())
-    })
-    .await;
-}
-
-/// Nobody lists the queued block, or a liar does and serves its bundle.
 #[tokio::test]
-async fn a_queued_block_gives_way_to_its_saved_sibling() {
-    for first_holder in [4, 3] {
-        let Case { validators, disk, own, child, rival, .. } = case().await;
-        hold(&validators, &[(&own, first_holder), (&rival, 0)], None);
+async fn a_stored_block_is_called_saved_only_once_it_is_included() {
+    let validators = Validators::start(4).await;
+    let (gateway, both) = (validators.gateway().await, siblings(&validators));
+    let events = format!("{}/v1/chains/chain-0/events?stages=true", gateway.url);
+    let mut events = gateway.http.get(events).send().await.unwrap();
+    assert_eq!(post(&gateway, "").await.0, 200);
+    store(&validators, &both, 1);
+    let read = format!("/v1/blocks/{}?until=backed&wait_ms=60000", both[0].id());
+    let (_, status) = gateway.get(&read).await;
+    assert!(status["stage"] == "backed" && status["stored"] == true, "{status}");
+    assert_eq!(post(&gateway, "wait=saved&wait_ms=1500").await, (202, status));
+
+    store(&validators, &both, 2);
+    assert_eq!(post(&gateway, "wait=saved").await.0, 200);
+    let mut text = String::new();
+    while !text.contains("event: included") {
+        text += str::from_utf8(&events.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    let names = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("event: ")));
+    assert_eq!(names, ["received", "backed", "saved", "included"]);
+}
+
+/// The disk has a block and its child queued. A run on another disk had the sibling saved.
+#[tokio::test]
+async fn nothing_is_built_on_a_queued_block_whose_sibling_is_saved() {
+    for size in [4, 5] {
+        let validators = Validators::start(size).await;
+        let (earlier, both) = (validators.gateway().await, siblings(&validators));
+        assert_eq!(post(&earlier, "").await.0, 200);
+        let child = earlier.patiently("", "child").await.1["id"].as_str().unwrap().to_owned();
+        let (disk, [own, saved]) = (copy_of(&earlier), &both);
+        store(&validators, &both, 1);
+        validators.chain.lock().included = saved.tip();
+
         let gateway = validators.gateway_on(disk, None).await;
-        assert_eq!(next_parent(&gateway).await, rival.id().to_string());
-        for id in [own.id().to_string(), child] {
-            assert_eq!(gateway.get(&format!("/v1/blocks/{id}")).await.1["stage"], "dropped");
+        for query in [String::new(), format!("parent={child}")] {
+            let (status, body) = gateway.post(&query, "next").await;
+            assert_eq!(status, 503, "{body}");
+        }
+        assert_eq!(post(&gateway, "wait=saved&wait_ms=1500").await.0, 202);
+
+        let mut net = validators.net();
+        net.step(&net.commitments_due());
+        net.step(&[Entry::Candidate(Box::new(net.candidate(saved.header.body.clone())))]);
+        let ruled = net.approve(0);
+        let proof = net.proof(&ruled, 0);
+        validators.chain.lock().finalized = saved.tip();
+        validators.script(move |_, path| {
+            matches!(path, ["chains", _, "final", "1"]).then(|| Json(&proof).into_response())
+        });
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
+        for (id, end) in [(own.id().to_string(), "refused"), (child, "orphaned")] {
+            assert_eq!(gateway.get(&format!("/v1/blocks/{id}")).await.1["stage"], end);
         }
     }
-}
-
-#[tokio::test]
-async fn a_queued_block_gives_way_to_a_sibling_that_a_retired_key_signed_first() {
-    let Case { validators, disk, rival, .. } = case().await;
-    let rival = by_another_key(&validators, rival);
-    hold(&validators, &[(&rival, 2)], Some(2));
-    let gateway = validators.gateway_on(disk, None).await;
-    names(&gateway, &rival).await;
-    hold(&validators, &[(&rival, 2)], None);
-    waiting_for(&gateway, &rival).await;
-}
-
-/// Backers would refuse it at once, and the gateway would then say `dropped`.
-#[tokio::test]
-async fn a_queued_block_is_not_handed_in_while_a_sibling_is_in_doubt() {
-    let Case { validators, disk, child, rival, .. } = case().await;
-    let usual = holding(vec![rival.clone()], 0, Some(Code::Unavailable));
-    validators.script(move |at, path| match path {
-        ["hand-in" | "admission"] => no(Code::UnknownProducer),
-        _ => usual(at, path),
-    });
-    let gateway = validators.gateway_on(disk, None).await;
-    names(&gateway, &rival).await;
-    validators.script(holding(vec![rival], 0, Some(Code::Unavailable)));
-    let forced = validators.gateway_on(copy_of(&gateway), Some(3)).await;
-    assert_eq!(next_parent(&forced).await, child);
-}
-
-/// The one list may be a liar's, or that of one of its two honest holders.
-#[tokio::test]
-async fn one_list_with_a_queued_block_does_not_decide_against_its_sibling() {
-    let Case { validators, disk, own, child, rival, .. } = case().await;
-    hold(&validators, &[(&own, 2), (&rival, 0)], Some(2));
-    let gateway = validators.gateway_on(disk, None).await;
-    names(&gateway, &own).await;
-    hold(&validators, &[(&own, 2), (&rival, 0)], None);
-    assert_eq!(next_parent(&gateway).await, child);
-}
-
-#[tokio::test]
-async fn a_sibling_that_is_invalid_or_invented_does_not_cost_a_queued_block_its_place() {
-    for is_invented in [false, true] {
-        let Case { validators, disk, child, mut rival, .. } = case().await;
-        if !is_invented {
-            rival.header.body.head = Head([1; 32]);
-        }
-        let first_holder = if is_invented { 3 } else { 0 };
-        hold(&validators, &[(&by_another_key(&validators, rival), first_holder)], None);
-        assert_eq!(next_parent(&validators.gateway_on(disk, None).await).await, child);
-    }
-}
-
-/// Bug 213. Backers spread even a block that they refuse, so the queued one may be about to end.
-#[tokio::test]
-async fn the_doubt_about_a_retired_keys_sibling_counts_although_the_queued_block_is_widely_held() {
-    let Case { validators, disk, own, rival, .. } = case().await;
-    let rival = by_another_key(&validators, rival);
-    hold(&validators, &[(&own, 0), (&rival, 2)], Some(2));
-    names(&validators.gateway_on(disk, None).await, &rival).await;
-}
-
-/// Say that only the sibling was called saved. The lists are the same if only the queued block was.
-#[tokio::test]
-#[should_panic(expected = "it went on with its queued block")] // Open bug 197.
-async fn a_widely_held_queued_block_gives_way_to_its_saved_sibling() {
-    let Case { validators, disk, own, child, rival, .. } = case().await;
-    hold(&validators, &[(&own, 0), (&rival, 0)], None);
-    let parent = next_parent(&validators.gateway_on(disk, None).await).await;
-    assert!(parent != child, "it went on with its queued block");
-}
-
-/// Among five, two are more than can be liars, but it takes three chunks to rebuild a block.
-#[tokio::test]
-async fn a_queued_block_with_too_few_chunks_does_not_pass_for_widely_held() {
-    let Case { validators, disk, own, rival, .. } = case_among(5).await;
-    hold(&validators, &[(&own, 3), (&rival, 0)], Some(0));
-    let gateway = validators.gateway_on(disk, None).await;
-    names(&gateway, &own).await;
-    hold(&validators, &[(&own, 3), (&rival, 0)], None);
-    assert_eq!(next_parent(&gateway).await, rival.id().to_string());
-}
-
-/// Validators do not keep the rules of final blocks, so such a sibling may never be run.
-#[tokio::test]
-async fn the_wait_for_a_sibling_ends_when_its_number_is_final() {
-    let Case { validators, disk, rival, .. } = case().await;
-    validators.script(holding(vec![rival.clone()], 0, Some(Code::Unavailable)));
-    let gateway = validators.gateway_on(disk, None).await;
-    names(&gateway, &rival).await;
-    let tip = rival.header.body.tip();
-    validators.chain.lock().included = tip;
-    validators.chain.lock().finalized = tip;
-    until(async || {
-        let reason = gateway.get("/readyz").await.1["detail"].to_string();
-        (!reason.contains("a sibling of one in its queue")).then_some(())
-    })
-    .await;
 }

@@ -126,7 +126,7 @@ impl Producer {
                     let ago_ms = at.elapsed().as_millis() as u64;
                     sent.accepted_ms.get_or_insert(now_ms.saturating_sub(ago_ms));
                 }
-                Progress::Saved(_) => _ = sent.saved_ms.get_or_insert(now_ms),
+                Progress::Stored(_) => _ = sent.saved_ms.get_or_insert(now_ms),
                 Progress::Delayed(_) => {}
             });
         };

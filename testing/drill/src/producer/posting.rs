@@ -58,7 +58,7 @@ impl Poster {
     async fn see_through(self: Arc<Self>, id: BlockId, parent: BlockId, made: Made) {
         let Made { turn, work, .. } = made;
         loop {
-            if self.heard(id, Stage::Saved).await <= Stage::Final {
+            if self.heard(id, Stage::Backed).await <= Stage::Final {
                 self.producer.update(id, |sent, now_ms| _ = sent.saved_ms.get_or_insert(now_ms));
             }
             let end = self.heard(id, Stage::Final).await;

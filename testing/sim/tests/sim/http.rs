@@ -214,3 +214,22 @@ fn a_block_has_no_time_of_saving_before_it_is_saved_nor_that_of_its_repair() {
     })
     .unwrap();
 }
+
+/// Bug 197. Both siblings get certificates while their parent is held back.
+#[test]
+fn a_backer_calls_no_block_saved_before_it_is_included() {
+    simulate(&Setup::new(76, 4), async |world| {
+        world.run_heights(1).await;
+        let (server, producer) = (Server::new(world).unwrap(), world.producers[0].clone());
+        let parent = producer.make(producer.tip(), None).header.body.tip();
+        for _ in 0..2 {
+            let sibling = producer.make(parent, None);
+            producer.hand_in_to(&sibling, vec![0, 1]);
+            assert!(hand_in(world, &server, &sibling, &sibling.bundle).await.contains("backings"));
+            assert_eq!(saving(world, &sibling).await, ("backed".into(), None));
+            let status = get(world, &server, &format!("/v1/blocks/{}", sibling.id())).await;
+            assert!(status.contains(r#""stored":true"#), "{status}");
+        }
+    })
+    .unwrap();
+}

@@ -1,0 +1,166 @@
+"""Cases in which a gateway's disk is lost, exchanged or mixed with a backup (bugs 197 and 209). cases.py runs them."""
+
+import collections
+import random
+import sys
+from time import sleep
+from typing import Any, Callable
+
+from acts import bring_back, each
+from check import load
+from net import SAVED, Net, Server, rules
+
+CONTROL = "--control" in sys.argv
+
+
+def post(net: Net, gateway: Server, data: bytes, query: str) -> dict[str, Any]:
+    deadline = net.now() + 60
+    path = f"/v1/chains/a/blocks?{query}"
+    while (answer := net.ask(gateway, path, b"\0\0" + data))["status"] in (0, 429, 503) and net.now() < deadline:
+        sleep(0.3)
+    return dict(answer["got"] or {})
+
+
+def post_line(net: Net, gateway: Server, parent: str, bundles: list[bytes]) -> list[str]:
+    ids = [parent]
+    for bundle in bundles:
+        status = post(net, gateway, bundle, f"parent={ids[-1]}")
+        assert "code" not in status, status
+        ids.append(status["id"])
+    return ids[1:]
+
+
+def stage(net: Net, server: Server, block: str, wait_ms: int = 0) -> str:
+    got = net.ask(server, f"/v1/blocks/{block}?wait_ms={wait_ms}")["got"] or {}
+    return str(got.get("stage") or got.get("code"))
+
+
+def update(net: Net, *arguments: object) -> None:
+    done = net.cli("chain", *arguments, chain="a", update=True)
+    assert done["code"] == 0, done
+
+
+def limits(net: Net, *options: object) -> None:
+    update(net, "limits", "a", "--key", "registrar.key", *options)
+
+
+def slow_chain(net: Net) -> tuple[Server, str]:
+    """Its first block is final. Later ones are stored, and wait for the chain's rate."""
+    net.n = 4
+    net.found()
+    net.register("a", "--burst", 1, interval_ms=3_600_000)
+    gateway = net.gateway("a")
+    return gateway, post(net, gateway, b"first", f"parent={rules.ZERO}&wait=final")["id"]
+
+
+def drop(net: Net, gateway: Server, block: str) -> None:
+    """The key is changed and changed back. In between, a restart makes the block's backers forget it."""
+    update(net, "producers", "a", net.keys["b"], "--key", "owner.key")
+    assert stage(net, gateway, block, 20000) == "dropped"
+    each(Server.kill, net.v)
+    bring_back(net.v)
+    update(net, "producers", "a", net.keys["a"], "--key", "owner.key")
+
+
+def called_saved(net: Net) -> set[str]:
+    events = load(net.folder / "record.jsonl")
+    statuses = [event["got"] for event in events if isinstance(event.get("got"), dict)]
+    return {status["id"] for status in statuses if status.get("stage") in SAVED}
+
+
+def all_final(net: Net, gateway: Server, blocks: list[str]) -> bool:
+    ends = collections.Counter(stage(net, gateway, block, 20000) for block in blocks)
+    print("the ends:", dict(ends))
+    return set(ends) == {"final"}
+
+
+def two_stored(net: Net, fault: Callable[[Server], None]) -> bool:
+    gateway, first = slow_chain(net)
+    [x] = post_line(net, gateway, first, [b"X %d " % random.getrandbits(30) * 200])
+    assert net.until_stored(gateway, x)
+    gateway.copy_disk()
+    drop(net, gateway, x)
+    [y] = post_line(net, gateway, first, [b"Y"])
+    assert net.until_stored(gateway, y)
+    print("a wait for Y gives:", post(net, gateway, b"Y", f"parent={first}&wait=saved&wait_ms=2000")["stage"])
+    print("validators say:", [stage(net, v, y) for v in net.v])
+    each(Server.kill, [*net.v, gateway])
+    if not CONTROL:
+        fault(gateway)
+    bring_back(net.v)
+    bring_back([gateway])
+    sleep(3)
+    limits(net, "--interval-ms", 200)
+    after = post(net, gateway, b"after", "wait=final")
+    bundles = [net.ask(gateway, f"/v1/blocks/{block}/bundle")["status"] for block in (x, y)]
+    return all_final(net, gateway, list(called_saved(net))) and after["parent"] in (x, y) and bundles == [200, 200]
+
+
+def sibling_old_disk(net: Net) -> bool:
+    """X is stored and dropped, Y is stored in its place, and a backup is restored. No saved block may lose (P53)."""
+    return two_stored(net, Server.roll_back)
+
+
+def sibling_empty_disk(net: Net) -> bool:
+    """The same, but the disk is lost."""
+    return two_stored(net, Server.wipe)
+
+
+def swapped(net: Net) -> bool:
+    """A gateway goes between two disks with long queues, beside a paused validator. No saved block may lose (P53)."""
+    net.n = 5
+    net.found()
+    net.register("a", "--burst", 1, interval_ms=700)
+    gateway, until = net.gateway("a"), net.now() + 140
+    while net.now() < until:
+        (paused := net.rng.choice(net.v)).pause()
+        for _ in range(4):
+            post(net, gateway, net.rng.randbytes(3000), "wait=saved&wait_ms=20000")
+            for _ in range(net.rng.randrange(7)):
+                post(net, gateway, net.rng.randbytes(3000), "")
+            gateway.kill()
+            if not CONTROL:
+                gateway.exchange()
+            bring_back([gateway])
+        paused.resume()
+    return all_final(net, gateway, list(called_saved(net)))
+
+
+def reposted_on_new_disk(net: Net) -> bool:
+    """A backup has the drops of twenty blocks, and a replacement of the first. They are posted again on a new disk, and
+    the backup is copied over that (P49)."""
+    gateway, first = slow_chain(net)
+    bundles = [b"%d" % i for i in range(20)]
+    ids = post_line(net, gateway, first, bundles)
+    drop(net, gateway, ids[0])
+    [other] = post_line(net, gateway, first, [b"other"])
+    gateway.copy_disk()
+    drop(net, gateway, other)
+    post_line(net, gateway, first, bundles[:1])
+    limits(net, "--interval-ms", 30000)
+    assert "final" in [stage(net, gateway, ids[0], 20000) for _ in range(2)]
+    gateway.wipe()
+    bring_back([gateway])
+    assert post_line(net, gateway, first, bundles) == ids
+    return survive_the_backup(net, gateway, ids)
+
+
+def replaced(net: Net) -> bool:
+    """The opposite: the backup has the dropped blocks queued, and their replacements must all become final (P49)."""
+    gateway, first = slow_chain(net)
+    old = post_line(net, gateway, first, [b"old %d" % i for i in range(20)])
+    gateway.copy_disk()
+    drop(net, gateway, old[0])
+    return survive_the_backup(net, gateway, post_line(net, gateway, first, [b"new %d" % i for i in range(8)]))
+
+
+def survive_the_backup(net: Net, gateway: Server, ids: list[str]) -> bool:
+    gateway.kill()
+    if not CONTROL:
+        gateway.overlay(1)
+    bring_back([gateway])
+    limits(net, "--interval-ms", 200)
+    return all_final(net, gateway, ids) and all_final(net, gateway, post_line(net, gateway, ids[-1], [b"after"]))
+
+
+CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced
