@@ -120,6 +120,7 @@ async fn a_route_is_told_its_callers_address() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux has 127.0.0.2")]
 async fn an_address_that_holds_every_seat_makes_room_for_another_at_once() {
     let (server, limits) = echo(Duration::MAX).await;
     let socket = tokio::net::TcpSocket::new_v4().unwrap();

@@ -327,6 +327,7 @@ fn replays_get_a_handshake_every_250_ms_and_do_not_lock_the_member_out() {
 }
 
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux has 127.0.0.2")]
 fn a_crowd_from_one_address_does_not_push_out_a_caller_from_another() {
     test(|context| async move {
         let (mut ports, addresses) = ports(2);

@@ -1,8 +1,6 @@
 //! Bug 145. A steady stream of small records does not hold up the space of large ones.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use lattice_store::disk::SimDisk;
 
 const LIFE_MS: u64 = 1000;

@@ -1,11 +1,9 @@
 //! R12: after a power cut, damage to the record of votes is mended or reported. A torn write is not
 //! reported.
 
+use crate::common::{config, simulate};
 #[expect(dead_code, reason = "the other tests use the rest")]
-mod common;
-
 use bytes::Bytes;
-use common::{config, simulate};
 use commonware_runtime::{Blob, Clock, Storage, Supervisor, WriteOptions, deterministic::Context};
 use futures::future::{Either, select};
 use lattice_store::{

@@ -1,8 +1,6 @@
 //! Repair takes a listing that has come to its end as proof that a peer holds nothing else.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use lattice_store::disk::SimDisk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,9 +1,7 @@
 //! A segment store's everyday behaviour.
 
-mod common;
-
+use crate::common::{config, key, open, simulate, value};
 use bytes::Bytes;
-use common::{config, key, open, simulate, value};
 use commonware_runtime::{Clock, Runner, Supervisor, tokio};
 use futures::future::try_join_all;
 use lattice_store::{Config, Error, SegmentStore, disk::SimDisk};

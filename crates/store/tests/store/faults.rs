@@ -1,9 +1,7 @@
 //! A segment store on a disk that crashes, fails, fills up and rots.
 
-mod common;
-
+use crate::common::{key, open, simulate, value};
 use bytes::Bytes;
-use common::{key, open, simulate, value};
 use commonware_runtime::{Blob, Clock, Storage, deterministic::Context};
 use lattice_store::{Error, SegmentStore, disk::SimDisk};
 use rand::{RngExt, SeedableRng};

@@ -1,8 +1,6 @@
 //! Damage that a running store has found costs nothing more at its next opening.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Runner, Storage, Supervisor, deterministic::Context, tokio,
 };

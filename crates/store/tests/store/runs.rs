@@ -1,9 +1,7 @@
 //! Bug 146. A deadline that another clock gave neither shortens a life nor prolongs it by much.
 
 #[expect(dead_code, reason = "these stores are opened with a timebase")]
-mod common;
-
-use common::{config, key, simulate, value};
+use crate::common::{config, key, simulate, value};
 use commonware_runtime::{Clock, Supervisor, deterministic::Context};
 use lattice_store::{
     Opening, Run, SegmentStore, Timebase,

@@ -1,9 +1,7 @@
 //! Bug 130. Reads that fail for a while cost no record, and a sector that is bad for good does not
 //! fill the disk.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use commonware_runtime::{Clock, deterministic::Context};
 use lattice_store::{Error, SegmentStore, disk::SimDisk};
 use std::{

@@ -1,8 +1,6 @@
 //! Whatever a segment store loses, it knows that it is not whole, and a restart does not forget it.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use commonware_runtime::{Blob, Clock, Storage, WriteOptions, deterministic::Context};
 use lattice_store::{Error, SegmentStore, disk::SimDisk};
 use std::time::Duration;

@@ -3,10 +3,8 @@
 //! It runs on real threads, because the simulator charges nothing for reading a message.
 //! Its limits are on a [`WorkClock`]. `VALIDATORS` and `PER_SECOND` replace the test's own.
 
-mod common;
-
+use crate::clock::WorkClock;
 use bytes::Bytes;
-use common::WorkClock;
 use commonware_codec::Encode;
 use commonware_consensus::types::{Epoch, Participant, Round, View};
 use commonware_runtime::{Runner as _, Spawner, Supervisor, tokio as runtime};

@@ -1,9 +1,7 @@
 //! Bug 128. Any mix of the files of two copies of a store opens as a store that once was, or as a
 //! damaged one.
 
-mod common;
-
-use common::{key, open, simulate, value};
+use crate::common::{key, open, simulate, value};
 use commonware_runtime::{Blob, Storage, WriteOptions, deterministic::Context};
 use lattice_store::disk::SimDisk;
 use std::{

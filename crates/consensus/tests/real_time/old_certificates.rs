@@ -4,10 +4,8 @@
 //! it cannot show a queue that never empties. `PATIENCE_MS=400` makes the first part three times as quick.
 //! The stall is measured on a [`WorkClock`].
 
-mod common;
-
+use crate::clock::WorkClock;
 use bytes::Bytes;
-use common::WorkClock;
 use commonware_runtime::{Runner as _, Supervisor, tokio as runtime};
 use lattice_consensus::{
     Update,

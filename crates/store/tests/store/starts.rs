@@ -1,8 +1,6 @@
 //! Bug 143. A start waits for a disk that is out, and not for a bad sector.
 
-mod common;
-
-use common::{config, key, open, simulate, value};
+use crate::common::{config, key, open, simulate, value};
 use commonware_runtime::{Clock, Spawner, Storage, Supervisor, deterministic::Context};
 use lattice_store::{
     Room, SegmentStore, Starting, WithRoom,

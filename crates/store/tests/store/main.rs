@@ -1,0 +1,14 @@
+//! The store's tests. They are one program, because each program compiles the generic store anew.
+
+mod basics;
+mod common;
+mod copies;
+mod faults;
+mod freeing;
+mod listing;
+mod losses;
+mod outages;
+mod register;
+mod rescue;
+mod runs;
+mod starts;
