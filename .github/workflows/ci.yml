@@ -4,6 +4,10 @@ on:
   push:
     branches: [main]
   pull_request:
+  # These two run the long tier.
+  schedule:
+    - cron: "17 3 * * 0"
+  workflow_dispatch:
 
 permissions:
   contents: read
@@ -13,10 +17,10 @@ jobs:
     runs-on: ubuntu-24.04
     # In a Debian container the script is root, and installs what it needs.
     container: rust:1.95.0-bookworm
-    timeout-minutes: 120
+    timeout-minutes: 360
     steps:
       - uses: actions/checkout@v4
       - run: rustup component add clippy rustfmt
-      - run: .ci/run
+      - run: .ci/run ${{ contains('schedule workflow_dispatch', github.event_name) && 'long' || '' }}
         env:
           CHECK_ADVISORIES: "1"

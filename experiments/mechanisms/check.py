@@ -19,7 +19,7 @@ for line in subprocess.check_output(build.split(), text=True).splitlines():
     if message.get("executable") and message["profile"]["test"]:
         program = message["executable"]
         for name in re.findall(r"^(\S+): test$", subprocess.check_output([program, "--list"], text=True), re.M):
-            tests[name.split("::")[-1]] = [program, "--exact", name]
+            tests[name.split("::")[-1]] = [program, "--include-ignored", "--exact", name]
 
 
 def holds(row):

@@ -50,6 +50,7 @@ fn module(shape: &Shape, code_bytes: usize) -> Vec<u8> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_shape_is_refused_with_a_cap_or_prepared_and_judged() {
     let (mut refused, mut most_peak, mut most_kept) = (Vec::new(), 0, 0);
     for shape in SHAPES {

@@ -130,6 +130,7 @@ pub fn engine_starts(net: &Net) -> u64 {
 /// They are genuine, so no ban applies. Each start of the engine drops the votes that it has
 /// collected, and begins the view's deadline again.
 #[test]
+#[ignore = "slow"]
 fn replayed_notarizations_cost_no_check_and_no_restart_of_the_engine() {
     run(4, 105, async |net| {
         net.advance(3, 5000).await;

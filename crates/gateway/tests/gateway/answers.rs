@@ -95,6 +95,7 @@ async fn liars_cannot_make_a_bundle_or_the_rules_not_final() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_events_of_a_gateway_that_is_cut_off_end() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;

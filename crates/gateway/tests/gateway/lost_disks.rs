@@ -101,6 +101,7 @@ async fn a_held_parent_that_is_invalid_is_called_wrong() {
 
 /// Nobody lies. The network stalls as the rebuild begins, and stays so for 35 s.
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_outage_does_not_make_a_wiped_gateway_give_up_a_saved_block() {
     let validators = Validators::start(4).await;
     let origin = validators.chain.lock().included;
@@ -131,6 +132,7 @@ pub async fn waiting_for(gateway: &Gateway, block: &Draft) {
 
 /// It looks the same as a block that was never saved, among liars who keep silent.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_wiped_gateway_signs_no_sibling_of_a_saved_block_whose_holders_are_out_of_reach() {
     let validators = Validators::start(4).await;
     let origin = validators.chain.lock().included;

@@ -293,6 +293,7 @@ impl Scene {
 }
 
 #[test]
+#[ignore = "slow"]
 fn no_changed_or_replayed_handshake_is_accepted() {
     Scene::play(async |scene| {
         let (tap, mut earlier, before) = (any_port(), Vec::new(), scene.count("connections"));
@@ -322,6 +323,7 @@ fn no_changed_or_replayed_handshake_is_accepted() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_member_that_sends_anything_harms_only_its_own_connection() {
     Scene::play(async |scene| {
         let (mut sessions, mut records, mut lies) = (0, 0, 0);

@@ -2,7 +2,6 @@
 //! reported.
 
 use crate::common::{config, simulate};
-#[expect(dead_code, reason = "the other tests use the rest")]
 use bytes::Bytes;
 use commonware_runtime::{Blob, Clock, Storage, Supervisor, WriteOptions, deterministic::Context};
 use futures::future::{Either, select};

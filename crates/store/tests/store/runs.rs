@@ -1,6 +1,5 @@
 //! Bug 146. A deadline that another clock gave neither shortens a life nor prolongs it by much.
 
-#[expect(dead_code, reason = "these stores are opened with a timebase")]
 use crate::common::{config, key, simulate, value};
 use commonware_runtime::{Clock, Supervisor, deterministic::Context};
 use lattice_store::{

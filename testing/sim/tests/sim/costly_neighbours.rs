@@ -230,6 +230,7 @@ fn accuse(world: &World, liar: ValidatorIndex, serial: Serial) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn quick_checks_cannot_evict_a_slow_honest_check_for_ever() {
     assert_promised(wait_beside_quick_evictors(6));
 }
@@ -278,6 +279,7 @@ fn blocks_beside_full_queues(cost_ms: f64) -> u64 {
 }
 
 #[test]
+#[ignore = "slow"]
 fn full_queues_do_not_shut_out_a_chain_whose_blocks_cost_more() {
     let finals = blocks_beside_full_queues(650.0);
     assert!(finals >= 5, "only {finals} of its blocks became final");
@@ -285,12 +287,14 @@ fn full_queues_do_not_shut_out_a_chain_whose_blocks_cost_more() {
 
 /// An equal share of three workers among 25 chains is 1,440 ms in 12 s.
 #[test]
+#[ignore = "slow"]
 fn full_queues_leave_a_costly_chain_a_whole_equal_share() {
     let finals = blocks_beside_full_queues(1300.0);
     assert!(finals >= 9, "only {finals} of its blocks became final");
 }
 
 #[test]
+#[ignore = "slow"]
 fn control_full_queues_do_not_shut_out_a_cheap_chain() {
     assert!(blocks_beside_full_queues(100.0) >= 9);
 }
@@ -323,6 +327,7 @@ async fn longest_life_ms(world: &mut World, ticks: u64, meddle: impl Fn(&World, 
 
 /// As in `scenarios/hostile-owners.toml`: the default fuel, spent in the slowest way, for 60 s.
 #[test]
+#[ignore = "slow"]
 fn included_blocks_of_five_chains_at_the_default_limits_end_in_time() {
     let mut setup = with_liars(10, &[BackInvalid]);
     let hostile = add_hostile_chains(&mut setup, setting("CHAINS", 5), load(6000, 2000, 0.0));

@@ -30,6 +30,7 @@ async fn sleep(world: &mut World, hours: u64) {
 /// Relay time has no lower bound. After an outage, two hostile leaders of seven keep it where it
 /// was, for as long as one block takes to become final.
 #[test]
+#[ignore = "slow"]
 fn a_ruling_with_an_old_relay_time_does_not_cut_a_blocks_day_short() {
     const OUTAGE_HOURS: u64 = 23;
     let liars = vec![(0, vec![]), (1, vec![])];

@@ -45,12 +45,14 @@ fn assert_a_slow_honest_chain_goes_on(hostile_bundle_bytes: u32) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_slow_honest_chain_goes_on_although_its_runs_are_the_largest() {
     assert_a_slow_honest_chain_goes_on(SMALLER);
 }
 
 /// The hostile chains bring just as much work.
 #[test]
+#[ignore = "slow"]
 fn control_a_slow_honest_chain_goes_on_when_its_runs_are_not_the_largest() {
     assert_a_slow_honest_chain_goes_on(LARGER);
 }
@@ -78,11 +80,13 @@ fn assert_an_invalid_block_is_thrown_out(hostile_bundle_bytes: u32) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_invalid_block_is_thrown_out_although_its_run_is_the_largest() {
     assert_an_invalid_block_is_thrown_out(SMALLER);
 }
 
 #[test]
+#[ignore = "slow"]
 fn control_an_invalid_block_is_thrown_out_when_its_run_is_not_the_largest() {
     assert_an_invalid_block_is_thrown_out(LARGER);
 }

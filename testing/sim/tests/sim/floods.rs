@@ -231,6 +231,7 @@ fn a_client_that_has_every_rebuild_place_must_share_them() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn replayed_spreads_are_as_dear_as_asks() {
     const VICTIM: u16 = 3;
     let setup =

@@ -26,6 +26,7 @@ fn waits_of_a_burst(blocks: u64, liars: usize) -> Waits {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_waits_of_a_chains_blocks_for_their_backers_do_not_add_up() {
     waits_of_a_burst(16, 3).assert_under(PROMISED_WAIT_MS);
 }

@@ -112,6 +112,7 @@ fn assert_prompt_and_fair(figures: &Figures) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn when_approval_is_the_bottleneck_the_windows_keep_accepted_waits_short() {
     let figures = overload(25, 400, |setup| setup.policy.backing_queue_ms = 1 << 40);
     assert_prompt_and_fair(&figures);

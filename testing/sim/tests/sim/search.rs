@@ -99,6 +99,7 @@ fn a_stall_scores_high_and_shrinks_to_the_rule_that_causes_it() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_search_is_the_same_on_any_number_of_cores() {
     let bounds =
         Bounds { seed: 3, runs: 104, until: None, sizes: vec![4], duration_s: 1, limit_ms: 60_000 };

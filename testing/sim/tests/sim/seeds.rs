@@ -9,6 +9,7 @@ use std::{
 };
 
 #[test]
+#[ignore = "slow"]
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
     // Seed 7 has a low soundness setting, so thirteen others run under the real one.

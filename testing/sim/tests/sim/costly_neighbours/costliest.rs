@@ -100,22 +100,26 @@ fn assert_all_end_in_time(checkers: u32, limits: Limits) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn three_checkers_end_all_that_they_admit() {
     assert_all_end_in_time(3, Limits::default());
     assert_all_end_in_time(3, Limits { fuel: caps().fuel, ..Limits::default() });
 }
 
 #[test]
+#[ignore = "slow"]
 fn sixteen_checkers_end_all_that_they_admit_at_the_default_limits() {
     assert_all_end_in_time(16, Limits::default());
 }
 
 #[test]
+#[ignore = "slow"]
 fn eight_checkers_end_all_that_they_admit_at_the_cap_on_fuel() {
     assert_all_end_in_time(8, Limits { fuel: caps().fuel, ..Limits::default() });
 }
 
 #[test]
+#[ignore = "slow"]
 fn eight_checkers_end_all_that_they_admit_at_the_cap_on_memory() {
     assert_all_end_in_time(8, Limits { memory_bytes: caps().memory_bytes, ..Limits::default() });
     assert_all_end_in_time(8, caps());
@@ -132,6 +136,7 @@ fn the_default_genesis_ends_sixty_hostile_chains_blocks_on_the_checkers_that_it_
 
 /// The default genesis states 157 checkers, and the reference hardware has three.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "it took")] // Open bug 41.
 fn all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware() {
     let mut setup = with_liars(7, &[BackInvalid]);
@@ -158,6 +163,7 @@ fn all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware() 
 /// Few validators are drawn for a block here, so most must run it for its dispute. One after another,
 /// the disputes took 71 s.
 #[test]
+#[ignore = "slow"]
 fn a_flood_of_false_disputes_on_one_chains_costliest_blocks_ends_in_time() {
     let mut setup = stating(22, with_liars(58, &[BackInvalid, NoShow]));
     (setup.soundness_bits, setup.period_heights) = (1, 30);

@@ -120,11 +120,13 @@ fn a_later_block_is_freed(jump_ms: u64) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn pruning_goes_on_after_a_jump_of_a_year_was_put_right() {
     a_later_block_is_freed(365 * 24 * HOUR_MS);
 }
 
 #[test]
+#[ignore = "slow"]
 fn control_pruning_goes_on_after_a_small_jump_was_put_right() {
     a_later_block_is_freed(2 * HOUR_MS);
 }

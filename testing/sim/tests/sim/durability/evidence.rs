@@ -59,6 +59,7 @@ fn with_a_false_accuser(seed: u64) -> Setup {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_evidence_against_backers_outlasts_proofs_and_disks() {
     simulate(&with_lying_backers(80), async |world| {
         let truth = throw_out(world, Flaw::WrongHead).await;
@@ -78,6 +79,7 @@ async fn disable_the_accuser(world: &mut World) -> Arc<Truth> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_evidence_against_an_accuser_outlasts_proofs_and_disks() {
     simulate(&with_a_false_accuser(81), async |world| {
         let truth = disable_the_accuser(world).await;
@@ -108,6 +110,7 @@ fn repair_is_not_done_while_evidence_is_missing() {
 /// No chunk of it can be restored, so its ruling must come back without one. Once too few chunks
 /// are left to show the bad encoding, repair waits for the block until its day is over.
 #[test]
+#[ignore = "slow"]
 fn replacing_disks_in_turn_keeps_the_ruling_on_a_badly_encoded_block() {
     simulate(&with_lying_backers(83), async |world| {
         let truth = throw_out(world, Flaw::BadEncoding).await;
@@ -127,6 +130,7 @@ fn replacing_disks_in_turn_keeps_the_ruling_on_a_badly_encoded_block() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn replacing_disks_in_turn_does_not_wait_for_a_badly_encoded_block() {
     simulate(&with_lying_backers(83), async |world| {
         throw_out(world, Flaw::BadEncoding).await;

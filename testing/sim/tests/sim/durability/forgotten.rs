@@ -35,6 +35,7 @@ async fn stage(world: &mut World, at: ValidatorIndex, truth: &Truth) -> Result<S
 
 /// Validator 6 has no chunk, so it needs the header from the others.
 #[test]
+#[ignore = "slow"]
 fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
     simulate(&setup(83, 7, PERIOD), async |world| {
         forget_a_ruling(world, &invalid(world)).await;
@@ -69,6 +70,7 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
 
 /// No holder learns which rulings are over, so none can rule out that the block had one.
 #[test]
+#[ignore = "slow"]
 fn a_saved_block_is_served_although_its_stage_is_not_known() {
     simulate(&setup(83, 7, PERIOD), async |world| {
         forget_a_ruling(world, &invalid(world)).await;
@@ -98,6 +100,7 @@ fn a_saved_block_is_served_although_its_stage_is_not_known() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
     simulate(&setup(80, 10, PERIOD), async |world| {
         world.run_heights(2).await;

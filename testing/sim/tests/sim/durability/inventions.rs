@@ -85,11 +85,13 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
 }
 
 #[test]
+#[ignore = "slow"]
 fn control_a_disk_hardly_grows_while_liars_list_nothing() {
     assert!(growth(1_000_000, None) < 500_000);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_bundle_beyond_the_networks_limit_is_never_rebuilt() {
     // Each chunk fills a message. At 600 validators that makes a bundle of 800 MiB.
     let bundle_bytes = 8_000_000;
@@ -99,12 +101,14 @@ fn a_bundle_beyond_the_networks_limit_is_never_rebuilt() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn blocks_that_no_producer_signed_take_no_room_on_disk() {
     let grown = growth(1_000_000, Some(Signer::Stranger));
     assert!(grown < 500_000, "the disk grew by {grown} bytes");
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_producer_cannot_take_more_room_through_repair_than_its_chain_may() {
     let grown = growth(1_000_000, Some(Signer::Producer));
     assert!(grown < 500_000, "the disk grew by {grown} bytes");

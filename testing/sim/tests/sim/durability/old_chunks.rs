@@ -48,6 +48,7 @@ fn holders(world: &World, truth: &Truth) -> usize {
 /// With their archives, the validators forget the second saving altogether. The last one can learn of
 /// it only from those who have learnt of it themselves. None passes on more than it heard.
 #[test]
+#[ignore = "slow"]
 fn old_chunks_that_are_put_back_everywhere_in_turn_last_for_the_second_saving_and_then_go() {
     for forgets_all in [false, true] {
         simulate(&setup(121), async |world| {

@@ -85,6 +85,7 @@ fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     let mut stage = Ok(Stage::Invalid);
@@ -110,6 +111,7 @@ fn replacing_disks_in_turn_keeps_the_ruling_on_an_invalid_block() {
 
 /// One new disk restores it, and a later one learns that it is over and does not wait for it.
 #[test]
+#[ignore = "slow"]
 fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(79, 7) }, async |world| {
@@ -141,6 +143,7 @@ fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
 
 /// Validator 6 has the chunk, is down during the dispute, and comes back by a snapshot.
 #[test]
+#[ignore = "slow"]
 fn a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_received() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(80, 10) }, async |world| {
@@ -200,6 +203,7 @@ fn the_read_that_finds_a_ruling_damaged_does_not_call_the_block_received() {
 
 /// The same, but it stays down until the ruling has had its life. Its chunk does not age meanwhile.
 #[test]
+#[ignore = "slow"]
 fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received() {
     let liars = Vec::from([0, 1].map(|liar| (liar, vec![BackInvalid, BadEncoding])));
     simulate(&Setup { period_heights: PERIOD, liars, ..Setup::new(80, 10) }, async |world| {
