@@ -37,7 +37,7 @@ impl Client {
             return Ok(rules.clone());
         }
         let hint = self.hint(Duration::ZERO);
-        let path = &format!("/v1/chains/{chain}/rules?{hint}number={number}");
+        let path = &format!("/v1/chains/{chain}/rules?{hint}number={number}&hash={hash}");
         let ask = |at| async move {
             let rules: Rules = self.get_large(at, path).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();

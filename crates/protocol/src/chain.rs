@@ -17,6 +17,9 @@ pub const MAX_PRODUCERS: usize = 16;
 /// How many of a chain's blocks may be included but not yet final.
 pub const WINDOW: u64 = 16;
 
+/// How many blocks a gateway signs beyond the final one.
+pub const QUEUE: u64 = 4 * WINDOW;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a chain's name is 1 to 40 letters, digits, '-' or '_'")]
 pub struct BadChainName;

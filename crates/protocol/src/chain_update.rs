@@ -13,6 +13,10 @@ use utoipa::ToSchema;
 /// small.
 pub const PART_BYTES: usize = 64 << 10;
 
+/// As an upgrade's `from_number`: the next block that the producer signs. Those that it has signed
+/// already keep the old rules, up to [`QUEUE`](crate::QUEUE) beyond the final one.
+pub const FROM_NEXT: u64 = 0;
+
 /// What the registrar allows a chain.
 #[derive(
     Clone,
@@ -98,7 +102,7 @@ pub enum ChainUpdate {
     /// Signed by the chain's owner.
     SetProducers { chain: ChainName, sequence: u64, producers: Vec<PublicKey> },
     /// Signed by the chain's owner. Blocks from `from_number` on must name the new rules, whose
-    /// module fits in one part.
+    /// module fits in one part. See also [`FROM_NEXT`].
     Upgrade { chain: ChainName, sequence: u64, rules: Rules, from_number: u64 },
     /// Signed by the chain's owner.
     Upload { chain: ChainName, sequence: u64, part: Part },

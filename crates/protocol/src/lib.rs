@@ -38,9 +38,9 @@ pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
     BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
-    Registration, Rules, SignedHeader, Tip, WINDOW,
+    QUEUE, Registration, Rules, SignedHeader, Tip, WINDOW,
 };
-pub use chain_update::{Allowance, ChainUpdate, PART_BYTES, Part, SignedChainUpdate};
+pub use chain_update::{Allowance, ChainUpdate, FROM_NEXT, PART_BYTES, Part, SignedChainUpdate};
 pub use digest::{BlockId, Digest, Head, decode, encode};
 #[cfg(feature = "engine")]
 pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};

@@ -3,6 +3,7 @@
 use crate::{
     Registered, Upload,
     admission::FIRST_WINDOW,
+    outgoing::Outgoing,
     shared::{Commit, Shared, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,6 +55,8 @@ pub struct Chain {
     pub(crate) rules: Arc<Registered>,
     /// Later rules, each with its first block's number, in order.
     pub(crate) upgrades: Vec<(u64, Arc<Registered>)>,
+    /// Oldest first.
+    pub(crate) outgoing: Vec<Outgoing>,
     /// Its pending blocks, lowest first.
     pub(crate) serials: Vec<Serial>,
     /// The token bucket is full at this relay time.
@@ -93,6 +96,7 @@ impl Chain {
             finalized: registration.origin(),
             rules,
             upgrades: Vec::new(),
+            outgoing: Vec::new(),
             serials: Vec::new(),
             full_ms: 0,
             window: FIRST_WINDOW,
@@ -212,6 +216,7 @@ impl Commit for Chain {
             finalized,
             rules,
             upgrades,
+            outgoing,
             serials,
             full_ms,
             window,
@@ -229,6 +234,7 @@ impl Commit for Chain {
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
         write(out, &(drops, last_forgotten_drop));
+        write(out, &Vec::from_iter(outgoing.iter().map(|it| (it.rules.hash, it.last_number))));
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }

@@ -40,6 +40,7 @@ mod limits;
 mod lists;
 mod modules;
 mod offence;
+mod outgoing;
 mod pending;
 mod pool;
 mod rejection;

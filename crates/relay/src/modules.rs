@@ -152,6 +152,7 @@ impl Chain {
         let new = || Shared::new(Upload { module, module_bytes, parts: Vec::new() });
         let upload = self.upload.insert(begun.unwrap_or_else(new));
         upload.edit().parts.push(Shared::new(part.bytes.clone()));
+        self.drop_unfit_outgoing();
     }
 }
 
@@ -167,8 +168,10 @@ type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
 
 /// The chains as a snapshot has them: each module once, and then the chains that name them.
 pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io::Result<()> {
-    let kept = chains.values().flat_map(|chain| chain.schedule());
-    let modules: BTreeMap<_, _> = kept.map(|(_, it)| (it.module_hash, &it.rules.module)).collect();
+    let scheduled = chains.values().flat_map(|chain| chain.schedule()).map(|(_, rules)| rules);
+    let outgoing = chains.values().flat_map(|chain| &chain.outgoing).map(|it| &it.rules);
+    let modules: BTreeMap<_, _> =
+        scheduled.chain(outgoing).map(|it| (it.module_hash, &it.rules.module)).collect();
     (Vec::from_iter(modules.into_values()), chains).serialize(writer)
 }
 
@@ -182,7 +185,8 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
     let modules: BTreeMap<_, _> = modules.into_iter().map(hashed).collect();
     for chain in chains.edit().values_mut().map(Shared::edit) {
         let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
-        for kept in later.chain([&mut chain.rules]).map(Arc::make_mut) {
+        let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
+        for kept in later.chain(outgoing).chain([&mut chain.rules]).map(Arc::make_mut) {
             let module = modules.get(&kept.module_hash).cloned();
             (kept.initial_memory, kept.rules.module) =
                 module.ok_or_else(|| io::Error::other("a module is missing"))?;

@@ -2,7 +2,7 @@
 
 use crate::{
     devnet::{Devnet, text, until},
-    web::post,
+    web::{get, post},
 };
 use lattice_executor::toy;
 
@@ -61,4 +61,33 @@ pub fn large_modules_arrive_in_parts(net: &Devnet, _: &str) {
     assert_eq!(submit(), hex::encode(head));
     net.prints(&["chain", "upgrade", "big", &second, "--key", "big.key", "--from=2"]);
     assert_eq!(submit(), hex::encode(toy::head(2, head, &[0; 8])));
+}
+
+/// The chain's rate keeps blocks in the queue. The last has a false head, which the gateway can tell
+/// only by the outgoing rules.
+pub fn an_upgrade_drops_no_queued_block(net: &Devnet, chain: &str) {
+    let (gateway, key) = (net.gateway(chain), net.key(chain));
+    let upgrade = |variant| {
+        let module = net.file(&format!("upgraded-{variant}"), &toy::padded(variant, 2000));
+        net.json(&["chain", "upgrade", chain, &module, "--key", key])["rules"].clone()
+    };
+    net.prints(&["chain", "limits", chain, "--key", key, "--burst=1"]);
+    let old = upgrade(1);
+    let queued = [0; 4].map(|_| post(gateway, chain, "", &[0; 8]).json());
+    let false_head = post(gateway, chain, &format!("head={}", "11".repeat(32)), &[0; 8]).json();
+    let new = upgrade(2);
+    let end = |block: &serde_json::Value| {
+        until("the block ends", || {
+            let status = get(gateway, &format!("/v1/blocks/{}", text(&block["id"]))).json();
+            let stage = text(&status["stage"]).to_owned();
+            ["final", "dropped", "refused", "orphaned"].contains(&&*stage).then_some(stage)
+        })
+    };
+    for block in &queued {
+        assert_eq!((&*end(block), &block["header"]["rules"]), ("final", &old));
+    }
+    assert_eq!(end(&false_head), "refused");
+    let next = post(gateway, chain, "wait=final", &[0; 8]).json();
+    assert_eq!((text(&next["stage"]), &next["header"]["rules"]), ("final", &new));
+    assert_ne!(old, new);
 }

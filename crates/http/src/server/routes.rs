@@ -15,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use lattice_protocol::{BlockId, ChainName, Proof, Rules};
+use lattice_protocol::{BlockId, ChainName, Digest, Proof, Rules};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
 use utoipa::{
@@ -42,7 +42,12 @@ pub trait Reads: Send + Sync + 'static {
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
     /// By default, those of the next block to be included.
-    async fn rules(&self, name: &ChainName, number: Option<u64>) -> Result<Rules, Problem>;
+    async fn rules(
+        &self,
+        name: &ChainName,
+        number: Option<u64>,
+        hash: Option<Digest>,
+    ) -> Result<Rules, Problem>;
     /// Fails with [`Code::NotFinal`] while the chain is shorter.
     async fn final_block(
         &self,
@@ -230,6 +235,8 @@ struct Until {
 struct At {
     /// A block that is not final yet; by default the next to be included.
     number: Option<u64>,
+    /// The rules that the block names, if it was signed before an upgrade.
+    hash: Option<Digest>,
 }
 
 /// A block's status.
@@ -301,10 +308,10 @@ async fn chain(
 async fn rules(
     State(site): State<Site>,
     Path(name): Path<ChainName>,
-    Query(At { number }): Query<At>,
+    Query(At { number, hash }): Query<At>,
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
-    let rules = site.current(hint, || site.reads.rules(&name, number)).await?;
+    let rules = site.current(hint, || site.reads.rules(&name, number, hash)).await?;
     let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
         .into_response())

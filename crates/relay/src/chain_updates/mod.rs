@@ -185,11 +185,8 @@ impl State {
             | &ChainUpdate::UpgradeToStored { from_number, .. } => {
                 let rules = self.stored(Arc::unwrap_or_clone(admitted.pop()?));
                 let (chain, hash) = (self.edit_chain(&name), rules.hash);
-                // No pending block names those that it replaces: they start after `included`.
-                chain.upgrades.retain(|(from, _)| *from < from_number);
-                chain.upgrades.push((from_number, rules));
-                chain.upload = None;
-                chain.forget_the_past();
+                chain.upgrade(rules, from_number);
+                let from_number = chain.upgrade_start(from_number);
                 Event::Upgraded { chain: name, rules: hash, from_number }
             }
             &ChainUpdate::SetAllowance { allowance, from_number, .. }

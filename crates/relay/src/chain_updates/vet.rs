@@ -216,6 +216,7 @@ impl Chain {
         limits: Limits,
         from_number: u64,
     ) -> Result<(), Rejection> {
+        let from_number = self.upgrade_start(from_number);
         self.vet_start(from_number)?;
         vet_upgrade_count(self.upgrades.iter().filter(|(from, _)| *from < from_number).count())?;
         vet_limits(limits, self.limits, ALLOWED)?;

@@ -181,7 +181,7 @@ impl Holder {
             chain.producers.contains(&signed.key)
                 && chain.may_include(header.number)
                 && header.number.saturating_add(WINDOW) > chain.finalized.number
-                && (1..=chain.rules_at(header.number).rules.limits.bundle_bytes)
+                && (1..=chain.rules_of(header).rules.limits.bundle_bytes)
                     .contains(&header.bundle_bytes)
                 && signed.check(&ctx.validator_set).is_ok()
         })

@@ -128,8 +128,9 @@ pub struct Upgrade {
     /// The owner's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The first block under the new rules [default: the next]. On a busy chain, leave some room
-    #[arg(long, value_name = "NUMBER")]
+    /// The first block under the new rules. Queued blocks from there on are dropped [default: the
+    /// next that the producer signs, which drops none]
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
     from: Option<u64>,
     #[command(flatten)]
     limits: LimitArgs,

@@ -1,0 +1,121 @@
+//! An order that names no block drops none that was signed before it.
+
+use crate::{convict, entry, rejection};
+use lattice_protocol::*;
+use lattice_relay::{
+    Refusal, State,
+    testing::{Net, chain, rules},
+};
+
+fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
+    let sequence = net.state.chain(&chain(0)).unwrap().sequence;
+    let order = ChainUpdate::Upgrade { chain: chain(0), sequence, rules, from_number };
+    net.step(&[net.chain_update(&net.producer, order)]);
+}
+
+fn allow(net: &mut Net, change: impl FnOnce(&mut Allowance)) {
+    let now = net.state.chain(&chain(0)).unwrap();
+    let (sequence, mut allowance) = (now.registrar_sequence, now.allowance());
+    change(&mut allowance);
+    let order =
+        ChainUpdate::SetAllowance { chain: chain(0), sequence, allowance, from_number: None };
+    net.step(&[net.chain_update(&net.registrar, order)]);
+}
+
+fn block(net: &Net, variant: u64) -> Entry {
+    entry(net.candidate(Header { rules: rules(variant).hash(), ..net.header(&chain(0), variant) }))
+}
+
+/// Includes a block, whose checkers must then find its rules in the schedule.
+fn include(net: &mut Net, variant: u64) -> Serial {
+    net.idle(6000);
+    net.step(&net.commitments_due());
+    net.step(&[block(net, variant)]);
+    let chain = net.state.chain(&chain(0)).unwrap();
+    for pending in net.state.pending() {
+        assert_eq!(
+            chain.rules_at(pending.header.body.number).rules.hash(),
+            pending.header.body.rules
+        );
+    }
+    net.state.pending_block(&chain.included.id).unwrap().serial
+}
+
+fn finalize(net: &mut Net, variant: u64) {
+    let serial = include(net, variant);
+    net.approve(serial);
+}
+
+fn refuses(net: &Net, variant: u64) {
+    assert_eq!(rejection(net, block(net, variant)), Refusal::WrongRules.into());
+}
+
+#[test]
+fn queued_blocks_keep_their_rules_until_one_names_later_ones() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    assert_eq!(net.header(&chain(0), 0).rules, rules(1).hash());
+    finalize(&mut net, 0);
+    upgrade(&mut net, rules(2), FROM_NEXT);
+    let restored: State = decode(&encode(&net.state)).unwrap();
+    assert_eq!(restored.root(), net.state.root());
+    net.state = restored;
+    include(&mut net, 0);
+    include(&mut net, 1);
+    refuses(&net, 0);
+    assert_eq!(net.header(&chain(0), 0).rules, rules(2).hash());
+    include(&mut net, 2);
+    refuses(&net, 1);
+}
+
+#[test]
+fn a_producer_can_put_an_upgrade_off_only_by_one_queue() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    (0..QUEUE).for_each(|_| finalize(&mut net, 0));
+    refuses(&net, 0);
+    finalize(&mut net, 1);
+}
+
+#[test]
+fn an_upgrade_that_names_its_block_spares_nothing() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    upgrade(&mut net, rules(1), 1);
+    refuses(&net, 0);
+}
+
+#[test]
+fn an_orphaning_does_not_bring_the_old_rules_back_for_later_blocks() {
+    let mut net = Net::new(10, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    let old = include(&mut net, 0);
+    include(&mut net, 1);
+    convict(&mut net, old);
+    net.include(&chain(0));
+    refuses(&net, 0);
+    include(&mut net, 1);
+}
+
+#[test]
+fn higher_limits_spare_a_whole_queue_and_lower_ones_only_the_window() {
+    for (fuel, spared) in [(Limits::default().fuel + 1, QUEUE), (1000, WINDOW)] {
+        let mut net = Net::new(4, 1);
+        allow(&mut net, |allowance| allowance.limits.fuel = fuel);
+        (0..spared).for_each(|_| finalize(&mut net, 0));
+        refuses(&net, 0);
+    }
+}
+
+#[test]
+fn outgoing_rules_escape_neither_the_allowance_nor_the_quota() {
+    let cheap = Rules { limits: Limits { fuel: 1000, ..Limits::default() }, ..rules(1) };
+    let cuts: [fn(&mut Allowance); 2] =
+        [|it| it.limits.fuel = 1000, |it| it.module_quota = rules(1).module.len() as u32];
+    for cut in cuts {
+        let mut net = Net::new(4, 1);
+        upgrade(&mut net, cheap.clone(), FROM_NEXT);
+        allow(&mut net, cut);
+        refuses(&net, 0);
+    }
+}
