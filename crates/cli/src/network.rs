@@ -24,6 +24,11 @@ impl Network {
         validator_set(&self.genesis)
     }
 
+    /// For verifying proofs, which outlive the release that made them.
+    pub fn of_any_release(&self) -> anyhow::Result<Arc<ValidatorSet>> {
+        of_any_release(&self.genesis)
+    }
+
     pub fn output(&self) -> Output {
         Output { json: self.json }
     }
@@ -38,8 +43,18 @@ impl Network {
     }
 }
 
-/// Reads a genesis, and checks its proofs of possession.
+/// Reads the genesis of a network that this software can take part in.
 pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+    let validator_set = of_any_release(path)?;
+    validator_set
+        .genesis()
+        .check_current()
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(validator_set)
+}
+
+/// Reads a genesis, and checks its proofs of possession.
+fn of_any_release(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
     let validator_set =
         ValidatorSet::from_json(read_text(path)?.as_bytes()).and_then(|validator_set| {
             validator_set.genesis().check_possession()?;

@@ -171,3 +171,18 @@ fn a_genesis_a_proof_and_rules_are_read_as_windows_saves_them() {
         assert!(output.status.success(), "{output:?}");
     }
 }
+
+/// The files were written by a devnet of commit d7b9d78.
+#[test]
+fn a_proof_of_the_first_release_verifies_and_its_network_is_refused_by_version() {
+    let lattice = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
+        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-1"));
+        command.args(arguments.split(' ')).arg("--genesis=genesis.json").output().unwrap()
+    };
+    let block = "25d1c6e9d071978216d0d47988dce41c4c135894a5b03d342008131cfbc775c8";
+    let verified = lattice(&format!("verify --block {block} proof.json"));
+    assert!(verified.status.success(), "{verified:?}");
+    assert!(!lattice(&format!("verify --block {} proof.json", BlockId::ZERO)).status.success());
+    assert!(String::from_utf8_lossy(&lattice("status").stderr).contains("format version 1"));
+}

@@ -9,7 +9,9 @@ use std::{path::Path, sync::Arc};
 pub fn read_genesis(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
     let unusable = || format!("cannot use the genesis {}", path.display());
     let json = lattice_files::read_text(path).with_context(unusable)?;
-    ValidatorSet::from_json(json.as_bytes()).with_context(unusable)
+    let validator_set = ValidatorSet::from_json(json.as_bytes()).with_context(unusable)?;
+    validator_set.genesis().check_current().with_context(unusable)?;
+    Ok(validator_set)
 }
 
 /// Keys that the genesis lists.

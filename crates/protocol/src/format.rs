@@ -7,7 +7,9 @@ use serde::Deserialize;
 
 /// The protocol itself: ids, signed statements, the state and its rules. The genesis hash covers
 /// it, and every signature covers the genesis hash.
-pub const GENESIS: Format = Format::new("genesis", 1);
+pub const GENESIS: Format = Format::new("genesis", 2);
+/// The proofs of its networks still verify. Nothing else of this software runs with one.
+pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
 pub const PROOF: Format = Format::new("proof", 1);
 pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Cards and plans. Every letter is signed for a plan, and so for its version.
@@ -17,7 +19,7 @@ pub const MESH: Format = Format::new("peer protocol", 2);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
-pub const SNAPSHOT: Format = Format::new("snapshot", 2);
+pub const SNAPSHOT: Format = Format::new("snapshot", 3);
 pub const CHUNKS: Format = Format::new("store of chunks", 3);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
 pub const RULINGS: Format = Format::new("archive of rulings", 3);

@@ -214,9 +214,14 @@ impl Genesis {
         serde_json::to_string_pretty(self).expect("every field has a JSON form")
     }
 
+    /// Whether this software can take part in the network. Verifying its proofs does not need that.
+    pub fn check_current(&self) -> Result<(), GenesisError> {
+        Ok(format::GENESIS.check(self.version)?)
+    }
+
     /// The checks that are cheap enough for every start.
     pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
-        format::GENESIS.check(self.version)?;
+        format::FIRST_GENESIS.check(self.version).or(self.check_current())?;
         if !(4..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }

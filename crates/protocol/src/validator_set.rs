@@ -71,7 +71,9 @@ impl ValidatorSet {
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
-        crate::format::GENESIS.check_json(json)?;
+        crate::format::FIRST_GENESIS
+            .check_json(json)
+            .or_else(|_| crate::format::GENESIS.check_json(json))?;
         Self::new(serde_json::from_slice(json)?)
     }
 

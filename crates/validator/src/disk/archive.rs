@@ -3,6 +3,7 @@
 
 mod coverage;
 mod evidence;
+mod tips;
 
 pub use coverage::{Coverage, Recall};
 
@@ -169,11 +170,11 @@ impl Archive {
         futures::future::try_join_all(writes).await.map(drop)
     }
 
-    /// Keeps `record` if it holds a proof whose time is not over.
+    /// Keeps `record` if it holds a proof whose time is not over, or that of a tip.
     pub async fn put(&self, record: BlockRecord) -> Result<(), Error> {
         let proof = record.proof.as_ref().filter(|proof| !self.ages.is_proof_over(proof));
         let Some(proof) = proof.filter(|proof| !self.coverage.has_outlived(proof)) else {
-            return Ok(());
+            return self.keep_tip(&record).await;
         };
         let (block, until_ms) = (proof.ruling.block, self.ages.proof_until_ms(proof));
         let put = |key, value: Vec<u8>| self.store.put_unsynced(key, value.into(), until_ms);
@@ -269,6 +270,7 @@ impl Archive {
                 let header = chunks.read(block).await?.header;
                 Some(BlockRecord { header, proof: None, timeline: None })
             }
+            (None, Query::Final(chain, number)) => self.old_tip(chain, *number).await,
             (record, _) => record,
         }
     }
@@ -297,6 +299,7 @@ impl Archive {
         // Noted first, or a crash could leave a gap that nothing explains.
         let now_ms = self.ages.now_ms();
         self.renew_evidence(now_ms).await?;
+        self.renew_tips(now_ms).await?;
         self.coverage.note_pruning(now_ms);
         self.save_coverage().await?;
         Ok(self.store.prune(now_ms).await?)

@@ -61,6 +61,9 @@ impl Handle {
 
     /// Like [`Self::block`], but asks peers for what this validator lacks.
     pub async fn find(&self, block: BlockId) -> Result<Known, Missing> {
+        if let Some((chain, number)) = self.as_old_tip(block) {
+            return self.final_block(&chain, number).await;
+        }
         let search = Search::begin(block, &self.0.archive.coverage);
         let has_every_drop = self.0.archive.coverage.has_every_drop();
         let known = self.search(block, &search).await?;
@@ -122,9 +125,11 @@ impl Handle {
         let chain = chain.ok_or(absence::of_number(number))?;
         let series = Series::Final(chain.name.clone());
         let query = series.query(number);
-        let record = match self.0.archive.get(&query).await {
+        let record = match self.0.archive.get_or_header(&query, &self.0.chunks).await {
             Some(record) => record,
-            None if self.0.archive.coverage.is_over(&series, number) => {
+            None if number < chain.finalized.number
+                && self.0.archive.coverage.is_over(&series, number) =>
+            {
                 return Err(Missing::Expired);
             }
             None => self.lookup(query).await.map_err(absence::undecided)?,
@@ -135,6 +140,9 @@ impl Handle {
     /// The bundle of a saved block, rebuilt from its chunks and checked against its header.
     /// Clients share the places for that by their addresses.
     pub async fn bundle(&self, block: BlockId, client: IpAddr) -> Result<Bytes, Missing> {
+        if self.as_old_tip(block).is_some() {
+            return Err(Missing::Expired);
+        }
         let search = Search::begin(block, &self.0.archive.coverage);
         let mut known = match self.local(block).await? {
             Some((known, _)) => known,

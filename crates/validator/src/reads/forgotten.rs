@@ -11,15 +11,24 @@ use crate::{
         ReadsRequest,
         absence::{Failure, Search},
     },
-    wire::Query,
+    wire::{Query, Series},
 };
-use lattice_protocol::{BlockId, Header, WINDOW};
+use lattice_protocol::{BlockId, ChainName, Header, WINDOW};
 
 impl Handle {
     /// The header on this disk. A client needs one to check a bundle, also where it gets no stage.
     pub async fn header(&self, block: BlockId) -> Option<Header> {
         let record = self.0.archive.get_or_header(&Query::Block(block), &self.0.chunks).await;
         record.map(|record| record.header.body)
+    }
+
+    /// Its chain and number, if it is a final tip whose usual records have had their life.
+    pub(super) fn as_old_tip(&self, block: BlockId) -> Option<(ChainName, u64)> {
+        let state = self.state();
+        let chain = state.chains().find(|chain| chain.finalized.id == block)?;
+        let (name, number) = (&chain.name, chain.finalized.number);
+        let is_over = self.0.archive.coverage.is_over(&Series::Final(name.clone()), number);
+        (number > 0 && is_over).then(|| (name.clone(), number))
     }
 
     /// Whether a block that is known only by its header may have been invalid or orphaned.

@@ -5,7 +5,8 @@
 //! tell those by any clock, and liars can serve proofs back to genesis. So it takes the word of
 //! `faulty` + 1 peers, of whom one is honest and has kept them for long enough.
 //!
-//! The state also names the disputes that have disabled somebody. Their outcomes are never over.
+//! The state also names the disputes that have disabled somebody. Their outcomes are never over, and
+//! nor is the proof of a chain's final tip.
 
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,7 @@ use crate::{
     wire::{Message, Query, Series},
 };
 use lattice_net::To;
-use lattice_protocol::{Serial, Signers, ValidatorIndex};
+use lattice_protocol::{Signers, ValidatorIndex};
 use lattice_relay::MAX_CHAINS;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,8 +46,8 @@ struct Walk {
 #[derive(Default)]
 pub struct Proofs {
     walks: BTreeMap<Series, Walk>,
-    /// The disputes whose outcomes were lately asked for, and when to ask again.
-    disputes: BTreeMap<Serial, u64>,
+    /// The outcomes and tips that were lately asked for, and when to ask again.
+    lasting: BTreeMap<Query, u64>,
     open: usize,
     budget: Bucket,
     is_checking: bool,
@@ -67,24 +68,24 @@ impl Proofs {
             ((next + 1).saturating_sub(*numbers.start()) + behind).max(1)
         };
         let missing: u64 = ctx.disk.proofs.unchecked().into_iter().map(of_series).sum();
-        let missing = missing + ctx.disk.proofs.lacking_evidence().len() as u64;
+        let missing = missing + ctx.disk.proofs.lacking_for_good().len() as u64;
         missing.max(ctx.disk.proofs.is_damaged().into())
     }
 
     /// Gives the lookups to begin.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
-        let mut queries = self.want_evidence(ctx);
+        let mut queries = self.want_lasting(ctx);
         queries.extend(self.want_series(ctx));
         queries
     }
 
-    fn want_evidence(&mut self, ctx: &Context) -> Vec<Query> {
-        self.disputes.retain(|_, again_at| ctx.now < *again_at);
+    fn want_lasting(&mut self, ctx: &Context) -> Vec<Query> {
+        self.lasting.retain(|_, again_at| ctx.now < *again_at);
         let mut queries = Vec::new();
-        for serial in ctx.disk.proofs.lacking_evidence() {
-            if ctx.synced() && !self.disputes.contains_key(&serial) && self.take_place(ctx) {
-                self.disputes.insert(serial, ctx.now + ctx.policy.silence_ms);
-                queries.push(Query::Dispute(serial));
+        for query in ctx.disk.proofs.lacking_for_good() {
+            if ctx.synced() && !self.lasting.contains_key(&query) && self.take_place(ctx) {
+                self.lasting.insert(query.clone(), ctx.now + ctx.policy.silence_ms);
+                queries.push(query);
             }
         }
         queries

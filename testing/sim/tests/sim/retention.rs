@@ -322,7 +322,7 @@ fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
             world.skip(hours * HOUR_MS).await;
             world.machines.iter().for_each(Machine::resume);
             world.run_for(120_000).await;
-            for truth in [&parent, &tip] {
+            for (truth, proof_status) in [(&parent, proof_status), (&tip, 200)] {
                 let proof = format!("/v1/blocks/{}/proof", truth.id());
                 assert_eq!(get(world, &proof).await, Some(proof_status));
                 assert_eq!(holders(world, truth), [0, 1, 2, 3]);
@@ -390,6 +390,7 @@ fn a_sibling_of_an_old_final_block_is_saved_only_if_it_can_last_a_day() {
 fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(14, 4) }, async |world| {
         let block = world.finalize_one(0).await.id();
+        world.finalize_one(0).await;
         let final_ms = world.now_ms();
         world.age_until(final_ms + 26 * HOUR_MS).await;
         restart_all(world).await;
@@ -399,6 +400,7 @@ fn what_has_expired_is_gone_over_http_and_a_new_stream_goes_on_from_there() {
         world.age_until(final_ms + 50 * HOUR_MS).await;
         restart_all(world).await;
         assert_eq!(get(world, "/v1/chains/chain-0/final/1").await, Some(410));
+        assert_eq!(get(world, "/v1/chains/chain-0/final/2").await, Some(200));
         assert_eq!(get(world, "/v1/chains/chain-0/events?after=0").await, Some(410));
         assert_eq!(get(world, "/v1/chains/chain-0/events?hint=true").await, Some(200));
         // Without the hint it waits for a quorum, in real time, which a busy machine can use up.

@@ -3,7 +3,7 @@
 //! The rulings of a series are numbered without a gap, so two numbers say it all. They tell repair
 //! what is missing, and they are the evidence for "no ruling has this id".
 
-use super::{evidence, key};
+use super::{evidence, key, tips::tip_key};
 use crate::{
     disk::index::Index,
     wire::{Query, Series},
@@ -106,6 +106,31 @@ impl Coverage {
         let is_lacking =
             |serial: &_| self.index.kept_until(key(&Query::Dispute(*serial))).is_none();
         self.disputes().into_iter().filter(is_lacking).collect()
+    }
+
+    /// The tips whose proofs have had their life, and are not here.
+    fn lacking_tips(&self) -> Vec<Query> {
+        let Some(state) = self.state() else { return Vec::new() };
+        let lacking = state.chains().filter_map(|chain| {
+            let (series, tip) = (Series::Final(chain.name.clone()), chain.finalized);
+            let is_here = || {
+                let has = |key| self.index.kept_until(key).is_some();
+                has(tip_key(&tip.id))
+                    || self.seems_here(&series, tip.number) && has(key(&Query::Block(tip.id)))
+            };
+            (tip.number > 0 && self.is_over(&series, tip.number) && !is_here())
+                .then(|| series.query(tip.number))
+        });
+        lacking.collect()
+    }
+
+    /// All that is never over, and is not here.
+    pub fn lacking_for_good(&self) -> Vec<Query> {
+        self.lacking_evidence().into_iter().map(Query::Dispute).chain(self.lacking_tips()).collect()
+    }
+
+    pub(super) fn state(&self) -> Option<Arc<State>> {
+        self.inner.lock().state.clone()
     }
 
     pub fn is_damaged(&self) -> bool {

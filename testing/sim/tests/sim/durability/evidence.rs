@@ -99,7 +99,8 @@ fn repair_is_not_done_while_evidence_is_missing() {
         });
         wipe(world, 3);
         world.run_for(60_000).await;
-        assert_eq!(world.handle(3).unwrap().status().repair.missing, 1);
+        // The evidence, and the proof of the chain's tip.
+        assert_eq!(world.handle(3).unwrap().status().repair.missing, 2);
         world.net().release();
         world.expect("repair is done", 60_000, |world| is_done(world, 3)).await;
         expect_evidence(world, 3).await;

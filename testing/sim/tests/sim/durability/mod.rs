@@ -7,6 +7,7 @@ mod evidence;
 mod forgotten;
 mod full_disks;
 mod half_spread;
+mod idle_tips;
 mod inventions;
 mod lost_bounds;
 mod old_chunks;

@@ -32,7 +32,7 @@ async fn outlive_the_proofs(world: &mut World) {
 #[test]
 fn new_disks_remember_which_proofs_are_over_when_all_restart_at_once() {
     simulate(&setup(76), async |world| {
-        let tip = world.finalize_one(0).await;
+        let (first, tip) = (world.finalize_one(0).await, world.finalize_one(0).await);
         outlive_the_proofs(world).await;
         for validator in 0..4 {
             // It hears which are over only after its first relay blocks, which have it save its notes.
@@ -52,6 +52,9 @@ fn new_disks_remember_which_proofs_are_over_when_all_restart_at_once() {
         for validator in 0..4 {
             let handle = world.handle(validator).unwrap();
             let found = proofs::amid_forgeries(world, |_| {}, handle.find(tip.id())).await;
+            assert_eq!(found.map(|known| known.stage), Ok(Stage::Final));
+            let asked = handle.final_block(&first.header.body.chain, 1);
+            let found = proofs::amid_forgeries(world, |_| {}, asked).await;
             assert_eq!(found.err(), Some(Missing::Expired));
         }
     })
@@ -62,6 +65,7 @@ fn new_disks_remember_which_proofs_are_over_when_all_restart_at_once() {
 fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
     simulate(&setup(77), async |world| {
         let first = world.finalize_one(0).await;
+        world.finalize_one(0).await;
         world.run_for(1000).await;
         let proof = world.handle(0).unwrap().block(first.id()).await.unwrap().proof;
         let record = BlockRecord { header: first.header.clone(), proof, timeline: None };

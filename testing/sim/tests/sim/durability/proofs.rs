@@ -132,7 +132,7 @@ fn a_final_block_is_never_unknown_even_on_new_disks() {
                 replace_disks(world).await;
             }
             for validator in 0..4 {
-                assert_eq!(answer(world, validator, tip).await, [Some(Missing::Expired); 2]);
+                assert_eq!(answer(world, validator, tip).await, [None, Some(Missing::Expired)]);
                 for block in [first, invented] {
                     assert_eq!(answer(world, validator, block).await, [Some(Missing::NoRecord); 2]);
                 }
