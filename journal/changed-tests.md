@@ -468,3 +468,20 @@ It now asks for 500 to that repeat, and for the 503 to another bundle. Both must
 | Three of bug 209 in `gateway/src/disk/tests.rs` | They read which files a start deletes. | The same files. They demand that the block is kept and queued, or that the replacement goes first. |
 | The acts `forgetful` and `crowds` | `wait=saved` no longer ends before inclusion. | They wait until the block is stored. Only `once_dropped` waits for inclusion the second time, since holders list its retired key. |
 | Both outside checks' lists of saved blocks | They went by the stage. | `is_stored` also counts a block that waits for inclusion, so each must still last its day. |
+
+## A tip's proof no longer expires (bug 216)
+
+| test | what changed |
+|---|---|
+| `a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back`, `a_final_block_is_never_unknown_even_on_new_disks` | The tip's proof must now be served. Its bundle must still be expired, and its parent's answers are as before. |
+| `what_has_expired_is_gone_over_http…`, `new_disks_remember_which_proofs_are_over…`, `a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over` | The block that must expire has a child, so that it is not the tip. |
+| `repair_is_not_done_while_evidence_is_missing`, `proofs_are_over_only_on_the_word_of_a_third_and_one` | The exact count of what is missing has the tip's proof too. |
+
+## Genesis version 2
+
+A new genesis hash gives every seed other leaders. Two tests had passed by the luck of the old ones.
+
+| test | what was wrong |
+|---|---|
+| `a_block_is_final_one_deadline_after_a_quorum_is_back` | As the comment below it said, it holds only if the next leaders are among those that are down. It now picks them. The other case is open bug 12, with its own test. Seed, numbers and limit are the same. |
+| `a_block_that_is_being_saved_when_a_disk_is_replaced…` | It allows 15 s, but its producer hung up 4 s after the hand-in, and nobody else notes a certificate. The new disk epoch now began later, all seven held their chunks within 2 s of the network's release, and nobody listened. The producer now stays. Seed and limit are the same. |

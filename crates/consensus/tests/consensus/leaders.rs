@@ -154,11 +154,14 @@ fn an_old_finalization_that_one_validator_holds_reaches_everybody() {
 fn a_block_is_final_one_deadline_after_a_quorum_is_back() {
     run(150, 36, async |net| {
         net.advance(1, 5000).await;
-        (0..50).for_each(|validator| net.crash(validator));
+        let view = (0..150).map(|validator| net.last_signed(validator)).max().unwrap();
+        let leaders: Vec<_> = (view..view + 4).map(|view| net.rotation.leader(view)).collect();
+        let others: Vec<_> = (0..150).filter(|one| !leaders.contains(one)).take(46).collect();
+        leaders.iter().chain(&others).for_each(|&validator| net.crash(validator));
         net.sleep(4000).await;
-        // Validator 0 completes the quorum, and the others stay down.
+        // One completes the quorum, and the others stay down.
         let top = net.top();
-        net.start(0);
+        net.start(others[0]);
         net.until("a block is final", DEADLINE_MS + 200, |net| net.top() > top).await;
     });
 }

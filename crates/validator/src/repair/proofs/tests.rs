@@ -51,5 +51,6 @@ fn proofs_are_over_only_on_the_word_of_a_third_and_one() {
     assert_eq!(over_after(11..=11, 2), 2, "one honest peer has let two go");
     assert_eq!(over_after(12..=20, 0), 2);
     assert_eq!(over_after(21..=21, 5), 5);
-    assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (0, Recall::Recent));
+    assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (1, Recall::Recent));
+    assert_eq!(numbers(&h.ctx.disk.proofs.lacking_for_good()), [5], "only the tip is still wanted");
 }

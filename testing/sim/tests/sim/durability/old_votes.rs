@@ -67,7 +67,11 @@ fn a_block_that_is_being_saved_when_a_disk_is_replaced_is_saved_without_another_
         world.run_heights(2).await;
         let truth = orphan(world);
         deliver_only_to(world, &[1, 2, 5, 6]);
-        world.producers[0].hand_in_to(&truth, vec![5, 6]);
+        world.producers[0].hand_in_and_listen(
+            &truth,
+            vec![5, 6],
+            std::time::Duration::from_secs(40),
+        );
         world.run_for(500).await;
         wipe(world, 0);
         let has_moved_on = |world: &World| world.handle(5).unwrap().state().epoch() == 1;
