@@ -485,3 +485,7 @@ A new genesis hash gives every seed other leaders. Two tests had passed by the l
 |---|---|
 | `a_block_is_final_one_deadline_after_a_quorum_is_back` | As the comment below it said, it holds only if the next leaders are among those that are down. It now picks them. The other case is open bug 12, with its own test. Seed, numbers and limit are the same. |
 | `a_block_that_is_being_saved_when_a_disk_is_replaced…` | It allows 15 s, but its producer hung up 4 s after the hand-in, and nobody else notes a certificate. The new disk epoch now began later, all seven held their chunks within 2 s of the network's release, and nobody listened. The producer now stays. Seed and limit are the same. |
+
+## The rule `siblings`
+
+Its excuse for a block that went with its parent passed three forks that its first form caught, and every form excused a block that was ever seen dropped. A drop now counts only after the block's last sign of life, and a parent's only if it was asked for after that, and before the parent was final. `testing/promises/tests/test_siblings.py` has the eight forks.

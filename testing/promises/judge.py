@@ -519,20 +519,30 @@ def freed(h):
 @rule
 def siblings(h):
     """A gateway signs no sibling of a block that it called saved, even after it has lost its disk."""
-    saved, ended = {}, {status["id"] for _, status in h.statuses if status["stage"] in ("invalid", "orphaned", "dropped", "expired")}
+    ruled_out = {status["id"] for _, status in h.statuses if status["stage"] in ("invalid", "orphaned", "expired")}
+    children, alive, drops = collections.defaultdict(dict), collections.defaultdict(list), collections.defaultdict(list)
     for e, status in h.statuses:
-        if is_stored(status) and status["id"] not in ended:
-            saved.setdefault((e["at"], status["parent"]), []).append((e["t"], status["id"]))
-    drops = [(e["at"], status["id"], e["t"]) for e, status in h.statuses if status["stage"] == "dropped"]
+        if status["stage"] == "dropped":
+            drops[status["id"]].append(e)
+        elif is_stored(status) or "recipe" in e and status["stage"] in ("received", "backed"):
+            alive[e["at"], status["id"]].append(e)
+            if is_stored(status) and status["id"] not in ruled_out:
+                children[e["at"], status["parent"]].setdefault(status["id"], e["t"])
 
-    def went_with_its_parent(e, t):
-        """Descendants end with a block (P54), also those that nobody asks about. A gateway that has restarted since must wait for them."""
-        is_dropped = any((at, one) == (e["at"], e["got"]["parent"]) and t < when <= e["t0"] for at, one, when in drops)
-        return is_dropped and not any(fail["at"] == e["at"] and fail["why"] != "terms" and t < fail["t"] <= e["t0"] for fail in h.of["fail"])
+    def has_ended(block, e):
+        """A dropped block can be posted again, so only a drop after its last sign of life counts."""
+        last = max((one for one in alive[e["at"], block] if one["t"] < e["t0"]), key=lambda one: one["t"])
+        if any(drop["t"] > last["t0"] for drop in drops[block]):
+            return True
+        # Descendants end with a block (P54), also those that nobody asks about. A gateway that has restarted since must wait for them.
+        parent = e["got"]["parent"]
+        until = min(e["t0"], h.final.get(parent, math.inf))
+        is_dropped = any(drop["at"] == e["at"] and last["t"] < drop["t0"] and drop["t"] <= until for drop in drops[parent])
+        return is_dropped and not any(fail["at"] == e["at"] and fail["why"] != "terms" and last["t"] < fail["t"] <= e["t0"] for fail in h.of["fail"])
 
     for e in taken_blocks(h):
-        for t, block in saved.get((e["at"], e["got"]["parent"]), ()):
-            if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final" and not went_with_its_parent(e, t):
+        for block, t in children[e["at"], e["got"]["parent"]].items():
+            if t < e["t0"] and block != e["got"]["id"] and e["got"]["stage"] != "final" and not has_ended(block, e):
                 yield f"{show(e)} is a sibling of {block[:8]}, which it called saved at {t:.1f} s"
                 break
 
