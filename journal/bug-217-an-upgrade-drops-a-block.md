@@ -12,10 +12,10 @@
 | The gateway signs the block again | Its id changes, which the client already holds. |
 | The producer makes the change | It adds a field to the state. |
 
-**The fix.** An order that names no block schedules the new rules for the next one, and keeps the replaced ones as *outgoing*. A block may name those, up to 64 after the final one. Including it moves the new rules' start by one, so the schedule is exact for every included block, and checkers need know nothing of this. Naming later rules ends the earlier ones. An order with `--from` spares nothing, for an owner who must shut the old rules out.
+**The fix.** An order that names no block schedules the new rules for the next one, and keeps the replaced ones as *outgoing*. A block may name those, up to 64 after the final one. Including it moves the new rules' start by one, so the schedule is exact for every included block, and checkers need know nothing of this. Naming later rules ends the earlier ones. An order with `--from` spares nothing from that block on, for an owner who must shut the old rules out.
 
 Higher limits spare a queue in the same way. Lower ones still start after 16 blocks, since the registrar must be able to cut a hostile chain.
 
-**Wrong guesses.** One set of outgoing rules seemed enough, but two upgrades can overtake one queued block, so four are kept. And a gateway confirms a backer's "invalid" by running the rules itself. It fetched them by number, so a bad block under outgoing rules would have held its queue for ever. `/rules` now takes the hash too.
+**Wrong guesses.** One set of outgoing rules seemed enough, but two upgrades can overtake one queued block, so four are kept. The first form also forgot them at the next order for limits, or with a distant `--from`, which a second reading found. Each now has the span of numbers for which it was valid. And a gateway confirms a backer's "invalid" by running the rules itself. It fetched them by number, so a bad block under outgoing rules would have held its queue for ever. `/rules` now takes the hash too.
 
 **The tests.** `relay/tests/machine/outgoing.rs`, and `an_upgrade_drops_no_queued_block` on real processes.

@@ -108,7 +108,9 @@ impl Chain {
 
     /// `asked` is the first block under the new limits, if the order names one.
     pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>) {
-        let newest = self.rules_at(u64::MAX).clone();
+        let from = self.limits_from(asked);
+        self.spare(from, asked.is_none());
+        self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
         for (start, rules) in self.limited(new.limits, asked) {
             self.upgrades.retain(|(other, _)| *other != start);
             self.upgrades.push((start, rules));
@@ -126,12 +128,6 @@ impl Chain {
         self.largest_burst = self.largest_burst.max(self.burst);
         if self.vet_quota(self.module_bytes()).is_err() {
             self.upload = None;
-        }
-        if newest.hash != self.rules_at(u64::MAX).hash {
-            self.outgoing.clear();
-            if asked.is_none() {
-                self.spare(newest);
-            }
         }
         self.drop_unfit_outgoing();
     }

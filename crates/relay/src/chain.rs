@@ -234,7 +234,12 @@ impl Commit for Chain {
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
         write(out, &(drops, last_forgotten_drop));
-        write(out, &Vec::from_iter(outgoing.iter().map(|it| (it.rules.hash, it.last_number))));
+        write(
+            out,
+            &Vec::from_iter(
+                outgoing.iter().map(|it| (it.rules.hash, it.first_number, it.last_number)),
+            ),
+        );
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }

@@ -6,7 +6,7 @@
 
 use crate::{Chain, Registered};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Digest, FROM_NEXT, Header, QUEUE};
+use lattice_protocol::{Digest, FROM_NEXT, Header, Limits, QUEUE};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// So many orders can overtake one queued block.
@@ -15,7 +15,8 @@ const MOST_OUTGOING: usize = 4;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outgoing {
     pub rules: Arc<Registered>,
-    /// No block after this one can have been in a gateway's queue at the time of the order.
+    /// The blocks that a gateway can have signed under them by the time of the order.
+    pub first_number: u64,
     pub last_number: u64,
 }
 
@@ -37,13 +38,7 @@ impl Chain {
     /// Puts `rules` in place of all that start at `from_number` or later.
     pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64) {
         let start = self.upgrade_start(from_number);
-        if from_number == FROM_NEXT {
-            let later = self.schedule().filter(|(from, _)| *from > start).map(|(_, rules)| rules);
-            let replaced = Vec::from_iter([self.rules_at(start)].into_iter().chain(later).cloned());
-            replaced.into_iter().for_each(|rules| self.spare(rules));
-        } else {
-            self.outgoing.clear();
-        }
+        self.spare(start, from_number == FROM_NEXT);
         // No pending block names those that it replaces: they start after `included`.
         self.upgrades.retain(|(from, _)| *from < start);
         self.upgrades.push((start, rules));
@@ -52,16 +47,37 @@ impl Chain {
         self.drop_unfit_outgoing();
     }
 
-    pub(crate) fn spare(&mut self, rules: Arc<Registered>) {
-        self.outgoing.push(Outgoing { rules, last_number: self.finalized.number + QUEUE });
+    /// Call before an order changes the rules from `start` on. Unless it has named that block, a
+    /// queued block may go on naming what it must name now.
+    pub(crate) fn spare(&mut self, start: u64, is_default: bool) {
+        if !is_default {
+            return self.end_outgoing(start, |_| true);
+        }
+        let queue_end = self.finalized.number + QUEUE;
+        let ends = self.upgrades.iter().map(|(from, _)| queue_end.min(from - 1)).chain([queue_end]);
+        let spans = self.schedule().zip(ends).map(|((from, rules), last_number)| Outgoing {
+            rules: rules.clone(),
+            first_number: from.max(start),
+            last_number,
+        });
+        self.outgoing.extend(Vec::from_iter(spans));
     }
 
-    /// Outgoing rules never exceed the allowance, and give way to whatever else needs the quota.
+    /// No block from `start` on may name the outgoing rules that `are_barred`.
+    pub(crate) fn end_outgoing(&mut self, start: u64, are_barred: impl Fn(Limits) -> bool) {
+        for it in self.outgoing.iter_mut().filter(|it| are_barred(it.rules.rules.limits)) {
+            it.last_number = it.last_number.min(start - 1);
+        }
+    }
+
+    /// Drops those that spare nothing. The rest give way to whatever else needs the quota.
     pub(crate) fn drop_unfit_outgoing(&mut self) {
-        self.outgoing.retain(|it| {
-            let rules = &it.rules.rules;
-            !rules.module.is_empty() && rules.limits.capped(self.limits) == rules.limits
+        let mut outgoing = std::mem::take(&mut self.outgoing);
+        outgoing.retain(|it| {
+            let differs = |number| self.rules_at(number).hash != it.rules.hash;
+            !it.rules.rules.module.is_empty() && (it.first_number..=it.last_number).any(differs)
         });
+        self.outgoing = outgoing;
         while self.outgoing.len() > MOST_OUTGOING || self.outgoing_exceeds_quota() {
             self.outgoing.remove(0);
         }
@@ -69,18 +85,22 @@ impl Chain {
 
     /// Makes the schedule true of a block that is being included.
     pub(crate) fn follow_rules(&mut self, header: &Header) {
-        let number = header.number;
-        if number < self.newest_start() {
+        let (number, named) = (header.number, self.rules_of(header).clone());
+        let passed = self.outgoing_at(number, header.rules).unwrap_or(usize::MAX);
+        let stays = |(at, it): &(usize, Outgoing)| {
+            it.last_number > number && (*at >= passed || it.first_number > number)
+        };
+        self.outgoing =
+            self.outgoing.drain(..).enumerate().filter(stays).map(|(_, it)| it).collect();
+        if named.hash == self.rules_at(number).hash {
             return;
         }
-        let Some(at) = self.outgoing_at(number, header.rules) else { return self.outgoing.clear() };
-        let (named, newest) = (self.outgoing[at].rules.clone(), self.rules_at(number).clone());
-        self.outgoing.drain(..at);
-        self.outgoing.retain(|it| it.last_number > number);
-        self.upgrades.retain(|(from, _)| *from < number);
-        for (from, rules) in [(number, named), (number + 1, newest)] {
+        let next = self.rules_at(number + 1).clone();
+        self.upgrades.retain(|(from, _)| !(number..=number + 1).contains(from));
+        for (from, rules) in [(number, named), (number + 1, next)] {
             if self.rules_at(from).hash != rules.hash {
-                self.upgrades.push((from, rules));
+                let at = self.upgrades.partition_point(|(other, _)| *other < from);
+                self.upgrades.insert(at, (from, rules));
             }
         }
         self.forget_the_past();
@@ -88,7 +108,7 @@ impl Chain {
 
     fn outgoing_at(&self, number: u64, hash: Digest) -> Option<usize> {
         self.outgoing.iter().position(|it| {
-            it.rules.hash == hash && (self.newest_start()..=it.last_number).contains(&number)
+            it.rules.hash == hash && (it.first_number..=it.last_number).contains(&number)
         })
     }
 
@@ -97,9 +117,5 @@ impl Chain {
         let sizes = others.map(|it| (it.rules.module_hash, it.rules.rules.module.len() as u64));
         let bytes: u64 = BTreeMap::from_iter(sizes).values().sum();
         bytes > 0 && self.vet_quota(self.module_bytes() + bytes).is_err()
-    }
-
-    fn newest_start(&self) -> u64 {
-        self.upgrades.last().map_or(self.finalized.number + 1, |(from, _)| *from)
     }
 }

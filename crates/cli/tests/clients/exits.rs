@@ -130,11 +130,8 @@ pub fn an_order_that_waits_for_blocks_says_why(net: &Devnet, chain: &str) {
 pub fn a_block_that_waits_for_its_chains_rate_says_so(net: &Devnet, chain: &str) {
     let slow = ["--interval-ms", "600000", "--burst", "1"];
     net.prints(&[&["chain", "limits", chain, "--key", net.key(chain)], &slow[..]].concat());
-    let post = |query: &str| -> serde_json::Value {
-        let url = format!("{}/v1/chains/{chain}/blocks{query}", net.gateway(chain));
-        crate::web::http().post(url).body("a bundle").send().unwrap().json().unwrap()
-    };
-    post("?wait=final");
+    let post = |query| web::post(net.gateway(chain), chain, query, b"a bundle").json();
+    assert_eq!(post("wait=final")["stage"], "final");
     let id = text(&post("")["id"]).to_owned();
     for server in [net.gateway(chain), net.validator(0)] {
         until("the status names the rate", || {

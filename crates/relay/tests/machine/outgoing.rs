@@ -112,10 +112,34 @@ fn outgoing_rules_escape_neither_the_allowance_nor_the_quota() {
     let cheap = Rules { limits: Limits { fuel: 1000, ..Limits::default() }, ..rules(1) };
     let cuts: [fn(&mut Allowance); 2] =
         [|it| it.limits.fuel = 1000, |it| it.module_quota = rules(1).module.len() as u32];
-    for cut in cuts {
+    for (cut, spared) in cuts.into_iter().zip([WINDOW, 0]) {
         let mut net = Net::new(4, 1);
         upgrade(&mut net, cheap.clone(), FROM_NEXT);
         allow(&mut net, cut);
+        (0..spared).for_each(|_| finalize(&mut net, 0));
         refuses(&net, 0);
     }
+}
+
+#[test]
+fn higher_limits_do_not_drop_what_an_upgrade_spared() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    allow(&mut net, |allowance| allowance.limits.fuel += 1);
+    finalize(&mut net, 0);
+}
+
+#[test]
+fn limits_that_are_raised_twice_spare_a_whole_queue() {
+    let mut net = Net::new(4, 1);
+    (0..2).for_each(|_| allow(&mut net, |allowance| allowance.limits.fuel += 1));
+    (0..QUEUE).for_each(|_| finalize(&mut net, 0));
+}
+
+#[test]
+fn an_upgrade_that_names_a_later_block_drops_none_before_it() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    upgrade(&mut net, rules(2), 100);
+    finalize(&mut net, 0);
 }
