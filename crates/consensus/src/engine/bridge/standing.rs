@@ -1,0 +1,74 @@
+//! When a validator that has started may sign again (R11), and when it is fenced (R12).
+
+use super::*;
+
+/// After this long without a new view, a fenced validator asks whether a quorum is left.
+const FENCED_STALL_MS: u64 = 15_000;
+
+impl<R: CryptoRng> Bridge<R> {
+    pub(super) fn shake_hands(&mut self, now_ms: u64) {
+        let links = self.shared.links.clone();
+        let connected = |peer| links.connected(peer);
+        self.ask_anew_if_stuck(now_ms);
+        if let Some(over) = self.handshake.take_if(|it| it.is_over(now_ms, connected)) {
+            self.shaken_ms = now_ms;
+            // It then votes while it is fenced, so that the nonces can become final.
+            let is_needed = over.can_do_without_a_quorum();
+            let Opening { certificates, skips_from, endorses_from } = over.opening(&mut self.rng);
+            if skips_from == 1 && self.record.signs_from.is_some() {
+                self.shared.started_at_genesis.store(true, Relaxed);
+            }
+            for (about, certificate) in certificates {
+                self.tell_finalization(about, &certificate);
+                self.offer(about, certificate);
+            }
+            if let Some(first) = self.record.signs_from.or(is_needed.then_some(0)) {
+                let open = Held::Open(first.max(skips_from), first.max(endorses_from));
+                self.held.push_back((self.version, open));
+            }
+        } else if let Some(handshake) = &mut self.handshake {
+            let due = handshake.due(now_ms, connected);
+            if !due.is_empty() {
+                self.effects.push(Effect::Send(To::Some(due), EngineMessage::Hello));
+            }
+        }
+    }
+
+    /// Others may have been fenced since it last asked, or have been slow to answer.
+    fn ask_anew_if_stuck(&mut self, now_ms: u64) {
+        let voice = &self.voice;
+        let is_mute = self.record.signs_from.is_none() && !voice.signs_in(self.entered.0);
+        let is_stalled = now_ms >= self.shaken_ms.max(self.entered.1) + FENCED_STALL_MS;
+        if is_mute && is_stalled && self.handshake.is_none() {
+            let (thresholds, me) = (self.shared.validator_set.thresholds(), self.shared.me);
+            let handshake = Handshake::new(thresholds, me, voice.clone(), self.record.clone());
+            self.handshake = Some(handshake.patient());
+        }
+    }
+
+    pub(super) fn shown(&mut self, from: ValidatorIndex, mut shown: Shown) {
+        let Some(handshake) = &mut self.handshake else { return };
+        if self.record.signs_from.is_none() {
+            shown = Shown { votes: Vec::new(), certificates: Vec::new(), ..shown };
+        }
+        let is_rolled_back = handshake.shows_rollback(&mut self.rng, from, shown);
+        if handshake.lacks_a_quorum() && !self.shared.lacks_a_quorum.swap(true, Relaxed) {
+            tracing::error!(
+                "a third or more of the validators say that they have lost their record of votes, \
+                 so nothing can become final; see \"A third has lost its disks\" in docs/operating.md"
+            );
+        }
+        if is_rolled_back {
+            self.fence("a peer holds a signature of its own that is not in its record");
+        }
+    }
+
+    /// R12. It is written down, so that a crash does not lift it.
+    pub(super) fn fence(&mut self, why: &str) {
+        tracing::warn!("this validator is fenced until a nonce of its own is final: {why}");
+        self.record.fence();
+        self.handshake.iter_mut().for_each(Handshake::fence);
+        self.version += 1;
+        self.held.push_back((self.version, Held::Fenced));
+    }
+}

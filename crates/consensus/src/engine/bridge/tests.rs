@@ -1,0 +1,48 @@
+use super::*;
+use crate::harness::{VIEW, bystander, run};
+use commonware_codec::Encode;
+use commonware_consensus::types::{Epoch, Participant, Round, View};
+use lattice_protocol::{Digest, Params};
+use lattice_relay::testing::Net;
+use rand_chacha::ChaCha8Rng;
+use rand_core::SeedableRng;
+
+fn bridge(shared: Arc<Shared>) -> Bridge<ChaCha8Rng> {
+    let keys = &Net::at_genesis(100, 0, Params::default()).keys[usize::from(shared.me)];
+    let voice = Voice::new(&shared.validator_set, shared.me, keys).unwrap();
+    Bridge::new(ChaCha8Rng::seed_from_u64(0), shared, voice, VoteRecord::first())
+}
+
+/// The views of the votes that leave now.
+fn leaving(bridge: &mut Bridge<ChaCha8Rng>) -> Vec<u64> {
+    bridge.tick(0);
+    let view = |effect| match effect {
+        Effect::Send(_, EngineMessage::Vote { vote, .. }) => Some(About::read(&vote).unwrap().view),
+        _ => None,
+    };
+    bridge.effects.drain(..).filter_map(view).collect()
+}
+
+#[test]
+fn votes_leave_in_order_once_they_and_their_blocks_are_synced() {
+    run(bystander, async |shared, _| {
+        let (mut bridge, block) = (bridge(shared.clone()), Digest([7; 32]));
+        let round = |view| Round::new(Epoch::zero(), View::new(view));
+        let signed = (Participant::new(shared.me.into()), [0u8; 48]);
+        let skip = |view| Note::Vote((Kind::Nullify as u8, round(view), signed).encode());
+        bridge.note(0, skip(VIEW));
+        let first = bridge.unsynced().unwrap();
+        shared.unsynced_blocks.lock().insert(block);
+        let proposal = (round(VIEW + 1), View::new(VIEW - 1), block.0);
+        bridge.note(0, Note::Vote((Kind::Notarize as u8, proposal, signed).encode()));
+        bridge.note(0, skip(VIEW + 2));
+        assert!(leaving(&mut bridge).is_empty());
+
+        bridge.on_synced(first);
+        assert_eq!(leaving(&mut bridge), [VIEW]);
+        bridge.on_synced(bridge.unsynced().unwrap());
+        assert!(leaving(&mut bridge).is_empty());
+        shared.unsynced_blocks.lock().remove(&block);
+        assert_eq!(leaving(&mut bridge), [VIEW + 1, VIEW + 2]);
+    });
+}
