@@ -180,6 +180,17 @@ fn a_drill_through_gateways_passes_over_long_links() {
 }
 
 #[test]
+#[ignore = "long"]
+fn a_drill_on_four_continents_passes_although_one_is_cut_off_for_a_while() {
+    let world = "[network]\nregions = true\nslow_start = true\n\
+                 [[faults]]\nat_s = 1\nfor_s = 3\naction = 'isolate'\ncount = 7\nregion = 'asia'";
+    let report = drill(&through_gateways(world), true);
+    assert_eq!(report["blocks"]["final"], 10, "{report:#}");
+    // Every quorum of these spans three continents.
+    assert!(report["relay_gap_s"]["p50"].as_f64() >= Some(0.1), "{report:#}");
+}
+
+#[test]
 fn a_load_that_the_stated_hardware_cannot_carry_fails_before_anything_starts() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = through_gateways("[hardware]\ncores = 2").replace("= 1500", "= 250");

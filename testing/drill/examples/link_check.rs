@@ -30,11 +30,12 @@ async fn main() -> Result<()> {
     let transport = match figures {
         [round_trip, rate] => {
             let links = Links {
+                regions: false,
                 round_trip_ms: Some(round_trip.parse()?),
                 mbit_s: Some(rate.parse()?),
                 slow_start: true,
             };
-            let link = Link::new(links);
+            let link = Link::new(links, None);
             Arc::new(move |stream| Box::new(link.attach(stream)) as Connection)
         }
         _ => sockets::direct(),

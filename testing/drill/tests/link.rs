@@ -2,8 +2,8 @@
 
 use futures::future::join_all;
 use lattice_drill::{
-    link::{Link, Shaped},
-    scenario::Links,
+    link::{Link, Place, Shaped},
+    scenario::{Links, Region},
 };
 use std::time::{Duration, Instant};
 use tokio::{
@@ -13,7 +13,7 @@ use tokio::{
 };
 
 fn link(round_trip_ms: f64, mbit_s: Option<f64>) -> Link {
-    Link::new(Links { round_trip_ms: Some(round_trip_ms), mbit_s, slow_start: false })
+    Link::new(Links { round_trip_ms: Some(round_trip_ms), mbit_s, ..Links::default() }, None)
 }
 
 async fn connect(near: &Link, far: &Link) -> (Shaped, Shaped) {
@@ -68,7 +68,8 @@ async fn a_receiver_that_does_not_read_stops_its_sender() {
 
 #[tokio::test]
 async fn with_slow_start_a_connection_needs_round_trips_to_warm_up_and_again_after_idleness() {
-    let link = || Link::new(Links { round_trip_ms: Some(100.0), mbit_s: None, slow_start: true });
+    let links = Links { round_trip_ms: Some(100.0), slow_start: true, ..Links::default() };
+    let link = || Link::new(links, None);
     let (mut near, mut far) = connect(&link(), &link()).await;
     let (sent, mut received) = (vec![7; 90_000], vec![0; 90_000]);
     for _ in 0..2 {
@@ -90,4 +91,24 @@ async fn between_machines_the_receive_buffer_is_left_alone() {
     let before = socket.recv_buffer_size().unwrap();
     let _shaped = link(0.0, Some(500.0)).attach(stream);
     assert_eq!(socket.recv_buffer_size().unwrap(), before);
+}
+
+#[tokio::test]
+async fn between_regions_each_way_takes_half_of_their_round_trip() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let link = |region| {
+        let place = Place { region, ports: [(address.port(), Region::Asia)].into() };
+        Link::new(Links { regions: true, ..Links::default() }, Some(place))
+    };
+    let mut near = link(Region::Europe).attach(TcpStream::connect(address).await.unwrap());
+    let mut far = link(Region::Asia).attach(listener.accept().await.unwrap().0);
+    // It looks like a greeting, and must arrive all the same.
+    for byte in [0xf0, 0xf1] {
+        let began = Instant::now();
+        near.write_u8(byte).await.unwrap();
+        assert_eq!(far.read_u8().await.unwrap(), byte);
+        assert!(began.elapsed() >= Duration::from_millis(100));
+        std::mem::swap(&mut near, &mut far);
+    }
 }

@@ -5,11 +5,13 @@
 mod chains;
 mod features;
 pub mod plan;
+mod regions;
 pub mod score;
 pub mod slow_start;
 
 pub use chains::{Chains, Phase, Producer};
 pub use features::Feature;
+pub use regions::Region;
 
 use lattice_adversary::Behaviour;
 use lattice_protocol::{MAX_VALIDATORS, Params};
@@ -99,6 +101,11 @@ pub struct Change {
 pub struct Links {
     /// A drill adds it to that of the real network.
     pub round_trip_ms: Option<f64>,
+    /// In place of `round_trip_ms`: each machine is in a [`Region`].
+    // It shows what the farthest members of a quorum cost. It is off because the scenarios' limits
+    // were set for one round trip. Turn it on to predict a network that spans the world. See
+    // `journal/honest-drills.md`.
+    pub regions: bool,
     /// Each way, for all its traffic, with the packets' headers.
     pub mbit_s: Option<f64>,
     /// Connections start slowly, and again after idleness, as with Linux's default settings.
@@ -139,6 +146,8 @@ pub struct Fault {
     pub at_s: f64,
     pub action: Action,
     pub count: usize,
+    /// It hits only validators there, and all of them if `count` is as many.
+    pub region: Option<Region>,
     pub for_s: Option<f64>,
     pub every_s: Option<f64>,
     /// Only for [`Action::Slow`].
@@ -205,6 +214,9 @@ impl Scenario {
         let cores = self.hardware.is_none_or(|it| (1..=MAX_CORES).contains(&it.cores));
         require(cores, "cores must be 1 to 1024")?;
         require(self.changes.iter().all(|it| is_time(it.at_s)), "at_s must be a time in seconds")?;
+        let is_regional = self.faults.iter().any(|fault| fault.region.is_some());
+        let has_regions = !is_regional || self.needs(Feature::Regions);
+        require(has_regions, "a fault's region needs regions = true under [network]")?;
         self.chains.iter().try_for_each(|group| group.check(&self.chains))?;
         self.faults.iter().try_for_each(|fault| fault.check(self.validators - liars))
     }
@@ -237,6 +249,8 @@ impl Links {
     fn check(&self) -> Result<(), ScenarioError> {
         let delay = self.round_trip_ms.is_none_or(|ms| (0.0..=10_000.0).contains(&ms));
         require(delay, "round_trip_ms must be 0 to 10000")?;
+        let one = !self.regions || self.round_trip_ms.is_none();
+        require(one, "regions have their own round trips, and take no round_trip_ms")?;
         let rate = self.mbit_s.is_none_or(|rate| (0.1..=Self::MAX_MBIT_S).contains(&rate));
         require(rate, "mbit_s must be 0.1 to a million")
     }

@@ -2,7 +2,7 @@
 //!
 //! Times are milliseconds from the start of the scenario's clock.
 
-use crate::{Action, Chains, Hardware, Links, Phase, Producer, Scenario, Through};
+use crate::{Action, Chains, Hardware, Links, Phase, Producer, Region, Scenario, Through};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{ChainName, Digest, Thresholds, ValidatorIndex, encode};
 use serde::{Deserialize, Serialize};
@@ -214,7 +214,8 @@ fn strikes(scenario: &Scenario, honest: &[ValidatorIndex]) -> Vec<Strike> {
     let mut strikes = Vec::new();
     for (at_ms, fault) in occurrences {
         let is_up = |validator: &_| back_at.get(validator).is_none_or(|&back| back <= at_ms);
-        let mut up: Vec<_> = honest.iter().copied().filter(is_up).collect();
+        let is_there = |&validator: &_| fault.region.is_none_or(|it| it == Region::of(validator));
+        let mut up: Vec<_> = honest.iter().copied().filter(is_up).filter(is_there).collect();
         let victims = dice.take(&mut up, fault.count);
         // Restarting is part of a wipe and of a rollback.
         let unless_told = if fault.action.loses_disk() { at_ms } else { NEVER };

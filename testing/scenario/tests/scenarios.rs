@@ -63,6 +63,8 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (format!("{SMOKE}\n[network]\nround_trip_ms = -1"), "round_trip_ms"),
         (format!("retention_s = 0\n{SMOKE}"), "retention_s"),
         (format!("{SMOKE}\naccepted_max_s = -1"), "[expect]"),
+        (with_fault("action = 'kill'\ncount = 1\nregion = 'asia'"), "needs regions"),
+        (MIXED.replace("[network]", "[network]\nregions = true"), "no round_trip_ms"),
         (String::new(), "name"),
     ];
     for (text, reason) in cases {
@@ -132,4 +134,12 @@ fn a_few_slow_blocks_of_one_class_do_not_hide_among_the_many_of_another() {
     assert_eq!(figures("quiet"), (0.0, 0.0, 0, 0, 0));
     let missed = classes.iter().filter(|(name, class)| class.miss(name).is_some());
     assert!(missed.map(|(name, _)| name).eq(["heavy", "standard"]));
+}
+
+#[test]
+fn a_fault_in_a_region_hits_nobody_else() {
+    let fault =
+        "action = 'isolate'\ncount = 10\nregion = 'north-america'\n[network]\nregions = true";
+    let strikes = Plan::new(&with_fault(fault).parse().unwrap()).strikes;
+    assert_eq!(strikes[0].victims, [1, 5, 9].into());
 }

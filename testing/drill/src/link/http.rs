@@ -130,7 +130,8 @@ impl tower_service::Service<Uri> for Link {
         let link = self.clone();
         Box::pin(async move {
             // TCP's handshake takes a round trip.
-            sleep(2 * link.0.delay).await;
+            let delay = link.0.place.as_ref().and_then(|it| it.delay_to_port(to.port_u16()?));
+            sleep(2 * delay.unwrap_or(link.0.delay)).await;
             let (socket, file) = FILES.connect(&to).await?;
             let mut stream = link.attach(socket);
             stream.file = Some(file);

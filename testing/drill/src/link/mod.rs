@@ -1,21 +1,23 @@
 //! A scenario's `[network]`: each validator and producer sits behind a link with a rate and a
 //! delay.
 //!
-//! The link wraps TCP streams, below every queue of the mesh and of HTTP, and changes no byte. A
-//! sender waits for its turn on its own link before it writes. A receiver waits for a turn on its
-//! link too, and then holds the bytes for half of the round trip. No clock is shared between
-//! processes, so this works on top of real links as well. `journal/emulated-links.md` compares it
-//! with a link that the kernel shapes.
+//! The link wraps TCP streams, below every queue of the mesh and of HTTP, and adds only a
+//! [`Place`]'s greeting. A sender waits for its turn on its own link before it writes. A receiver
+//! waits for a turn on its link too, and then holds the bytes for half of the round trip. No clock
+//! is shared between processes, so this works on top of real links as well.
+//! `journal/emulated-links.md` compares it with a link that the kernel shapes.
 
 mod direct;
 mod http;
+mod place;
 mod slow_start;
 mod stream;
 
 pub(crate) use http::{direct_carrier, is_out_of_files, rationed_requests};
+pub use place::Place;
 pub use stream::Shaped;
 
-use crate::scenario::Links;
+use crate::scenario::{Links, Region};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{net::TcpStream, time::Instant};
@@ -39,7 +41,9 @@ const KERNEL_BYTES: usize = 128 << 10;
 pub struct Link(Arc<Shared>);
 
 struct Shared {
+    /// With a `place` this is the longest, which holds until a connection's own is known.
     delay: Duration,
+    place: Option<Place>,
     slow_start: bool,
     turn_bytes: usize,
     /// What a connection may have under way or unread. It covers a round trip at the full rate.
@@ -61,14 +65,19 @@ struct Turn {
 }
 
 impl Link {
-    pub fn new(links: Links) -> Self {
+    /// Links with regions need a `place`.
+    pub fn new(links: Links, place: Option<Place>) -> Self {
         // A link without a cap is one that no machine can fill.
         let bytes_per_s = links.mbit_s.unwrap_or(Links::MAX_MBIT_S) * 1e6 / 8.0;
-        let round_trip = Duration::from_secs_f64(links.round_trip_ms.unwrap_or(0.0) / 1000.0);
+        let round_trip = match place {
+            Some(_) => Duration::from_millis(Region::LONGEST_ROUND_TRIP_MS),
+            None => Duration::from_secs_f64(links.round_trip_ms.unwrap_or(0.0) / 1000.0),
+        };
         let bytes_in = |time: Duration| (bytes_per_s * time.as_secs_f64()) as usize;
         let direction = || Direction { bytes_per_s, free_at: Mutex::new(Instant::now()) };
         Self(Arc::new(Shared {
             delay: round_trip / 2,
+            place,
             slow_start: links.slow_start,
             turn_bytes: bytes_in(TURN).clamp(PAYLOAD_BYTES, KERNEL_BYTES),
             window_bytes: bytes_in(round_trip).clamp(KERNEL_BYTES, 1 << 30),

@@ -13,7 +13,7 @@ use std::{
 use tokio::time::Instant;
 
 pub struct SlowStart {
-    round_trip: Duration,
+    pub round_trip: Duration,
     window: Window,
     last_sent: Instant,
     /// When each write's bytes are acknowledged, earliest first.

@@ -7,8 +7,9 @@ use std::{
     future::poll_fn,
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -31,6 +32,8 @@ type Arrival = (Instant, io::Result<Bytes>);
 
 pub struct Shaped {
     link: Arc<Shared>,
+    /// This connection's, where it is not the link's.
+    delay: Arc<OnceLock<Duration>>,
     socket: OwnedWriteHalf,
     /// Bytes that have a turn on the link, and may be written once `departure` has passed.
     granted: usize,
@@ -49,13 +52,17 @@ pub struct Shaped {
 
 impl Shaped {
     pub(super) fn new(link: Arc<Shared>, stream: TcpStream) -> Self {
+        let delay = link.place.as_ref().and_then(|place| place.greet(&stream));
+        let delay = Arc::new(delay.map_or_else(OnceLock::new, OnceLock::from));
         let (incoming, socket) = stream.into_split();
         let (arrived, arrivals) = mpsc::unbounded_channel();
         let window = Arc::new(Semaphore::new(link.window_bytes));
-        let receiver = tokio::spawn(receive(link.clone(), incoming, window.clone(), arrived));
+        let receiver =
+            tokio::spawn(receive(link.clone(), delay.clone(), incoming, window.clone(), arrived));
         Self {
             slow_start: link.slow_start.then(|| SlowStart::new(2 * link.delay)),
             link,
+            delay,
             socket,
             granted: 0,
             departure: Alarm::default(),
@@ -72,22 +79,29 @@ impl Shaped {
 /// A task of its own, because bytes travel whether or not anybody is reading.
 async fn receive(
     link: Arc<Shared>,
+    delay: Arc<OnceLock<Duration>>,
     mut socket: OwnedReadHalf,
     window: Arc<Semaphore>,
     arrived: mpsc::UnboundedSender<Arrival>,
 ) {
+    if let (Some(place), None) = (&link.place, delay.get())
+        && let Ok(heard) = place.hear_greeting(&mut socket).await
+    {
+        delay.get_or_init(|| heard);
+    }
+    let delay = *delay.get().unwrap_or(&link.delay);
     loop {
         let bytes = match poll_fn(|cx| read_some(&mut socket, cx, link.turn_bytes)).await {
             Ok(bytes) if !bytes.is_empty() => bytes,
             ending => {
-                let _ = arrived.send((Instant::now() + link.delay, ending));
+                let _ = arrived.send((Instant::now() + delay, ending));
                 return;
             }
         };
         let Ok(room) = window.acquire_many(bytes.len() as u32).await else { return };
         room.forget();
         let (turn, now) = (link.down.carry(bytes.len(), &link.up), Instant::now());
-        if arrived.send((turn.end.max(now) + link.delay, Ok(bytes))).is_err() {
+        if arrived.send((turn.end.max(now) + delay, Ok(bytes))).is_err() {
             return;
         }
         // With one place in the queue for each connection, they share the link evenly.
@@ -135,6 +149,7 @@ impl AsyncWrite for Shaped {
         if this.granted == 0 {
             let mut wanted = bytes.len().min(this.link.turn_bytes);
             if let Some(slow_start) = &mut this.slow_start {
+                slow_start.round_trip = 2 * *this.delay.get().unwrap_or(&this.link.delay);
                 wanted = ready!(slow_start.poll_room(cx, wanted));
             }
             let turn = this.link.up.carry(wanted, &this.link.down);

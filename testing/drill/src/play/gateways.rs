@@ -34,7 +34,7 @@ impl Gateways {
         let (mut launches, mut urls) = (BTreeMap::new(), BTreeMap::new());
         for (&place, &port) in places.iter().zip(&ports.numbers) {
             let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-            launches.insert(place as u16, launch(plan, site, place, &keys[place], listen)?);
+            launches.insert(place as u16, launch(plan, layout, site, place, &keys[place], listen)?);
             urls.insert(place, format!("http://{listen}"));
         }
         let http = reqwest::Client::builder().no_proxy().build()?;
@@ -58,7 +58,14 @@ impl Gateways {
 }
 
 /// The gateway that a chain's team runs, unless it must sit behind a link.
-fn launch(plan: &Plan, site: &Site, at: usize, seed: &Seed, listen: SocketAddr) -> Result<Launch> {
+fn launch(
+    plan: &Plan,
+    layout: &Layout,
+    site: &Site,
+    at: usize,
+    seed: &Seed,
+    listen: SocketAddr,
+) -> Result<Launch> {
     let (chain, genesis) = (plan.chains[at].name.clone(), site.genesis());
     let folder = site.root.join(format!("chains/{chain}"));
     let [key, data, log] = ["producer.key", "gateway", "log"].map(|name| folder.join(name));
@@ -66,7 +73,8 @@ fn launch(plan: &Plan, site: &Site, at: usize, seed: &Seed, listen: SocketAddr) 
     let text = |path: &Path| path.display().to_string();
     let command = match plan.links {
         Some(links) => {
-            let orders = LinkedGateway { genesis, chain, key, data: data.clone(), listen, links };
+            let (data, place) = (data.clone(), layout.place(plan, at));
+            let orders = LinkedGateway { genesis, chain, key, data, listen, links, place };
             vec![text(&rogue_program()?), "--gateway".into(), serde_json::to_string(&orders)?]
         }
         None => vec![

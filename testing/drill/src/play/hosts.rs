@@ -3,6 +3,7 @@
 //! Hosts send each other no commands. They derive one genesis, read their clock's start from the
 //! relay chain, and each keeps a port open for as long as it still needs the others' validators.
 
+use crate::{link::Place, plan::Plan, scenario::Region};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use lattice_devnet::machine::Ports;
@@ -96,6 +97,14 @@ impl Layout {
         let host = &self.hosts.names[usize::from(validator) % self.count()];
         let [mesh, api] = self.ports_of(validator);
         (format!("{host}:{mesh}"), format!("http://{host}:{api}"))
+    }
+
+    /// Where the validator, or the chain, with this index is, if the plan has regions.
+    pub fn place(&self, plan: &Plan, index: impl Into<usize>) -> Option<Place> {
+        plan.links.filter(|links| links.regions)?;
+        let ports = |validator| self.ports_of(validator).map(|port| (port, Region::of(validator)));
+        let ports = plan.thresholds.indices().flat_map(ports).collect();
+        Some(Place { region: Region::of(index), ports })
     }
 
     fn busy_port(&self, place: usize) -> u16 {

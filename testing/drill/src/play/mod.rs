@@ -214,8 +214,8 @@ fn check_playable(scenario: &Scenario, layout: &Layout) -> Result<()> {
     let file_limit = machine::raise_file_limit();
     let links = scenario.network.unwrap_or_default();
     ensure!(
-        !links.slow_start || links.round_trip_ms > Some(0.0),
-        "slow start needs round_trip_ms under [network]; real links have TCP's own"
+        !links.slow_start || links.regions || links.round_trip_ms > Some(0.0),
+        "slow start needs round_trip_ms or regions under [network]; real links have TCP's own"
     );
     let validators_here = scenario.validators.div_ceil(layout.count());
     let check = |&them| strangers::check_room(them, validators_here, file_limit);

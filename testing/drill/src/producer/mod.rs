@@ -35,7 +35,8 @@ struct Producer {
 pub async fn run(stage: Arc<Stage>, index: usize) {
     let rules = stage.net.validator_set.genesis().chains[index].rules.hash();
     let validator_set = stage.net.validator_set.clone();
-    let client = match stage.net.plan.links.map(Link::new) {
+    let place = stage.net.layout.place(&stage.net.plan, index);
+    let client = match stage.net.plan.links.map(|links| Link::new(links, place)) {
         Some(link) => Client::over(validator_set, || link.carrier()),
         None => Client::over(validator_set, direct_carrier),
     };

@@ -1,6 +1,9 @@
 //! An honest gateway behind a scenario's link, which `lattice gateway` has no seam for.
 
-use crate::{link::Link, scenario::Links};
+use crate::{
+    link::{Link, Place},
+    scenario::Links,
+};
 use anyhow::{Context, Result};
 use lattice_client::Client;
 use lattice_node::keyfile;
@@ -17,17 +20,18 @@ pub(crate) struct LinkedGateway {
     pub data: PathBuf,
     pub listen: SocketAddr,
     pub links: Links,
+    pub place: Option<Place>,
 }
 
 /// Runs the gateway that a drill described, until it is killed.
 pub fn gateway(orders: &str) -> Result<()> {
     lattice_node::logs::init();
-    let LinkedGateway { genesis, chain, key, data, listen, links } =
+    let LinkedGateway { genesis, chain, key, data, listen, links, place } =
         serde_json::from_str(orders).context("the gateway's orders are malformed")?;
     let validator_set = ValidatorSet::from_json(&fs::read(genesis)?)?;
     let producer = keyfile::read(&key, None)?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let link = Link::new(links);
+        let link = Link::new(links, place);
         let client = Client::over(validator_set.clone(), || link.carrier());
         let (token, force_block) = (None, None);
         let config =

@@ -15,7 +15,7 @@ pub(crate) use gateway::LinkedGateway;
 pub use gateway::gateway;
 
 use crate::{
-    link::Link,
+    link::{Link, Place},
     plan::{Attacker, NEVER, Plan, Strike},
     play::unix_ms,
     scenario::{Action, Links},
@@ -48,18 +48,24 @@ pub(crate) struct Orders {
     allies: Vec<ValidatorIndex>,
     strikes: Vec<Strike>,
     links: Option<Links>,
+    place: Option<Place>,
     clock: PathBuf,
 }
 
 impl Orders {
     /// `None` for a validator that needs no seam.
-    pub fn for_validator(plan: &Plan, validator: ValidatorIndex, root: &Path) -> Option<Self> {
+    pub fn for_validator(
+        plan: &Plan,
+        validator: ValidatorIndex,
+        place: Option<Place>,
+        root: &Path,
+    ) -> Option<Self> {
         let attack = plan.attackers.get(&validator).cloned();
         let inside = plan.strikes_on(validator).filter(|strike| !strike.action.stops());
         let strikes: Vec<_> = inside.cloned().collect();
         let (allies, clock) = (plan.attackers.keys().copied().collect(), root.join(CLOCK_FILE));
         let needs_seam = attack.is_some() || !strikes.is_empty() || plan.links.is_some();
-        needs_seam.then_some(Self { attack, allies, strikes, links: plan.links, clock })
+        needs_seam.then_some(Self { attack, allies, strikes, links: plan.links, place, clock })
     }
 
     pub fn start_clock(root: &Path, started_ms: u64) -> io::Result<()> {
@@ -105,7 +111,8 @@ pub fn run(config: Config, orders: &Path) -> Result<()> {
 
 impl Seams for Rogue {
     fn transport(&mut self) -> Transport {
-        match self.schedule.orders.links.map(Link::new) {
+        let Orders { links, place, .. } = &self.schedule.orders;
+        match links.map(|links| Link::new(links, place.clone())) {
             Some(link) => Arc::new(move |stream| Box::new(link.attach(stream))),
             None => sockets::direct(),
         }
