@@ -8,7 +8,7 @@ const SOURCE: &str = include_str!("../../../../chains/work/work.wat");
 
 /// Measured once, with `experiments/work-anchor`. It must not follow our own engine or the machine,
 /// or a faster one would gain nothing. See `journal/honest-drills.md`.
-const STEPS_PER_MS: f64 = 2500.0;
+const STEPS_PER_MS: f64 = 4000.0;
 
 pub fn steps_for(work_ms: f64) -> u32 {
     (work_ms * STEPS_PER_MS).ceil() as u32
