@@ -17,8 +17,8 @@ pub struct Config {
     pub longest_pause_ms: u64,
     /// A saved block without a proof is handed in again after this long, whatever anybody says.
     pub hand_in_again_ms: u64,
-    /// So much of a bundle goes with its header, and the rest once the backer has agreed. That
-    /// makes a refusal as cheap as the header. On a warm connection all of it goes at once.
+    /// A bundle of up to this size goes with its header, and a larger one once the backer has agreed.
+    /// That makes a refusal cheap. On a warm connection any bundle goes at once.
     pub unasked_bytes: usize,
     /// A warm connection carries a byte this often. Linux halves its window after 200 ms or more.
     pub warm_gap: Duration,

@@ -1,17 +1,23 @@
 //! Handing a block to one backer. Only a verified certificate comes back.
+//!
+//! Most proxies hold an answer back until its request has ended, so no request here waits for its own
+//! answer. `journal/proxies.md` has the options.
 
 use crate::{
     Client, Error, blocking, is_saved,
     remote::{MAX_LINE_BYTES, carry, parse, read},
     warm::Ahead,
-    wire::{HandInStep, SIGNED_HEADER},
+    wire::{ASK_BYTES, HEARTBEAT, HandInStep, SIGNED_HEADER},
 };
 use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, stream};
+use futures::stream;
 use lattice_http::pass::{PASS_HEADER, SignedPass};
 use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
-use reqwest::{Method, Response, header};
-use tokio::{sync::watch, time::timeout};
+use reqwest::{Body, Method, RequestBuilder, Response, header};
+use std::{convert::Infallible, sync::Arc};
+use tokio::time::{sleep, timeout};
+
+const PIECE_BYTES: usize = 128 << 10;
 
 impl Client {
     /// Hands a block to one backer, and returns the verified certificate that it is saved. `backers`
@@ -56,17 +62,22 @@ impl Client {
                     return self.outcome(self.judge(to, response).await?, header, heard).await;
                 }
             }
-            let accepted = watch::Sender::new(false);
-            let request = self
-                .request(Method::POST, to, &format!("/v1/hand-in?backers={team}"))
-                .header(SIGNED_HEADER, signed)
-                .header(PASS_HEADER, pass)
-                .header(header::CONTENT_LENGTH, bundle.len())
-                .body(upload(bundle, config.unasked_bytes, accepted.subscribe()))
-                .timeout(config.transfer_time);
-            let response = self.unless_silent(carry(&self.0.uploads, request)).await?;
-            let response = self.judge(to, response).await?;
-            accepted.send_replace(true);
+            let step = async |name: &str, body: Bytes| {
+                let path = format!("/v1/hand-in?backers={team}&step={name}");
+                let request = self.request(Method::POST, to, &path).timeout(config.transfer_time);
+                let request = request.header(SIGNED_HEADER, &signed).header(PASS_HEADER, &pass);
+                self.upload(to, request, body).await
+            };
+            if bundle.len() <= config.unasked_bytes {
+                let response = self.unless_silent(step("send", bundle)).await??;
+                return self.outcome(response, header, heard).await;
+            }
+            self.unless_silent(step("ask", bundle.slice(..ASK_BYTES))).await??;
+            let response = tokio::select! {
+                biased;
+                response = step("send", bundle) => response?,
+                Err(silence) = self.take_pulse(to, &heard) => return Err(silence),
+            };
             self.outcome(response, header, heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
@@ -79,6 +90,36 @@ impl Client {
             Err(_) => drop(take_ahead()),
         }
         outcome
+    }
+
+    /// Sends `body` until the answer begins, since an early answer is a refusal.
+    async fn upload(
+        &self,
+        to: ValidatorIndex,
+        request: RequestBuilder,
+        body: Bytes,
+    ) -> Result<Response, Error> {
+        let (length, unanswered) = (body.len(), Arc::new(()));
+        let is_wanted = Arc::downgrade(&unanswered);
+        let pieces = (0..length).step_by(PIECE_BYTES).map(move |start| {
+            let piece = body.slice(start..length.min(start + PIECE_BYTES));
+            (start == 0 || is_wanted.strong_count() > 0).then_some(piece).ok_or("it was refused")
+        });
+        let request = request.header(header::CONTENT_LENGTH, length);
+        let request = request.body(Body::wrap_stream(stream::iter(pieces)));
+        self.judge(to, carry(&self.0.uploads, request).await).await
+    }
+
+    /// A backer sends no heartbeats while a bundle is on its way, so it is asked for them.
+    async fn take_pulse(&self, of: ValidatorIndex, heard: impl Fn()) -> Result<Infallible, Error> {
+        let beat = || async {
+            sleep(HEARTBEAT).await;
+            self.get_bytes(of, "/healthz", MAX_LINE_BYTES, self.0.config.transfer_time).await
+        };
+        loop {
+            heard();
+            self.unless_silent(async { while beat().await.is_err() {} }).await?;
+        }
     }
 
     async fn certified(
@@ -124,19 +165,4 @@ impl Client {
         let answer = timeout(self.0.config.request_time * 2, answer).await;
         answer.map_err(|_| Error::Unreachable("the backer fell silent".into()))
     }
-}
-
-/// A bundle on its way to a backer. All but its first bytes wait until the backer has `accepted` the
-/// header, and are never sent if it refuses.
-fn upload(
-    mut bundle: Bytes,
-    first_bytes: usize,
-    mut accepted: watch::Receiver<bool>,
-) -> reqwest::Body {
-    let first = bundle.split_to(first_bytes.min(bundle.len()));
-    let rest = (!bundle.is_empty())
-        .then_some(async move { accepted.wait_for(|&yes| yes).await.map(|_| bundle) });
-    reqwest::Body::wrap_stream(
-        stream::iter([Ok(first)]).chain(stream::iter(rest).then(|rest| rest)),
-    )
 }

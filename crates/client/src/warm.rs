@@ -3,11 +3,16 @@
 //! The next hand-in's request is begun ahead of its block, and carries padding until then. So the
 //! block needs no other connection, and waits for no answer. `journal/warm-uploads.md` has the figures.
 
-use crate::{Client, Error, Shared, quorum_query::Care, remote::carry, wire::AHEAD_TIME};
+use crate::{
+    Client, Error, Shared,
+    quorum_query::Care,
+    remote::{MAX_LINE_BYTES, carry, read},
+    wire::{AHEAD_TIME, DIRECT},
+};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lattice_protocol::{ChainName, ValidatorIndex};
-use reqwest::{Body, Method, Response};
+use reqwest::{Body, Method, Response, header::CONNECTION};
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -132,12 +137,22 @@ impl Client {
         let body = body(receiver, unsent.clone(), hand_ins, gap);
         let request = self.request(Method::POST, to, "/v1/hand-in/ahead").body(body);
         let (request, pool) = (request.timeout(AHEAD_TIME), self.0.uploads.clone());
-        Ahead {
-            block,
-            answer: JoinSet::from_iter([async move { carry(&pool, request).await }]),
-            unsent,
-        }
+        let probe = self.request(Method::GET, to, "/healthz").timeout(self.0.config.request_time);
+        let answer = async move {
+            // One that needs no padding follows a warm hand-in that has just worked.
+            if padding_bytes > 0 && !is_direct(carry(&pool, probe).await?).await {
+                return Err(Error::Unreachable("a proxy is in the way".into()));
+            }
+            carry(&pool, request).await
+        };
+        Ahead { block, answer: JoinSet::from_iter([answer]), unsent }
     }
+}
+
+/// A warm request goes on beside its answer, which most proxies cannot carry.
+async fn is_direct(health: Response) -> bool {
+    let is_marked = health.headers().get_all(CONNECTION).iter().any(|value| value == DIRECT);
+    read(health, MAX_LINE_BYTES).await.is_ok() && is_marked
 }
 
 /// It does not keep the client alive.

@@ -73,8 +73,10 @@ impl Gateway {
                 ending = ending => ending,
                 never = inclusion => never,
             };
-            if !matches!(ending, Err(Undelivered::Undetermined(_))) {
-                return ending;
+            match &ending {
+                Err(Undelivered::Undetermined(_)) => {}
+                Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why),
+                _ => return ending,
             }
             if let Ok(info) = self.client.polling().certain_chain(&self.chain).await {
                 self.change(|ledger| ledger.raise(info.finalized));
@@ -228,7 +230,9 @@ fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
         }
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
-        Undelivered::Undetermined(_) => BlockStatus::new(header, Stage::Expired),
+        Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+            BlockStatus::new(header, Stage::Expired)
+        }
     }
 }
 
@@ -238,7 +242,9 @@ fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_) => {
             ended(header, Stage::Dropped, format!("an ancestor is {why}"))
         }
-        Undelivered::Undetermined(_) => BlockStatus::new(header, Stage::Expired),
+        Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+            BlockStatus::new(header, Stage::Expired)
+        }
         _ => BlockStatus::new(header, Stage::Orphaned),
     }
 }

@@ -5,6 +5,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, NodeStatus, QueueStatus, Stage, rate_in_words},
 };
+use lattice_protocol::Header;
 use std::{convert::Infallible, time::Duration};
 
 impl Gateway {
@@ -65,6 +66,34 @@ impl Gateway {
             let rate = rate_in_words(terms.interval_ms, terms.burst);
             status.waiting_for = Some(format!("the {ahead} before it in the queue, within {rate}"));
         }
+        if let Some(why) =
+            self.obstacle_to(&ledger, status.number).filter(|_| !status.stage.is_end())
+        {
+            status.waiting_for = Some(why);
+        }
         status
+    }
+
+    pub(super) fn note_obstacle(&self, header: &Header, why: &str) {
+        tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
+        if self.obstacle_to(&self.ledger.borrow(), header.number - 1).is_none() {
+            self.obstacle.send_replace(Some((header.tip(), why.into())));
+        }
+    }
+
+    /// What keeps the block with this number, or an ancestor, from its backers.
+    fn obstacle_to(&self, ledger: &Ledger, number: u64) -> Option<String> {
+        let (block, why) = self.obstacle.borrow().clone()?;
+        let holds = block.number <= number && !ledger.has_reached(block.id, Stage::Backed);
+        holds.then(|| format!("block {} to reach its backers: {why}", block.number))
+    }
+
+    /// Returns once another try has met such an obstacle. Only people can remove it, so whoever waits
+    /// for the block should hear of it.
+    pub(super) async fn obstructed(&self, number: u64) {
+        let mut tries = self.obstacle.subscribe();
+        while tries.changed().await.is_ok()
+            && self.obstacle_to(&self.ledger.borrow(), number).is_none()
+        {}
     }
 }

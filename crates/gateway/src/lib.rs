@@ -76,6 +76,8 @@ struct Gateway {
     rules: parking_lot::Mutex<Option<rules::Fetch>>,
     stages: broadcast::Sender<lattice_http::wire::BlockStatus>,
     limits: Arc<server::Limits>,
+    /// The first block that proxies keep from its backers, and their words.
+    obstacle: watch::Sender<Option<(lattice_protocol::Tip, String)>>,
     /// Bundles that may be fetched from the network at once.
     fetches: tokio::sync::Semaphore,
 }
@@ -118,6 +120,7 @@ async fn run(client: Client, config: Config, listener: TcpListener) -> Result<()
         rules: None.into(),
         stages: broadcast::Sender::new(STAGE_BACKLOG),
         limits: Arc::default(),
+        obstacle: watch::Sender::default(),
         fetches: tokio::sync::Semaphore::new(reads::FETCHES),
     });
     tokio::select! {

@@ -186,11 +186,14 @@ impl Gateway {
     }
 
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
-        if self.ledger.borrow().status(id).is_none() {
+        let Some(own) = self.ledger.borrow().status(id) else {
             // A repeat of a block that an earlier run got onto the relay chain.
             return Reads::block(self, id, stage, limit, Hint { hint: true }).await.ok();
+        };
+        tokio::select! {
+            _ = self.until(limit, |ledger| ledger.has_reached(id, stage)) => {}
+            () = self.obstructed(own.number) => {}
         }
-        self.until(limit, |ledger| ledger.has_reached(id, stage)).await;
         self.ledger.borrow().status(id)
     }
 }

@@ -14,6 +14,16 @@ pub const SIGNED_HEADER: &str = "lattice-header";
 /// The header of a validator's every answer that holds the hash of its genesis, as hex.
 pub const GENESIS_HEADER: &str = "lattice-genesis";
 
+/// A validator's answer to `/healthz` has this in `Connection`, a header that proxies drop.
+/// HAProxy does not, but it can carry a request and its answer at once.
+pub const DIRECT: &str = "lattice-direct";
+/// The header that has nginx pass an answer on as it comes.
+pub const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
+
+/// The most that the first step of a hand-in may carry. Those bytes only open TCP's window for the
+/// bundle, so with the request's head they must fit into a first window of ten packets.
+pub const ASK_BYTES: usize = 12 << 10;
+
 /// The most backers that one hand-in may name.
 pub const MAX_TEAM: usize = 10;
 

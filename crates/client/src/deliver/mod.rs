@@ -55,6 +55,9 @@ pub enum Undelivered {
     /// before sending its contents again.
     #[error("it may or may not be final: {0}")]
     Undetermined(String),
+    /// The proxies in front of its backers do not let it through. This claims nothing either.
+    #[error("it may or may not be final: {0}")]
+    TurnedAway(String),
 }
 
 type Ending = Result<Proof, Undelivered>;
@@ -79,7 +82,7 @@ impl Client {
             None => driver::run(self, draft, &own, parent.subscribe(), on_progress).await,
         };
         own.reach(match &ending {
-            Ok(_) | Err(Undelivered::Undetermined(_)) => Fate::Unknown,
+            Ok(_) | Err(Undelivered::Undetermined(_) | Undelivered::TurnedAway(_)) => Fate::Unknown,
             Err(Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_)) => {
                 Fate::RefusedByTerms
             }

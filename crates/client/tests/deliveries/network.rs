@@ -32,13 +32,16 @@ pub struct Network {
 pub struct Request {
     pub to: u16,
     pub path: Vec<String>,
+    /// It is the first step of a hand-in.
+    pub is_ask: bool,
     pub body: Body,
 }
 
 impl Request {
     pub fn new(path: &str, body: Body) -> Self {
         let parts: Vec<_> = path.split('/').map(String::from).collect();
-        Self { to: parts[1].parse().unwrap(), path: parts.into_iter().skip(3).collect(), body }
+        let (to, path) = (parts[1].parse().unwrap(), parts.into_iter().skip(3).collect());
+        Self { to, path, is_ask: false, body }
     }
 
     pub fn path(&self) -> Vec<&str> {
@@ -127,7 +130,8 @@ impl Network {
     ) -> Client {
         let carrier: Carrier = Arc::new(move |mut sent| {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
-            let response = answer(Request::new(sent.url().path(), body));
+            let is_ask = sent.url().as_str().ends_with("step=ask");
+            let response = answer(Request { is_ask, ..Request::new(sent.url().path(), body) });
             let limited = timeout(*sent.timeout().expect("a time limit"), response);
             let passed_on = |response: Response| {
                 response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into()

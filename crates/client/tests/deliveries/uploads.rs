@@ -2,11 +2,15 @@
 
 use crate::network::{Network, ROUND_TRIP, Request};
 use axum::{
-    body::Body,
+    body::{Body, to_bytes},
+    http::StatusCode,
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
-use lattice_client::{Client, Code, Config, Draft, wire::HEARTBEAT};
+use lattice_client::{
+    Client, Code, Draft, Undelivered,
+    wire::{ASK_BYTES, HEARTBEAT},
+};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -59,7 +63,7 @@ async fn a_refusal_costs_no_upload() {
     deliver_for(&client, &network.draft(network.info.included, BUNDLE_BYTES), 5000).await;
     let pieces = pieces.lock();
     assert!(pieces.len() > 10);
-    assert!(pieces.iter().all(|&(_, bytes)| bytes == Config::default().unasked_bytes));
+    assert!(pieces.iter().all(|&(_, bytes)| bytes == ASK_BYTES));
 }
 
 #[tokio::test(start_paused = true)]
@@ -69,7 +73,7 @@ async fn three_backers_that_agree_are_sent_the_whole_bundle() {
     let draft = network.draft(network.info.included, BUNDLE_BYTES);
     deliver_for(&client, &draft, 500).await;
     let pieces = pieces.lock();
-    assert_eq!(pieces.iter().map(|piece| piece.1).sum::<usize>(), 3 * BUNDLE_BYTES);
+    assert_eq!(pieces.iter().map(|piece| piece.1).sum::<usize>(), 3 * (ASK_BYTES + BUNDLE_BYTES));
 }
 
 #[tokio::test(start_paused = true)]
@@ -103,4 +107,66 @@ async fn a_delivery_without_a_fresh_group_fetches_one_at_once() {
     let (client, pieces) = recording(&network, heartbeats);
     deliver_for(&client, &network.draft(network.info.included, 8), 100).await;
     assert_eq!(pieces.lock().len(), 3);
+}
+
+/// Bug 247. Whom a block is sent to within `ms`, if uploads are slow and only whole requests are
+/// answered.
+async fn sent_to(ms: u64, is_alive: bool) -> Vec<u16> {
+    let (network, sent) = (Network::new(10, "validators"), Arc::new(Mutex::new(Vec::new())));
+    let noted = sent.clone();
+    let client = network.client(move |request: Request| {
+        let (is_health, is_ask) = (request.path.is_empty(), request.is_ask);
+        noted.lock().extend((request.path() == ["hand-in"] && !is_ask).then_some(request.to));
+        async move {
+            _ = to_bytes(request.body, BUNDLE_BYTES).await;
+            sleep(if is_ask || is_health && is_alive {
+                ROUND_TRIP
+            } else {
+                Duration::from_secs(60)
+            })
+            .await;
+            StatusCode::NO_CONTENT.into_response()
+        }
+    });
+    deliver_for(&client, &network.draft(network.info.included, BUNDLE_BYTES), ms).await;
+    sent.lock().clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backer_is_replaced_during_a_slow_upload_only_if_it_is_frozen() {
+    // After that time the block is overdue, and others are brought in anyway.
+    assert_eq!(sent_to(1100, true).await, [0, 1, 2]);
+    assert_eq!(sent_to(1100, false).await, [0, 1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn proxies_end_a_delivery_only_if_they_leave_no_two_backers_and_are_not_all_liars() {
+    for (validators, limited, ends) in [(10, 9, true), (10, 8, false), (31, 10, false)] {
+        let network = Network::new(validators, "validators");
+        let client = network.client(move |request: Request| async move {
+            match request.path() == ["hand-in"] && request.to < limited {
+                true => StatusCode::PAYLOAD_TOO_LARGE.into_response(),
+                false => Code::Busy.because("later").into_response(),
+            }
+        });
+        let draft = network.draft(network.info.included, 8);
+        let ending = timeout(Duration::from_secs(3), client.deliver(&draft, |_| ())).await;
+        let is_told =
+            matches!(&ending, Ok(Err(Undelivered::TurnedAway(why))) if why.contains("413"));
+        assert_eq!((ending.is_ok(), is_told), (ends, ends), "{limited} of {validators}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_stops_if_the_backer_refuses_after_all() {
+    let (network, bodies) = (Network::new(10, "validators"), Arc::new(Mutex::new(Vec::new())));
+    let unread = bodies.clone();
+    let client = network.client(move |Request { is_ask, body, .. }| {
+        unread.lock().push(body);
+        async move { is_ask.then_some(()).ok_or(Code::Busy.because("full")).into_response() }
+    });
+    let draft = network.draft(network.info.included, BUNDLE_BYTES);
+    client.hand_in(0, &draft.header, &[0], draft.bundle).await.unwrap_err();
+    let sent = bodies.lock().remove(1);
+    assert!(to_bytes(sent, BUNDLE_BYTES).await.is_err());
 }

@@ -7,7 +7,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
-use lattice_client::{Client, Code, Config, wire::HandInStep};
+use lattice_client::{
+    Client, Code, Config,
+    wire::{DIRECT, HandInStep},
+};
 use lattice_http::server::serve_over;
 use lattice_relay::testing::chain;
 use parking_lot::Mutex;
@@ -50,7 +53,7 @@ impl Backers {
     /// Reads a piece each `pause`. It refuses a block at its first byte, or saves it after its last.
     async fn answer(self, request: Request, pause: Duration, refuses: bool) -> Response {
         if request.path().first() != Some(&"hand-in") {
-            return Code::Busy.because("later").into_response();
+            return direct_but_busy(&request);
         }
         let (to, is_ahead) = (request.to, request.path() == ["hand-in", "ahead"]);
         let (index, line) = (self.0.lock().len(), self.1.clone());
@@ -86,6 +89,13 @@ impl Backers {
             Ok::<_, Infallible>(line)
         };
         Body::from_stream(stream::once(saved)).into_response()
+    }
+}
+
+fn direct_but_busy(request: &Request) -> Response {
+    match request.path[..] {
+        [] => [("connection", DIRECT)].into_response(),
+        _ => Code::Busy.because("later").into_response(),
     }
 }
 
@@ -242,7 +252,7 @@ async fn a_backer_that_refuses_padding_is_left_alone_for_a_while() {
     let counted = requests.clone();
     let client = network.client(move |request: Request| {
         *counted.lock() += usize::from(request.path() == ["hand-in", "ahead"]);
-        async { Code::Busy.because("full").into_response() }
+        async move { direct_but_busy(&request) }
     });
     client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
     sleep(Config::default().warm_rest_time).await;

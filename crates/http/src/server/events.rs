@@ -5,7 +5,10 @@
 //! slow client costs no memory.
 
 use super::{Hint, Path, Permit, Query, Site};
-use crate::{Code, Problem, wire::BlockStatus};
+use crate::{
+    Code, Problem,
+    wire::{BlockStatus, UNBUFFERED},
+};
 use axum::{
     extract::State,
     http::HeaderMap,
@@ -108,5 +111,6 @@ pub fn event_stream(
 ) -> Response {
     let evicted = async move { permit.hold(std::future::pending::<()>()).await };
     let events = events.take_until(evicted).map(Ok::<_, Infallible>);
-    Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response()
+    let stream = Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE));
+    ([UNBUFFERED], stream).into_response()
 }

@@ -5,7 +5,7 @@ use axum::{
     Extension,
     body::Body,
     extract::State,
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -15,9 +15,10 @@ use lattice_http::{
     Code, Problem,
     pass::{PASS_HEADER, Pass, SignedPass},
     server::{
-        Binary, Caller, Connection, Hint, Query, Reads, declared_length, receive, receive_on,
+        Binary, Caller, Connection, Hint, Permit, Query, Reads, declared_length, receive,
+        receive_on,
     },
-    wire::{HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER},
+    wire::{ASK_BYTES, HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER, UNBUFFERED},
 };
 use lattice_protocol::{
     BlockId, Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
@@ -27,7 +28,7 @@ use lattice_relay::Standing;
 use lattice_validator::{Declined, HandIn};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc};
-use tokio::{task::JoinHandle, time::timeout};
+use tokio::{sync::oneshot, task::JoinHandle, time::timeout};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_CANDIDATE_BYTES: usize = 16 << 10;
@@ -39,6 +40,18 @@ const MAX_CHAIN_UPDATE_BYTES: usize = 2 * lattice_relay::MAX_CHAIN_UPDATE_BYTES;
 pub struct Team {
     /// Everyone who is being asked, separated by commas. They share the distribution of the chunks.
     backers: String,
+    /// By default the answer begins before the bundle is read, which most proxies cannot carry.
+    #[param(inline)]
+    step: Option<Step>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Step {
+    /// Only whether the backer would take the block now. The body is dropped.
+    Ask,
+    /// The answer begins once the bundle has arrived.
+    Send,
 }
 
 fn signed_header(headers: &HeaderMap) -> Result<SignedHeader, Problem> {
@@ -57,6 +70,7 @@ struct Head<'a> {
     backers: &'a str,
     /// Hex, and empty if there is none.
     pass: &'a [u8],
+    step: Option<Step>,
 }
 
 /// A pass that is wrong counts as none, since its key may just have been retired.
@@ -81,24 +95,25 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
     team.filter(sound).ok_or_else(|| Code::BadRequest.because(malformed()))
 }
 
-/// Hands a block to a backer. The answer begins at once, and has one JSON value on each line.
+/// Hands a block to a backer. The answer has one JSON value on each line.
 #[utoipa::path(post, path = "/v1/hand-in",
     params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header"),
         ("lattice-pass" = Option<String>, Header, description = "Hex of a pass for this backer")),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses((status = 200, description = "Heartbeats, then the outcome", body = HandInStep,
-        content_type = "application/x-ndjson")))]
+        content_type = "application/x-ndjson"),
+        (status = 204, description = "To `step=ask`: it would take the block")))]
 pub async fn hand_in(
     State(api): State<Arc<Api>>,
-    Query(Team { backers }): Query<Team>,
+    Query(Team { backers, step }): Query<Team>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
     let header = signed_header(&headers)?;
     let pass = headers.get(PASS_HEADER).map_or(&[][..], |value| value.as_bytes());
-    answer(api, Head { header, backers: &backers, pass }, connection, body).await
+    answer(api, Head { header, backers: &backers, pass, step }, connection, body).await
 }
 
 /// A hand-in that is begun before its block exists, to keep TCP's window open.
@@ -119,12 +134,13 @@ pub async fn ahead(
     let (header, pass) = header.split_once(' ').unwrap_or((header, ""));
     let header = decode_header(header.as_bytes())?;
     let bundle = padded.bundle(header.body.bundle_bytes as usize);
-    answer(api, Head { header, backers, pass: pass.as_bytes() }, connection, bundle).await
+    let head = Head { header, backers, pass: pass.as_bytes(), step: None };
+    answer(api, head, connection, bundle).await
 }
 
 async fn answer(
     api: Arc<Api>,
-    Head { header, backers, pass }: Head<'_>,
+    Head { header, backers, pass, step }: Head<'_>,
     connection: Connection,
     body: Body,
 ) -> Result<Response, Problem> {
@@ -134,29 +150,45 @@ async fn answer(
     api.validator.recall_held(chain).await;
     let turn = api.header_checks.wait(Caller::current()).await;
     let sender = sender(&api, &header, pass);
-    let work = begin(api, header, sender, backers, connection, body);
+    let declared = declared_length(&body).filter(|_| step != Some(Step::Ask));
+    let place = admit(&api, &header, sender, connection, declared);
     drop(turn);
-    let work = work.inspect_err(|problem| log_refusal(block, problem))?;
-    let lines = stream::unfold(Some(work), next_line);
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+    let place = place.inspect_err(|problem| log_refusal(block, problem))?;
+    if step == Some(Step::Ask) {
+        place.waiting.hold(receive_on(&place.upload, body, ASK_BYTES)).await??;
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    }
+    let (work, reading) = begin(api, header, backers, place, body);
+    if step == Some(Step::Send) {
+        _ = reading.await;
+    }
+    let lines = Body::from_stream(stream::unfold(Some(work), next_line));
+    Ok(([("content-type", "application/x-ndjson"), UNBUFFERED], lines).into_response())
 }
 
 fn log_refusal(block: BlockId, problem: &Problem) {
     tracing::debug!(target: "lattice::block", %block, why = problem.detail, "refused");
 }
 
-/// Refuses what it can before the bundle is read.
-fn begin(
-    api: Arc<Api>,
-    header: SignedHeader,
+/// What a hand-in holds from the backer's agreement on.
+struct Place {
     sender: Sender,
-    backers: Vec<ValidatorIndex>,
+    waiting: Permit,
+    upload: Permit,
+    reserved: Box<dyn Send + Sync>,
+}
+
+/// Refuses what it can before the bundle is read.
+fn admit(
+    api: &Api,
+    header: &SignedHeader,
+    sender: Sender,
     connection: Connection,
-    body: Body,
-) -> Result<Work, Problem> {
-    api.validator.may_hand_in(&header).map_err(problems::declined)?;
+    declared: Option<u64>,
+) -> Result<Place, Problem> {
+    api.validator.may_hand_in(header).map_err(problems::declined)?;
     let length = header.body.bundle_bytes;
-    if declared_length(&body).is_some_and(|declared| declared != u64::from(length)) {
+    if declared.is_some_and(|declared| declared != u64::from(length)) {
         return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
     }
     let (waiting, upload) = match sender {
@@ -167,11 +199,24 @@ fn begin(
     let share = connection.reservable() / api.validator.state().chains().count().max(1);
     let share = if sender == Sender::Producer { share - share / 4 } else { share / 4 };
     let is_in_share = api.hand_ins.under_way(&header.body.chain, sender) <= share;
-    let reserved = is_in_share.then(|| connection.reserve());
-    let (block, caller) = (header.body.id(), Caller::current());
+    let reserved = Box::new(is_in_share.then(|| connection.reserve()));
+    Ok(Place { sender, waiting, upload, reserved })
+}
+
+/// Gives the work, and what ends once the bundle has been read or given up.
+fn begin(
+    api: Arc<Api>,
+    header: SignedHeader,
+    backers: Vec<ValidatorIndex>,
+    Place { sender, waiting, upload, reserved }: Place,
+    body: Body,
+) -> (Work, oneshot::Receiver<()>) {
+    let (block, length, caller) = (header.body.id(), header.body.bundle_bytes, Caller::current());
+    let (read, reading) = oneshot::channel();
     let work = async move {
         let _reserved = reserved;
         let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
+        drop(read);
         if sender == Sender::Anybody {
             waiting.hold(upload.hold(screen(&api, caller, &header, &bundle))).await???;
         }
@@ -187,7 +232,7 @@ fn begin(
         Ok(candidate)
     };
     // A task of its own, so that the backer's work goes on if the producer hangs up.
-    Ok(tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))))
+    (tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))), reading)
 }
 
 /// The workers charge a bundle to its chain, although anyone can replay a header with other bytes.

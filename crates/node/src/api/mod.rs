@@ -18,7 +18,7 @@ use axum::{
     Router,
     extract::Request,
     handler::Handler,
-    http::{HeaderValue, Method},
+    http::{HeaderValue, Method, Uri, header::CONNECTION},
     middleware::map_response,
     response::{IntoResponse, Response},
     routing::{any_service, get, post},
@@ -26,7 +26,7 @@ use axum::{
 use futures::{FutureExt, Stream, StreamExt};
 use lattice_http::{
     server::{Limits, Site},
-    wire::GENESIS_HEADER,
+    wire::{DIRECT, GENESIS_HEADER},
 };
 use lattice_validator::Handle;
 use std::sync::{Arc, OnceLock, Weak};
@@ -110,7 +110,10 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
     // Tips and terms have no proof, so a client could not else tell that they are another network's.
     let genesis = HeaderValue::try_from(api.validator.validator_set().hash().to_string());
     let genesis = genesis.expect("hex is a header's value");
-    let stamp = map_response(move |mut response: Response| {
+    let stamp = map_response(move |uri: Uri, mut response: Response| {
+        if uri.path() == "/healthz" {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static(DIRECT));
+        }
         response.headers_mut().insert(GENESIS_HEADER, genesis.clone());
         std::future::ready(response)
     });

@@ -2,8 +2,8 @@
 
 use super::{Finding, Grade, Http, own_url, peers::Calls};
 use crate::Config;
-use lattice_http::wire::ValidatorStatus;
-use lattice_protocol::{Member, ValidatorIndex, ValidatorSet};
+use lattice_http::wire::{GENESIS_HEADER, ValidatorStatus};
+use lattice_protocol::{MAX_BUNDLE_BYTES, Member, ValidatorIndex, ValidatorSet};
 
 /// There is nothing to find unless the validator runs, which the check of its votes tells.
 pub async fn examine(
@@ -19,12 +19,30 @@ pub async fn examine(
     };
     let Member { address, api, .. } = &validator_set.genesis().validators[usize::from(me)];
     let Some(own) = own_status(&own_url(config.api)).await else { return Vec::new() };
-    let (grade, found) = match own_status(api).await {
-        Some(_) => (Grade::Ok, format!("it answers at {api}, as seen from this machine")),
-        None => (Grade::Fail, format!("clients call {api}, but it answers only at {}", config.api)),
+    let way_in = if own_status(api).await.is_some() {
+        largest_bundle(api, http).await
+    } else {
+        let found = format!("clients call {api}, but it answers only at {}", config.api);
+        let advice =
+            "set `api` to an address that they reach, or have a proxy or the NAT pass them on";
+        Finding::new("api", Grade::Fail, found, advice)
     };
-    let advice = "set `api` to an address that they reach, or have a proxy or the NAT pass them on";
-    vec![mesh(address, me, calls, own.peers), Finding::new("api", grade, found, advice)]
+    vec![mesh(address, me, calls, own.peers), way_in]
+}
+
+/// The validator refuses this hand-in for its missing header, but a proxy may for its size.
+async fn largest_bundle(api: &str, http: &Http) -> Finding {
+    let request = http.0.post(format!("{}/v1/hand-in", api.trim_end_matches('/')));
+    let (grade, found) = match request.body(vec![0; MAX_BUNDLE_BYTES as usize]).send().await {
+        Ok(answer) if answer.headers().contains_key(GENESIS_HEADER) => {
+            (Grade::Ok, format!("it answers at {api}, as seen from this machine"))
+        }
+        Ok(answer) => {
+            (Grade::Fail, format!("the proxy at {api} answers 5 MiB with {}", answer.status()))
+        }
+        Err(_) => (Grade::Warn, format!("{api} gives no answer to 5 MiB")),
+    };
+    Finding::new("api", grade, found, "let bodies of 5 MiB through, as deploy/nginx.conf does")
 }
 
 /// Of two validators, the one with the lower index makes the connection. So peers beyond those that
