@@ -62,9 +62,18 @@ impl Gateway {
         let ledger = self.ledger.borrow();
         let earlier = ledger.alive.range(..status.number).rev();
         let ahead = earlier.take_while(|(_, block)| block.stage < Stage::Included).count();
-        if let (Ok(terms), 1.., true) = (&ledger.terms, ahead, status.stage < Stage::Included) {
+        if let Ok(terms) = &ledger.terms
+            && let Some(next) =
+                status.waiting_for.as_mut().filter(|_| status.stage < Stage::Included)
+        {
+            if ahead > 0 {
+                *next = format!("the {ahead} before it in the queue");
+            }
+            // Validators say so if the rate is all that holds it, but few of them may know the block.
             let rate = rate_in_words(terms.interval_ms, terms.burst);
-            status.waiting_for = Some(format!("the {ahead} before it in the queue, within {rate}"));
+            if *next != rate {
+                *next = format!("{next}, within {rate}");
+            }
         }
         if let Some(why) =
             self.obstacle_to(&ledger, status.number).filter(|_| !status.stage.is_end())
