@@ -46,7 +46,12 @@ None of these was built.
 | Keep the ask's bytes and places under a token | It would close the bands above, but needs a table that expires, and a way back when an entry has gone. |
 | One request for the heartbeats, and another for the bundle | It would carry warm uploads through proxies too. It doubles the connections, and needs that table. |
 
-## A wrong guess, and what is not known
+## Wrong guesses, and what is not known
+
+I took it to be safe to answer as soon as the last byte had come. But on a busy machine Traefik then cut off one answer in the tests. Go's proxies
+[close a request's body when its answer begins](https://github.com/golang/go/issues/40747), and may not have seen its end by then. So a backer waits 50 ms with the answer to a request that has
+`X-Forwarded-For`, and works meanwhile. A stand-in server behind Traefik lost 1 of 12,000 answers without that pause and none with it, which is too few to prove the cure.
+A hand-in that is cut off is repeated, like any that fails.
 
 I expected every proxy to drop the word in `Connection`. HAProxy 2.6 passes it on. It also carries warm requests, so no harm is done.
 A proxy that passed it on and buffered too would look like a silent backer for each warm hand-in. None of the four does.

@@ -27,10 +27,16 @@ use lattice_protocol::{
 use lattice_relay::Standing;
 use lattice_validator::{Declined, HandIn};
 use serde::{Deserialize, de::DeserializeOwned};
-use std::{convert::Infallible, sync::Arc};
-use tokio::{sync::oneshot, task::JoinHandle, time::timeout};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::oneshot,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 use utoipa::{IntoParams, ToSchema};
 
+/// Caddy and Traefik can cut off an answer that begins before they have noticed the request's end.
+const PROXY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_CANDIDATE_BYTES: usize = 16 << 10;
 /// Room for the largest chain update, in hex.
 const MAX_CHAIN_UPDATE_BYTES: usize = 2 * lattice_relay::MAX_CHAIN_UPDATE_BYTES;
@@ -71,6 +77,7 @@ struct Head<'a> {
     /// Hex, and empty if there is none.
     pass: &'a [u8],
     step: Option<Step>,
+    is_proxied: bool,
 }
 
 /// A pass that is wrong counts as none, since its key may just have been retired.
@@ -113,7 +120,8 @@ pub async fn hand_in(
 ) -> Result<Response, Problem> {
     let header = signed_header(&headers)?;
     let pass = headers.get(PASS_HEADER).map_or(&[][..], |value| value.as_bytes());
-    answer(api, Head { header, backers: &backers, pass, step }, connection, body).await
+    let is_proxied = headers.contains_key("x-forwarded-for");
+    answer(api, Head { header, backers: &backers, pass, step, is_proxied }, connection, body).await
 }
 
 /// A hand-in that is begun before its block exists, to keep TCP's window open.
@@ -134,13 +142,13 @@ pub async fn ahead(
     let (header, pass) = header.split_once(' ').unwrap_or((header, ""));
     let header = decode_header(header.as_bytes())?;
     let bundle = padded.bundle(header.body.bundle_bytes as usize);
-    let head = Head { header, backers, pass: pass.as_bytes(), step: None };
+    let head = Head { header, backers, pass: pass.as_bytes(), step: None, is_proxied: false };
     answer(api, head, connection, bundle).await
 }
 
 async fn answer(
     api: Arc<Api>,
-    Head { header, backers, pass, step }: Head<'_>,
+    Head { header, backers, pass, step, is_proxied }: Head<'_>,
     connection: Connection,
     body: Body,
 ) -> Result<Response, Problem> {
@@ -161,6 +169,9 @@ async fn answer(
     let (work, reading) = begin(api, header, backers, place, body);
     if step == Some(Step::Send) {
         _ = reading.await;
+        if is_proxied {
+            sleep(PROXY_PAUSE).await;
+        }
     }
     let lines = Body::from_stream(stream::unfold(Some(work), next_line));
     Ok(([("content-type", "application/x-ndjson"), UNBUFFERED], lines).into_response())
