@@ -208,31 +208,35 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     std::fs::read_dir(folder).unwrap().flat_map(|entry| below(entry.unwrap().path())).collect()
 }
 
+/// Bug 204. It finds the stores by their files, so that a new one cannot be forgotten.
 #[test]
-#[should_panic(expected = "the refused start has written")] // Open bug 204.
-fn a_start_that_refuses_a_relay_stores_version_leaves_all_data_as_it_is() {
+fn a_start_that_refuses_any_stores_version_leaves_all_data_as_it_is() {
     let network = Network::found();
     network.start_all().clear();
     let data = &network.configs[0].data;
-    for (path, mut bytes) in contents(&data.join("log-skipped")) {
+    let is_segment = |name: &str| name.len() == 10 && name.ends_with("00");
+    let mut segments = contents(data);
+    segments.retain(|path, bytes| {
+        is_segment(path.file_name().unwrap().to_str().unwrap()) && bytes.len() >= 4096
+    });
+    assert!(segments.len() >= 8, "{:?}", segments.keys());
+    for (path, sound) in segments {
         // The header ends with the version, and then has its CRC-32C.
+        let mut bytes = sound.clone();
         bytes[7] += 1;
         let shift = |crc: u32, _| (crc >> 1) ^ (0x82f6_3b78 * (crc & 1));
         let crc =
             !bytes[..8].iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u32::from(byte), shift));
         bytes[8..12].copy_from_slice(&crc.to_be_bytes());
-        std::fs::write(path, bytes).unwrap();
+        std::fs::write(&path, bytes).unwrap();
+        std::fs::write(network.log(0), "").unwrap();
+        let (before, mut refused) = (contents(data), network.start(0));
+        eventually("it stops", || refused.0.try_wait().unwrap());
+        let log = std::fs::read_to_string(network.log(0)).unwrap();
+        assert!(log.contains("has format version"), "{log}");
+        assert!(contents(data) == before, "the refused start has written: {}", path.display());
+        std::fs::write(path, sound).unwrap();
     }
-    let stores = || {
-        let mut files = contents(data);
-        files.retain(|path, _| path.parent() != Some(data));
-        files
-    };
-    let (before, mut refused) = (stores(), network.start(0));
-    eventually("it stops", || refused.0.try_wait().unwrap());
-    let log = std::fs::read_to_string(network.log(0)).unwrap();
-    assert!(log.contains("has format version"), "{log}");
-    assert!(stores() == before, "the refused start has written");
 }
 
 /// Bug 174. A link stands in for the mount, since it too changes in one step.

@@ -1,7 +1,11 @@
 //! The data directory: one process at a time, and one validator of one network for ever.
 
 use anyhow::{Context, bail, ensure};
-use lattice_protocol::{Digest, PublicKey};
+use lattice_protocol::{
+    Digest, PublicKey,
+    format::{self, Format},
+};
+use lattice_validator::Directory;
 use std::{
     collections::BTreeSet,
     fs::{self, File, TryLockError},
@@ -9,6 +13,18 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+
+/// The folders of the stores that only append, and that can write their records again.
+pub const STORES: [(&str, Format); 6] = [
+    ("chunks", format::CHUNKS),
+    ("archive", format::RULINGS),
+    ("verdicts", format::VERDICTS),
+    ("log-blocks", format::RELAY_ARCHIVE),
+    ("log-snapshots", format::SNAPSHOT),
+    ("log-skipped", format::VOTE_RECORD),
+];
+const RECORD_OF_VOTES: [(&str, Format); 2] =
+    [("log-record", format::VOTE_RECORD), ("log-record-copy", format::VOTE_RECORD)];
 
 /// A process that was just killed keeps its lock until its last write has ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,6 +118,13 @@ impl DataDir {
         Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
     }
 
+    /// Refuses what another release wrote. Call it before anything is written.
+    pub fn check_versions(&self) -> Result<(), lattice_validator::Error> {
+        let directory = Directory::new(&self.path);
+        let mut stores = STORES.iter().chain(&RECORD_OF_VOTES);
+        Ok(stores.try_for_each(|(name, format)| directory.check_version(name, format.version))?)
+    }
+
     /// Leaves the mark of one more start. A full disk may refuse it, and must still start.
     /// Call it after [`Self::claim`], so that the owner's mark is kept too.
     pub fn note_start(&self) -> History {
@@ -145,24 +168,6 @@ impl DataDir {
     }
 }
 
-/// The names of the files in `folder` that a store may have made, which it writes in hexadecimal.
-pub fn stored_names(folder: &Path) -> std::io::Result<Vec<Vec<u8>>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let text = entry.file_name().to_string_lossy().into_owned();
-        if let Some(name) = hex::decode(&text).ok().filter(|name| hex::encode(name) == text) {
-            // To pass over a link would be to count its records as lost.
-            if !entry.file_type()?.is_file() {
-                tracing::error!(path = %entry.path().display(), "this must be a plain file");
-                return Err(std::io::ErrorKind::InvalidData.into());
-            }
-            names.push(name);
-        }
-    }
-    Ok(names)
-}
-
 /// The file system that holds `path`, as far as this user may fill it.
 pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
     let disk = rustix::fs::statvfs(path)?;
@@ -179,16 +184,6 @@ pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
 mod tests {
     use super::*;
     use lattice_protocol::{Seed, SigningKey};
-
-    #[test]
-    fn a_link_in_the_place_of_a_stores_file_is_an_error_and_no_loss() {
-        let folder = tempfile::tempdir().unwrap();
-        File::create(folder.path().join(".stray")).unwrap();
-        File::create(folder.path().join("01")).unwrap();
-        assert_eq!(stored_names(folder.path()).unwrap(), [[1]]);
-        std::os::unix::fs::symlink("01", folder.path().join("02")).unwrap();
-        assert!(stored_names(folder.path()).is_err());
-    }
 
     /// Bug 174.
     #[test]

@@ -4,7 +4,7 @@
 //! stores would go on writing where no start will ever read. They see only names, so this looks at the
 //! files themselves.
 
-use crate::data::History;
+use crate::data::{History, STORES};
 use lattice_validator::Handle;
 use std::{
     collections::BTreeMap,
@@ -22,9 +22,6 @@ const LOOKS_KEPT: u32 = 60;
 const RESCUE_PAUSES: u32 = 60;
 /// After so many pauses each store has listed its folder.
 const NOTICE_PAUSES: u32 = 3;
-/// The stores that only append, and that can write their records again.
-const STORES: [&str; 6] =
-    ["chunks", "archive", "verdicts", "log-blocks", "log-snapshots", "log-skipped"];
 /// Both folders of the record of votes begin so.
 const RECORD: &str = "log-record";
 /// The file's header and the segment's marks are not sampled, since the marks are rewritten in place.
@@ -119,7 +116,7 @@ fn look(data: &Path, known: &mut BTreeMap<Segment, Seen>) -> Vec<Segment> {
     for path in paths_in(data).flat_map(|folder| paths_in(&folder)) {
         let (Some(segment), Ok(file)) = (segment(&path), fs::metadata(&path)) else { continue };
         let (inode, stamp) = (file.ino(), (file.len(), file.ctime(), file.ctime_nsec()));
-        let is_store = STORES.contains(&segment.0.as_str());
+        let is_store = STORES.iter().any(|(name, _)| *name == segment.0);
         let before = known.remove(&segment);
         let is_replaced = match &before {
             Some(seen) if seen.inode != inode => true,

@@ -12,7 +12,7 @@ pub const INDEXED_FROM_BYTES: u32 = 1 << 20;
 pub const MOST_UNREADABLE: usize = 16;
 
 /// The version of the marks, headers and index files, and of a register's files.
-const LAYOUT_VERSION: u8 = 2;
+pub const LAYOUT_VERSION: u8 = 2;
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(10);
 const REOPEN_TRIES: u32 = 500;
@@ -32,7 +32,7 @@ impl File {
         [&number.to_be_bytes()[..], &[suffix]].concat()
     }
 
-    fn parse(name: &[u8]) -> Option<Self> {
+    pub fn parse(name: &[u8]) -> Option<Self> {
         match name.split_first_chunk()? {
             (number, [0]) => Some(Self::Segment(u32::from_be_bytes(*number))),
             (number, [1]) => Some(Self::Index(u32::from_be_bytes(*number))),
@@ -143,16 +143,28 @@ pub fn is_damage(cause: &Error) -> bool {
     )
 }
 
+type Read<'a> = BoxFuture<'a, Result<Bytes, Error>>;
+
 /// A blob of any runtime, for reading.
 pub trait Source: Send + Sync {
-    fn read(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Bytes, Error>>;
+    fn read_with(&self, offset: u32, len: u32, options: ReadOptions) -> Read<'_>;
+
+    fn read(&self, offset: u32, len: u32) -> Read<'_> {
+        self.read_with(offset, len, ReadOptions::default())
+    }
+
+    /// Past the page cache. The option is a mere hint, unless a [`Room`](crate::Room) enforces it.
+    fn read_device(&self, offset: u32, len: u32) -> Read<'_> {
+        self.read_with(offset, len, ReadOptions::DONT_CACHE)
+    }
 
     /// `None` if the disk cannot give these bytes, which is how it reports a bad sector. It is
-    /// asked twice, so that a passing error costs nothing.
+    /// asked twice, so that a passing error costs nothing. The second try goes past the cache, whose
+    /// large pages let a bad sector take its neighbours with it.
     fn read_if_sound(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         Box::pin(async move {
-            for _ in 0..2 {
-                match self.read(offset, len).await {
+            for options in [ReadOptions::default(), ReadOptions::DONT_CACHE] {
+                match self.read_with(offset, len, options).await {
                     Ok(bytes) => return Ok(Some(bytes)),
                     Err(Error::Closed) => return Err(Error::Closed),
                     Err(cause) => tracing::warn!(%cause, "the disk could not be read"),
@@ -164,11 +176,20 @@ pub trait Source: Send + Sync {
 }
 
 impl<B: Blob> Source for B {
-    fn read(&self, offset: u32, len: u32) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read_with(&self, offset: u32, len: u32, options: ReadOptions) -> Read<'_> {
         Box::pin(async move {
-            let read = self.read_at(offset.into(), len as usize, ReadOptions::default()).await?;
+            let read = self.read_at(offset.into(), len as usize, options).await?;
             Ok(read.coalesce().freeze().into())
         })
+    }
+}
+
+/// A file as it would read after a reboot.
+pub struct Uncached(pub Arc<dyn Source>);
+
+impl Source for Uncached {
+    fn read_with(&self, offset: u32, len: u32, _: ReadOptions) -> Read<'_> {
+        self.0.read_device(offset, len)
     }
 }
 
@@ -176,7 +197,7 @@ impl<B: Blob> Source for B {
 pub struct Unreadable;
 
 impl Source for Unreadable {
-    fn read(&self, _: u32, _: u32) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read_with(&self, _: u32, _: u32, _: ReadOptions) -> Read<'_> {
         Box::pin(async { Err(Error::ReadFailed) })
     }
 }

@@ -8,11 +8,13 @@
 //! It runs on any commonware runtime. [`disk`] has a simulated disk that can crash and rot.
 
 mod bounds;
+mod directory;
 pub mod disk;
 mod extensions;
 mod files;
 mod index;
 mod opening;
+mod probe;
 mod record;
 mod recover;
 mod register;
@@ -23,10 +25,11 @@ mod store;
 mod twins;
 mod writer;
 
+pub use directory::Directory;
 pub use index::{Lineage, Run, Timebase};
 pub use opening::Opening;
 pub use register::Register;
-pub use room::{Claim, IsDisplaced, ListFolder, MeasureSpace, Room, Space, Starting, WithRoom};
+pub use room::{Claim, IsDisplaced, MeasureSpace, Room, Space, Starting, WithRoom};
 pub use store::SegmentStore;
 
 /// The name of a record.

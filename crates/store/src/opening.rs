@@ -3,6 +3,7 @@
 use crate::{
     Config, Error, Key, Run, SegmentStore, Timebase,
     files::Files,
+    probe::probe,
     recover::{Recovered, recover},
     scrub::scrub,
     store::{Shared, StoreMetrics},
@@ -10,7 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, telemetry::metrics::MetricsExt};
-use futures::future::select;
+use futures::future::{join, select};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 use tokio::sync::mpsc;
@@ -57,7 +58,7 @@ impl<E: Storage + Spawner + Clock + Metrics> Opening<E> {
         }
         let metrics = StoreMetrics {
             syncs: context.counter("syncs", "Group commits"),
-            damaged: context.counter("damaged", "Records lost to damage"),
+            damaged: context.counter("damaged", "Records found damaged"),
             queued: context.gauge("queued", "Requests that wait for the writer"),
         };
         metrics.damaged.inc_by(damage);
@@ -84,8 +85,9 @@ impl<E: Storage + Spawner + Clock + Metrics> Opening<E> {
         };
         writer.settle().await.map_err(|cause| Error::disk(&shared.name, &cause))?;
         let scrub = scrub(shared.clone(), requests.downgrade(), context.current());
-        context.spawn(|_| async move {
-            select(pin!(writer.run(queue)), pin!(scrub)).await;
+        context.spawn(|clock| async move {
+            let checks = join(scrub, probe(writer.shared.clone(), clock));
+            select(pin!(writer.run(queue)), pin!(checks)).await;
         });
         Ok(SegmentStore { shared, requests })
     }

@@ -5,7 +5,7 @@
 use crate::{
     Key, Run,
     bounds::BoundsFile,
-    files::{File, Files, Opened, Source, Unreadable, is_damage},
+    files::{File, Files, Opened, Source, Uncached, Unreadable, is_damage},
     index::{Index, UnreadTail},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, Position, decode_marks},
     writer::OpenSegment,
@@ -311,9 +311,15 @@ pub struct SegmentFiles {
 }
 
 impl SegmentFiles {
-    /// Where the records that an opening would find end.
+    /// Where the records end that an opening would find after a reboot.
     pub async fn legible_end(self) -> Result<u32, Error> {
-        Ok(self.read().await?.map_or(0, |contents| contents.end))
+        let Some(source) = self.source.map(Uncached) else { return Ok(0) };
+        // This read also checks the file's own header.
+        if self.len > FIRST_OFFSET && source.read_if_sound(0, 1).await?.is_none() {
+            return Ok(0);
+        }
+        let index = self.index.map(|(file, len)| (Arc::new(Uncached(file)) as _, len));
+        Ok(read_sealed(&source, index, self.number, self.len).await?.end)
     }
 
     pub async fn read(self) -> Result<Option<Contents>, Error> {

@@ -1,8 +1,11 @@
 //! Reading records that nobody asks for, so that damage is found while it can still be repaired.
 //!
-//! Each pruning starts one *turn*, which reads a share of the records, one at a time. Neither the
-//! pruning nor any write waits for it. The turns go from the newest record to the oldest: the other
+//! Each pruning starts one *turn*, which reads a share of the records. Neither the pruning nor any
+//! write waits for it. The turns go from the newest record to the oldest: the other
 //! way round they would keep pace with expiry, and check only what is about to go.
+//!
+//! It reads the device, and not the page cache. If the cache still has what the device has lost, that
+//! is written again at once, and needs no repair.
 //!
 //! A running store reads by its index, but an opening must find its way from header to header. So one
 //! bad header can cost the rest of a segment, long after its own record was restored. Each segment is
@@ -11,8 +14,13 @@
 //! as soon as the file is seen to be gone.
 
 use crate::{
-    Cursor, Error, SegmentStore, index::Suspicion, record::HEADER_BYTES, reread::Rereader,
-    store::Shared, writer::Request,
+    Cursor, Error, SegmentStore,
+    files::{Source, Uncached},
+    index::{Found, Suspicion},
+    record::HEADER_BYTES,
+    reread::Rereader,
+    store::Shared,
+    writer::{Outage, Request},
 };
 use std::{
     collections::BTreeSet,
@@ -23,10 +31,14 @@ use std::{
 };
 use tokio::sync::mpsc::WeakSender;
 
-/// This many turns read every record. A validator prunes in each period, about once a minute.
+/// This many turns read every record. A validator prunes in each period.
 const TURNS: usize = 24;
-/// The keys that are taken from the index at once, and the least that a turn reads.
+/// The least number of records that a turn reads.
 const PAGE: usize = 16;
+/// The keys that are taken from the index at once.
+const BATCH: usize = 64 * PAGE;
+/// Nothing reads ahead past the cache, so the records that begin in so many bytes share one read.
+const STRETCH_BYTES: u32 = 1 << 20;
 
 /// Never ends. It must be polled after the writer, in the writer's task: the request that starts a
 /// turn has woken that task, so this needs no waker and no timer of its own.
@@ -46,30 +58,24 @@ pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>, opened_at
         {
             rereader.on_look(&store).await;
         }
-        let mut pages = 0;
+        let mut share = 0;
         if shared.is_scrub_due.swap(false, Ordering::Relaxed) {
             let mut index = shared.index.lock();
             index.suspects.values_mut().for_each(|suspicion| *suspicion = Suspicion::Due);
-            pages = index.len().div_ceil(TURNS * PAGE);
+            share = PAGE * index.len().div_ceil(TURNS * PAGE);
         }
         examine_suspects(&shared, store()).await;
-        for _ in 0..pages {
-            let (keys, next) = shared.index.lock().list(cursor, PAGE);
-            let mut segments = BTreeSet::new();
-            for key in keys {
-                let found = shared.index.lock().find(&key);
-                let (Some(found), Some(store)) = (found, store()) else { continue };
-                // The index holds all of a record that has no value, so dropping one would only
-                // lose what is still known.
-                if found.bytes as usize > HEADER_BYTES {
-                    _ = store.get(key).await;
+        for done in (0..share).step_by(BATCH) {
+            let (records, next) = batch(&shared, cursor, BATCH.min(share - done));
+            let place = |found: &Found| (found.at.segment, found.at.offset / STRETCH_BYTES);
+            for stretch in records.chunk_by(|one, next| place(one) == place(next)) {
+                let (Some(store), segment) = (store(), stretch[0].at.segment) else { continue };
+                check(&store, stretch).await;
+                if !is_out(&shared) && examined.insert(segment) {
+                    examine(&shared, Some(&store), segment).await;
                 }
-                segments.insert(found.at.segment);
+                examine_suspects(&shared, Some(store)).await;
             }
-            for segment in segments.into_iter().filter(|segment| examined.insert(*segment)) {
-                examine(&shared, store().as_ref(), segment).await;
-            }
-            examine_suspects(&shared, store()).await;
             cursor = next;
             if cursor.is_none() {
                 examined.clear();
@@ -77,6 +83,49 @@ pub async fn scrub(shared: Arc<Shared>, requests: WeakSender<Request>, opened_at
             }
         }
     }
+}
+
+fn batch(shared: &Shared, cursor: Option<Cursor>, count: usize) -> (Vec<Found>, Option<Cursor>) {
+    let index = shared.index.lock();
+    let (keys, next) = index.list(cursor, count);
+    (keys.iter().filter_map(|key| index.find(key)).collect(), next)
+}
+
+/// Then everything looks damaged, and to copy it all would only fill the disk.
+fn is_out(shared: &Shared) -> bool {
+    shared.index.lock().outage == Outage::Going
+}
+
+/// Checks records that lie close together in one segment.
+async fn check(store: &SegmentStore, stretch: &[Found]) {
+    if are_on_device(stretch).await {
+        return;
+    }
+    // The index holds all of a record that has no value, so dropping one would only lose what is
+    // still known.
+    for found in stretch.iter().filter(|found| found.bytes as usize > HEADER_BYTES) {
+        if !are_on_device(std::slice::from_ref(found)).await
+            // This drops the record, unless the cache has it.
+            && matches!(store.get(found.key).await, Ok(Some(_)))
+            && !is_out(&store.shared)
+        {
+            let (segment, offsets) = (found.at.segment, found.at.offset..found.at.offset + 1);
+            store.shared.metrics.damaged.inc();
+            _ = store.ask(|reply| Request::Rescue { segment, offsets, reply }).await;
+            store.shared.suspect(segment);
+        }
+    }
+}
+
+async fn are_on_device(stretch: &[Found]) -> bool {
+    let start = stretch.iter().map(|found| found.at.offset).min().unwrap_or(0);
+    let end = stretch.iter().map(|found| found.at.offset + found.bytes).max().unwrap_or(0);
+    let device = Uncached(stretch[0].source.clone());
+    let Ok(Some(bytes)) = device.read_if_sound(start, end - start).await else { return false };
+    stretch.iter().all(|found| {
+        let from = (found.at.offset - start) as usize;
+        found.value_in(&bytes.slice(from..from + found.bytes as usize)).is_some()
+    })
 }
 
 /// Each opening begins at another page, or a store that is often restarted would only ever check its
@@ -130,5 +179,6 @@ async fn make_safe(store: &SegmentStore, segment: u32) -> Result<bool, Error> {
     files.index.take_if(|_| store.shared.index.lock().suspects.contains_key(&segment));
     let len = files.len;
     let end = files.legible_end().await.map_err(|_| Error::Closed)?;
-    Ok(end >= len || store.ask(|reply| Request::Rescue { segment, end, reply }).await?)
+    let offsets = end..u32::MAX;
+    Ok(end >= len || store.ask(|reply| Request::Rescue { segment, offsets, reply }).await?)
 }

@@ -19,6 +19,7 @@ use commonware_runtime::{Blob, Clock, Error as DiskError, IoBuf, Storage, WriteO
 use futures::future::{Either, poll_immediate, select};
 use std::{
     collections::BTreeSet,
+    ops::Range,
     pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -49,8 +50,8 @@ pub enum Request {
     Retire { through: u32, reply: Reply<Option<u64>> },
     /// Answers with a segment's files as an opening would find them.
     Probe { segment: u32, reply: Reply<Option<SegmentFiles>> },
-    /// Copies forward the records from `end` on, and answers whether none is left.
-    Rescue { segment: u32, end: u32, reply: Reply<bool> },
+    /// Copies forward the records that begin at `offsets`, and answers whether none is left.
+    Rescue { segment: u32, offsets: Range<u32>, reply: Reply<bool> },
     /// Answers with the files of a segment that has an unread tail, and where that begins.
     Reopen { segment: u32, reply: Reply<Option<(SegmentFiles, u32)>> },
     /// Takes in the records of that tail.
@@ -310,9 +311,9 @@ impl<E: Storage + Clock> Writer<E> {
                 let probed = self.probe(segment).await;
                 _ = reply.send(probed.map_err(|cause| Error::disk(&self.config.name, &cause)));
             }
-            Request::Rescue { segment, end, reply } => {
+            Request::Rescue { segment, offsets, reply } => {
                 self.commit(batch).await;
-                _ = reply.send(self.attempt(async move |w| w.rescue(segment, end).await).await);
+                _ = reply.send(self.attempt(async move |w| w.rescue(segment, offsets).await).await);
             }
             Request::Reopen { segment, reply } => {
                 _ = reply.send(Ok(self.reopen(segment).await.ok().flatten()));

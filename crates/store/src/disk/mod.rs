@@ -150,12 +150,17 @@ impl SimDisk {
 
     /// Makes the next `count` reads fail, and no later one.
     pub fn fail_reads(&self, count: u64) {
-        self.state.lock().failing_reads = count;
+        let mut state = self.state.lock();
+        (state.failing_reads, state.is_device_out) = (count, false);
+        state.files.values().for_each(|file| file.lock().cached_from = 0);
     }
 
-    /// Makes all reads fail, except of what is appended from now on, which a page cache would hold.
+    /// Makes all reads fail that a page cache does not answer. It holds what is appended from now on.
+    /// [`Self::fail_reads`] ends that.
     pub fn fail_uncached_reads(&self) {
-        for file in self.state.lock().files.values() {
+        let mut state = self.state.lock();
+        state.is_device_out = true;
+        for file in state.files.values() {
             let mut file = file.lock();
             file.cached_from = file.contents().len();
         }

@@ -37,6 +37,8 @@ pub struct State {
     pub failing_sync: Countdown,
     pub last_operation: Countdown,
     pub failing_reads: u64,
+    /// Only the page cache answers reads.
+    pub is_device_out: bool,
     pub capacity_bytes: Option<u64>,
     pub sync_pause: Option<Pause>,
     pub read_pause: Option<Pause>,
@@ -55,6 +57,7 @@ impl State {
             failing_sync: Countdown::default(),
             last_operation: Countdown::default(),
             failing_reads: 0,
+            is_device_out: false,
             capacity_bytes: None,
             sync_pause: None,
             read_pause: None,

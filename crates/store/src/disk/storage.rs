@@ -125,11 +125,15 @@ impl SimBlob {
         }
     }
 
-    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
+    fn read(&self, offset: u64, len: usize, options: ReadOptions) -> Result<Vec<u8>, Error> {
         let mut state = self.disk.state.lock();
         state.check_alive(self.disk.run).map_err(|_| Error::Closed)?;
         let file = self.file.lock();
-        if state.failing_reads > 0 || !file.is_readable(offset as usize..offset as usize + len) {
+        let is_out = state.is_device_out && options.contains(ReadOptions::DONT_CACHE);
+        if is_out
+            || state.failing_reads > 0
+            || !file.is_readable(offset as usize..offset as usize + len)
+        {
             state.failing_reads = state.failing_reads.saturating_sub(1);
             return Err(io::Error::other("the simulated read failed").into());
         }
@@ -139,12 +143,17 @@ impl SimBlob {
 }
 
 impl Blob for SimBlob {
-    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+    async fn read_at(
+        &self,
+        offset: u64,
+        len: usize,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
         let pause = self.disk.state.lock().read_pause.clone();
         if let Some(pause) = pause {
             pause().await;
         }
-        Ok(IoBufMut::from(self.read(offset, len)?).into())
+        Ok(IoBufMut::from(self.read(offset, len, options)?).into())
     }
 
     async fn read_at_buf(

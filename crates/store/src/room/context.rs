@@ -1,9 +1,11 @@
-//! A runtime context whose writes give the ballast up before they could find the disk full.
+//! A runtime context whose writes give the ballast up before they could find the disk full, and whose
+//! reads with `DONT_CACHE` reach the device or fail.
 
 use super::Room;
+use crate::directory::DeviceFile;
 use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, ReadOptions,
-    Spawner, Storage, Supervisor, WriteOptions,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, Metrics, Name,
+    ReadOptions, Spawner, Storage, Supervisor, WriteOptions,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
@@ -14,7 +16,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-/// The context or blob `T`, with a look at the [`Room`] before each write and each new file.
+/// The context `T`, with a look at the [`Room`] before each write and each new file.
 pub struct WithRoom<T> {
     inner: T,
     room: Room,
@@ -37,7 +39,7 @@ impl<T> WithRoom<T> {
 }
 
 impl<E: Storage> Storage for WithRoom<E> {
-    type Blob = WithRoom<E::Blob>;
+    type Blob = RoomBlob<E::Blob>;
 
     async fn open_versioned(
         &self,
@@ -56,9 +58,13 @@ impl<E: Storage> Storage for WithRoom<E> {
             }
         };
         let (blob, len, version) = self.room.read(open).await??;
+        let device = match &self.room.0.directory {
+            Some(directory) => directory.open(partition, name).await?,
+            None => None,
+        };
         // A disk that came during the opening may be the one that holds this file.
         self.room.check_place()?;
-        Ok((WithRoom::new(blob, self.room.clone()), len, version))
+        Ok((RoomBlob { inner: blob, room: self.room.clone(), device }, len, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -67,16 +73,22 @@ impl<E: Storage> Storage for WithRoom<E> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        match (self.room.read(|| self.inner.scan(partition)).await, &self.room.0.list) {
-            (Err(cause @ Error::PartitionCorrupt(_)), Some(list)) => {
-                list(partition).map_err(|_| cause)
+        match (self.room.read(|| self.inner.scan(partition)).await, &self.room.0.directory) {
+            (Err(cause @ Error::PartitionCorrupt(_)), Some(directory)) => {
+                directory.list(partition).map_err(|_| cause)
             }
             (names, _) => names,
         }
     }
 }
 
-impl<B: Blob> Blob for WithRoom<B> {
+pub struct RoomBlob<B> {
+    inner: B,
+    room: Room,
+    device: Option<DeviceFile>,
+}
+
+impl<B: Blob> Blob for RoomBlob<B> {
     async fn write_at(
         &self,
         offset: u64,
@@ -89,7 +101,13 @@ impl<B: Blob> Blob for WithRoom<B> {
     }
 
     async fn read_at(&self, at: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.room.read(|| self.inner.read_at(at, len, options)).await
+        match self.device.as_ref().filter(|_| options.contains(ReadOptions::DONT_CACHE)) {
+            Some(device) => {
+                let bytes = self.room.read(|| async { Ok(device.read(at, len).await?) }).await?;
+                Ok(IoBufMut::from(Vec::from(bytes)).into())
+            }
+            None => self.room.read(|| self.inner.read_at(at, len, options)).await,
+        }
     }
 
     async fn read_at_buf(

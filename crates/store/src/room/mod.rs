@@ -13,6 +13,7 @@ pub(crate) mod outage;
 pub use context::WithRoom;
 pub use outage::Starting;
 
+use crate::Directory;
 use commonware_runtime::{Blob, Error, Storage, WriteOptions};
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng};
@@ -47,10 +48,6 @@ impl Space {
 
 /// Tells the space of the file system that holds the stores. With `None`, nothing is refused.
 pub type MeasureSpace = Arc<dyn Fn() -> Option<Space> + Send + Sync>;
-
-/// Lists a store's folder, and leaves out what no store can have made. The runtime refuses to list
-/// a folder that holds any such thing, as the temporary file of a copy.
-pub type ListFolder = Arc<dyn Fn(&str) -> std::io::Result<Vec<Vec<u8>>> + Send + Sync>;
 
 /// Tells whether another disk has taken the place of the one that the stores were opened on.
 pub type IsDisplaced = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -90,7 +87,7 @@ pub struct Room(Arc<Inner>);
 
 struct Inner {
     measure: MeasureSpace,
-    list: Option<ListFolder>,
+    directory: Option<Directory>,
     is_displaced: OnceLock<IsDisplaced>,
     ballast: Box<dyn Ballast>,
     /// `None` until it is known. The lock is held while the ballast changes.
@@ -111,11 +108,11 @@ impl Drop for Claim {
 }
 
 impl Room {
-    /// It keeps its ballast in `storage`.
-    pub fn new(storage: impl Storage, measure: MeasureSpace, list: Option<ListFolder>) -> Self {
+    /// It keeps its ballast in `storage`. If that has real files, `directory` is where they are.
+    pub fn new(storage: impl Storage, measure: MeasureSpace, directory: Option<Directory>) -> Self {
         Self(Arc::new(Inner {
             measure,
-            list,
+            directory,
             is_displaced: OnceLock::new(),
             ballast: Box::new(storage),
             ballast_bytes: tokio::sync::Mutex::default(),

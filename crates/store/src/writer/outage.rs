@@ -2,9 +2,9 @@
 //!
 //! The pauses between tries are long for the sake of bad sectors, and must not outlast an outage.
 //! Nor does the lack of lost keys mean anything in one, since they are written off or put again
-//! meanwhile. So after a failed read each look reads a byte, until that works.
+//! meanwhile. So after a failed read each look reads a byte from the device, until that works.
 
-use super::{QueuedRecord, Writer};
+use super::{QueuedRecord, Writer, rescue::MOST_RESCUES};
 use crate::{
     index::Suspicion,
     record::{FIRST_OFFSET, Kind},
@@ -42,15 +42,24 @@ impl<E: Storage + Clock> Writer<E> {
         if matches!(outage, Outage::None | Outage::Ending) {
             return Ok(());
         }
-        let mut reads = self.reads_anything().await;
+        let mut reads = self.shared.reads_anything().await;
+        // An idle store whose last records are on a bad sector must not seem to be out for good. So
+        // it tries a record in a new segment.
+        let is_new = !reads && outage == Outage::Suspected;
+        if is_new && self.open.len > FIRST_OFFSET && self.rescues < MOST_RESCUES {
+            self.rescues += 1;
+            self.seal().await?;
+        }
         if !reads && self.open.len == FIRST_OFFSET {
-            // Else an idle store whose last records are on a bad sector would seem to be out for good.
             let filler = QueuedRecord::new(Kind::Doubt, [0; 32], Bytes::new(), 0);
             self.append(&[filler], true).await?;
-            reads = self.reads_anything().await;
+            reads = self.shared.reads_anything().await;
         }
         let mut index = self.shared.index.lock();
         if !reads {
+            if is_new {
+                tracing::error!(store = self.config.name, "the disk reads nothing");
+            }
             index.outage = Outage::Going;
         } else if outage == Outage::Going {
             index.outage = Outage::Ending;

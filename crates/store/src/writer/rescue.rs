@@ -9,11 +9,11 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_runtime::{Clock, Error as DiskError, Storage};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 /// While no read works, every new segment looks damaged, and each takes an open file until it is pruned.
 /// So after this many, the open segment is left only if the disk reads something.
-const MOST_RESCUES: u32 = 8;
+pub(super) const MOST_RESCUES: u32 = 8;
 
 impl<E: Storage + Clock> Writer<E> {
     /// An open file can be read, written and synced after it has been removed, so no request would
@@ -95,22 +95,9 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(())
     }
 
-    /// Tells bad sectors from an outage, by the last byte of the oldest and the two newest segments.
-    pub(super) async fn reads_anything(&self) -> bool {
-        let oldest = self.shared.index.lock().oldest_segment().unwrap_or_default();
-        let open = self.open.number;
-        for number in BTreeSet::from([oldest, open.saturating_sub(1), open]).into_iter().rev() {
-            let Some((source, end)) = self.shared.index.lock().source_of(number) else { continue };
-            if source.read(end - 1, 1).await.is_ok() {
-                return true;
-            }
-        }
-        false
-    }
-
     /// An opening finds nothing behind a bad header, so writes go elsewhere as soon as that can help.
     pub(super) async fn leave_doubted_segment(&mut self) -> Result<(), DiskError> {
-        if self.open.is_in_doubt && self.reads_anything().await {
+        if self.open.is_in_doubt && self.shared.reads_anything().await {
             self.shared.suspect(self.open.number);
             self.seal().await?;
         }
@@ -122,16 +109,20 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(is_listed && !self.shared.index.lock().replaced.contains(&number))
     }
 
-    /// Copies forward the live records of a segment that an opening could read only up to `end`, and
-    /// writes no more to it. False if some are left.
-    pub(super) async fn rescue(&mut self, number: u32, end: u32) -> Result<bool, DiskError> {
+    /// Copies forward a damaged segment's live records that begin at `offsets`, and writes no more to
+    /// it. False if some are left.
+    pub(super) async fn rescue(
+        &mut self,
+        number: u32,
+        offsets: Range<u32>,
+    ) -> Result<bool, DiskError> {
         let mut live = self.shared.index.lock().live_in(number);
-        live.retain(|found| found.at.offset >= end);
+        live.retain(|found| offsets.contains(&found.at.offset));
         if live.is_empty() && number != self.open.number {
             return Ok(true);
         }
         if number == self.open.number && self.is_in_place(number).await? {
-            if self.rescues >= MOST_RESCUES && !self.reads_anything().await {
+            if self.rescues >= MOST_RESCUES && !self.shared.reads_anything().await {
                 self.open.is_in_doubt = true;
                 return Ok(false);
             }

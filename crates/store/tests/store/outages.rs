@@ -310,9 +310,8 @@ fn nor_does_a_bad_sector_pass_for_an_outage_after_a_restart() {
     });
 }
 
-/// The store reads back what it has just written, and believes that.
+/// Bug 215. The cache has what the store has just written.
 #[test]
-#[should_panic(expected = "the cache passed for the disk")] // Open bug 215.
 fn a_page_cache_does_not_hide_an_outage() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
@@ -321,5 +320,36 @@ fn a_page_cache_does_not_hide_an_outage() {
         assert_eq!(store.get(key(0)).await, Err(Error::Damaged));
         context.sleep(Duration::from_secs(70)).await;
         assert!(store.may_be_out(), "the cache passed for the disk");
+    });
+}
+
+/// Bug 215. Nobody reads anything, and nothing is pruned.
+#[test]
+fn an_outage_is_noticed_within_ten_seconds_whether_reads_fail_or_hang() {
+    for hangs in [false, true] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = filled(&context, &disk, 100).await;
+            context.sleep(Duration::from_secs(60)).await;
+            assert!(!store.may_be_out());
+            match hangs {
+                true => disk.set_read_latency(std::future::pending),
+                false => disk.fail_uncached_reads(),
+            }
+            context.sleep(Duration::from_secs(10)).await;
+            assert!(store.may_be_out(), "hangs: {hangs}");
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_that_only_the_probe_reads_does_not_pass_for_an_outage() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        store.put(key(0), value(0, 200), 100).await.unwrap();
+        assert!(disk.spoil_sector_at("test", 100));
+        context.sleep(Duration::from_secs(10)).await;
+        assert!(!store.may_be_out());
     });
 }
