@@ -9,7 +9,7 @@ import os
 from time import sleep
 
 from acts import bring_back, each
-from net import Net, Server, at_once, rules
+from net import Net, Server, at_once
 
 
 def post(net: Net, data: bytes, parent: str, wait: str = "", tries: int = 60) -> str | None:
@@ -27,16 +27,17 @@ def stored_blocks(net: Net, count: int) -> list[str]:
     net.n = 4
     net.found()
     net.register("a", "--burst", 1, interval_ms=3_600_000)
-    gateway, blocks = net.gateway("a"), [rules.ZERO]
+    gateway, blocks = net.gateway("a"), ["00" * 32]
     for number in range(count + 1):
         # A large final block would keep `chunks_missing` above 0 by itself.
         block = post(net, net.rng.randbytes(200_000 if number else 5), blocks[-1], "" if number else "&wait=final")
         assert block
         blocks.append(block)
     until = net.now() + 30
-    while any(len(held) != count or "code" in held for v in net.v for held in [net.ask(v, "/v1/chains/a/held?after=1")["got"]]):
-        assert net.now() < until, "the blocks were not stored"
-        sleep(0.3)
+    for v in net.v:
+        while (held := net.ask(v, "/v1/chains/a/held?after=1"))["status"] != 200 or len(held["got"]) != count:
+            assert net.now() < until, "the blocks were not stored"
+            sleep(0.3)
     sleep(1)
     gateway.kill()
     # Backers would otherwise serve the bundles from memory.
@@ -59,7 +60,7 @@ def statuses(net: Net, paths: list[str]) -> set[int]:
 
 
 def cache_answers(net: Net) -> bool:
-    """While all four disks are out, none is whole or denies a stored block, and a new gateway signs no sibling (P53, P60)."""
+    """While all disks are out, none is whole or denies a block, and a new gateway signs no sibling (P53, P60)."""
     first, stored = stored_blocks(net, 1)
     each(begin_outage, net.v)
     paths = [f"/v1/blocks/{block}{part}" for block in (first, stored) for part in ("", "/bundle")]
@@ -76,7 +77,7 @@ def cache_answers(net: Net) -> bool:
 
 
 def cache_loss(net: Net) -> bool:
-    """Three of four disks are out, and each is replaced once all say that no chunk is missing. No block is lost (P19, P60)."""
+    """Three of four disks are out, and each is replaced once all are whole. No block is lost (P19, P60)."""
     paths = [f"/v1/blocks/{block}/bundle" for block in stored_blocks(net, 3)[1:]]
     each(begin_outage, net.v[:3])
     print("in the outage:", statuses(net, paths))
