@@ -1,47 +1,72 @@
 //! One simulated file: what readers see, and what would survive a loss of power.
 
+use super::contents::{Contents, LEAST_SHARED_BYTES, shared};
 use bytes::Bytes;
+use commonware_runtime::IoBufs;
 use rand::{Rng, RngExt};
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone)]
 pub enum Change {
-    Write { offset: usize, bytes: Bytes },
+    /// The parts follow each other.
+    Write {
+        offset: usize,
+        parts: Vec<Bytes>,
+    },
     Resize(usize),
 }
 
 impl Change {
+    pub fn write(offset: usize, buffers: &IoBufs) -> Self {
+        let (mut parts, mut small) = (Vec::new(), Vec::new());
+        buffers.for_each_chunk(|chunk| {
+            if chunk.len() < LEAST_SHARED_BYTES {
+                return small.extend_from_slice(chunk);
+            }
+            parts.extend([Bytes::copy_from_slice(&small), shared(chunk)]);
+            small.clear();
+        });
+        parts.push(Bytes::copy_from_slice(&small));
+        Self::Write { offset, parts }
+    }
+
     /// The file's length afterwards.
     pub fn len_after(&self, len: usize) -> usize {
         match self {
-            Self::Write { offset, bytes } => len.max(offset + bytes.len()),
+            Self::Write { offset, parts } => {
+                len.max(offset + parts.iter().map(Bytes::len).sum::<usize>())
+            }
             Self::Resize(len) => *len,
         }
     }
 
-    fn apply(&self, contents: &mut Vec<u8>) {
-        contents.resize(self.len_after(contents.len()), 0);
-        if let Self::Write { offset, bytes } = self {
-            contents[*offset..][..bytes.len()].copy_from_slice(bytes);
+    fn apply(&self, contents: &mut Contents) {
+        contents.resize(self.len_after(contents.len()));
+        if let &Self::Write { mut offset, ref parts } = self {
+            for part in parts {
+                contents.write(offset, part.clone());
+                offset += part.len();
+            }
         }
     }
 
     /// Applies all of the change, none, a prefix, or scattered pieces.
-    fn tear(&self, contents: &mut Vec<u8>, rng: &mut impl Rng) {
+    fn tear(&self, contents: &mut Contents, rng: &mut impl Rng) {
         match (self, rng.random_range(0..4)) {
             (_, 0) => self.apply(contents),
-            (Self::Write { offset, bytes }, 1) => {
-                let bytes = bytes.slice(..rng.random_range(0..=bytes.len()));
-                Self::Write { offset: *offset, bytes }.apply(contents);
+            (Self::Write { offset, parts }, 1) => {
+                let bytes = Bytes::from(parts.concat());
+                contents.write(*offset, bytes.slice(..rng.random_range(0..=bytes.len())));
             }
-            (Self::Write { offset, bytes }, 2) => {
-                contents.resize(self.len_after(contents.len()), 0);
+            (Self::Write { offset, parts }, 2) => {
+                contents.resize(self.len_after(contents.len()));
+                let bytes = Bytes::from(parts.concat());
                 let piece = rng.random_range(1..=bytes.len().clamp(1, 4096));
-                for (old, new) in contents[*offset..].chunks_mut(piece).zip(bytes.chunks(piece)) {
+                for (at, new) in (*offset..).step_by(piece).zip(bytes.chunks(piece)) {
                     if rng.random() {
-                        old[..new.len()].copy_from_slice(new);
+                        contents.write(at, bytes.slice_ref(new));
                     }
                 }
             }
@@ -59,8 +84,8 @@ struct Pending {
 
 #[derive(Default)]
 pub struct File {
-    visible: Vec<u8>,
-    durable: Vec<u8>,
+    visible: Contents,
+    durable: Contents,
     pending: Vec<Pending>,
     changes: u64,
     /// The bits that have flipped since they were written.
@@ -76,10 +101,12 @@ pub struct File {
 
 impl File {
     pub fn holding(bytes: Vec<u8>) -> Self {
-        Self { visible: bytes.clone(), durable: bytes, ..Self::default() }
+        let mut durable = Contents::default();
+        durable.write(0, bytes.into());
+        Self { visible: durable.clone(), durable, ..Self::default() }
     }
 
-    pub fn contents(&self) -> &[u8] {
+    pub fn contents(&self) -> &Contents {
         &self.visible
     }
 
@@ -89,18 +116,18 @@ impl File {
     }
 
     pub fn synced(&self) -> Vec<u8> {
-        let mut contents = self.durable.clone();
-        self.pending.iter().filter(|p| p.is_synced).for_each(|p| p.change.apply(&mut contents));
-        contents
+        self.synced_tail(usize::MAX)
+    }
+
+    fn synced_tail(&self, bytes: usize) -> Vec<u8> {
+        let mut contents = Cow::Borrowed(&self.durable);
+        self.pending.iter().filter(|p| p.is_synced).for_each(|p| p.change.apply(contents.to_mut()));
+        contents.tail(bytes)
     }
 
     /// Whether [`Self::synced`] holds what `finder` looks for within its last `tail` bytes.
     pub fn ends_with_synced(&self, finder: &memchr::memmem::Finder, tail: usize) -> bool {
-        let holds = |all: &[u8]| finder.find(&all[all.len().saturating_sub(tail)..]);
-        if self.pending.iter().any(|pending| pending.is_synced) {
-            return holds(&self.synced()).is_some();
-        }
-        holds(&self.durable).is_some()
+        finder.find(&self.synced_tail(tail)).is_some()
     }
 
     /// What would be synced if no bit had flipped.
@@ -115,9 +142,7 @@ impl File {
     /// Makes an unsynced change, and returns its number.
     pub fn change(&mut self, change: Change) -> u64 {
         self.flipped.retain(|bit| match &change {
-            Change::Write { offset, bytes } => {
-                !(*offset..offset + bytes.len()).contains(&(bit / 8))
-            }
+            Change::Write { offset, .. } => !(*offset..change.len_after(0)).contains(&(bit / 8)),
             Change::Resize(len) => bit / 8 < *len,
         });
         change.apply(&mut self.visible);
@@ -164,18 +189,16 @@ impl File {
     pub fn flip(&mut self, bit: usize) {
         self.flipped.push(bit);
         let (at, mask) = (bit / 8, 1 << (bit % 8));
-        for contents in [&mut self.visible, &mut self.durable] {
-            if let Some(byte) = contents.get_mut(at) {
-                *byte ^= mask;
-            }
-        }
+        self.visible.flip(at, mask);
+        self.durable.flip(at, mask);
         for pending in &mut self.pending {
-            if let Change::Write { offset, bytes } = &mut pending.change
-                && (*offset..*offset + bytes.len()).contains(&at)
+            let end = pending.change.len_after(0);
+            if let Change::Write { offset, parts } = &mut pending.change
+                && (*offset..end).contains(&at)
             {
-                let mut flipped = bytes.to_vec();
+                let mut flipped = parts.concat();
                 flipped[at - *offset] ^= mask;
-                *bytes = flipped.into();
+                *parts = vec![flipped.into()];
             }
         }
     }

@@ -4,6 +4,7 @@
 //! validators crash one by one: abort the validator's task, call [`SimDisk::crash`], and start it
 //! again on a new [`WithDisk`].
 
+mod contents;
 mod context;
 mod file;
 mod state;

@@ -4,7 +4,6 @@ use super::{
     SimDisk,
     file::{Change, File},
 };
-use bytes::Bytes;
 use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
     WriteOptions,
@@ -96,11 +95,12 @@ impl SimBlob {
             }
             _ => return Ok(file.change(change)),
         };
-        if let Change::Write { offset, bytes } = change
+        if let Change::Write { offset, parts } = change
             && end > offset
         {
-            let bytes = bytes.slice(..bytes.len().min(end - offset));
-            file.change(Change::Write { offset, bytes });
+            let mut bytes = parts.concat();
+            bytes.truncate(end - offset);
+            file.change(Change::Write { offset, parts: vec![bytes.into()] });
         }
         Err(io::Error::from(failure).into())
     }
@@ -137,8 +137,8 @@ impl SimBlob {
             state.failing_reads = state.failing_reads.saturating_sub(1);
             return Err(io::Error::other("the simulated read failed").into());
         }
-        let bytes = file.contents().get(offset as usize..).and_then(|rest| rest.get(..len));
-        bytes.map(Vec::from).ok_or(Error::BlobInsufficientLength)
+        let bytes = file.contents().read(offset as usize..offset as usize + len);
+        bytes.ok_or(Error::BlobInsufficientLength)
     }
 }
 
@@ -173,11 +173,11 @@ impl Blob for SimBlob {
         bufs: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let bytes = Bytes::from(bufs.into().coalesce());
-        if bytes.is_empty() {
+        let buffers: IoBufs = bufs.into();
+        if buffers.is_empty() {
             return Ok(());
         }
-        let number = self.change(Change::Write { offset: offset as usize, bytes })?;
+        let number = self.change(Change::write(offset as usize, &buffers))?;
         if options.contains(WriteOptions::SYNC) {
             self.sync_changes(number..number + 1).await?;
         }
