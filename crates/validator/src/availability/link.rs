@@ -18,7 +18,7 @@ impl Link {
     pub fn new(policy: &Config, thresholds: Thresholds) -> Self {
         Self {
             window: Window::new(policy),
-            whole: Whole::new(thresholds),
+            whole: Whole::new(policy, thresholds),
             chunk_latency: Latency::new(thresholds.data_chunks().max(policy.sample_peers)),
             bundle_latency: Latency::new(policy.sample_peers),
             is_needed_by_checks: false,

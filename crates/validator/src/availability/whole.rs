@@ -9,10 +9,10 @@
 use lattice_policy::Config;
 use lattice_protocol::Thresholds;
 
-/// Bytes for each data chunk, up to which a bundle is fetched whole from afar, and from nearby.
-const FAR_BYTES: usize = 2 << 10;
-const NEAR_BYTES: usize = 8 << 10;
-const LEAST_BYTES: usize = 64 << 10;
+/// From nearby, bundles are fetched whole up to this many times the size for those from afar.
+const NEAR_FACTOR: usize = 4;
+/// A small network fetches whole what one with so many data chunks does.
+const LEAST_CHUNKS: usize = 32;
 /// Peers are near while some whole bundles come within this time.
 const NEAR_MS: u64 = 20;
 /// How long a quick bundle, or one that was late, is remembered.
@@ -20,28 +20,30 @@ const MEMORY_MS: u64 = 30_000;
 
 pub struct Whole {
     data_chunks: usize,
+    chunk_bytes: usize,
     near_until: u64,
     wary_until: u64,
     crowded_until: u64,
 }
 
 impl Whole {
-    pub fn new(thresholds: Thresholds) -> Self {
+    pub fn new(policy: &Config, thresholds: Thresholds) -> Self {
         Self {
             data_chunks: thresholds.data_chunks(),
+            chunk_bytes: policy.whole_chunk_bytes,
             near_until: 0,
             wary_until: 0,
             crowded_until: 0,
         }
     }
 
-    fn fits(&self, bundle_bytes: usize, chunk_bytes: usize) -> bool {
-        bundle_bytes <= (self.data_chunks * chunk_bytes).max(LEAST_BYTES)
+    fn fits(&self, bundle_bytes: usize, factor: usize) -> bool {
+        bundle_bytes <= (self.data_chunks * factor).max(LEAST_CHUNKS) * self.chunk_bytes
     }
 
     /// Whether any peer might ask for a bundle of this size whole.
     pub fn is_served(&self, bundle_bytes: usize) -> bool {
-        self.fits(bundle_bytes, NEAR_BYTES)
+        self.fits(bundle_bytes, NEAR_FACTOR)
     }
 
     fn is_near(&self, now: u64) -> bool {
@@ -49,7 +51,7 @@ impl Whole {
     }
 
     pub fn is_fetched(&self, bundle_bytes: usize, now: u64) -> bool {
-        self.fits(bundle_bytes, if self.is_near(now) { NEAR_BYTES } else { FAR_BYTES })
+        self.fits(bundle_bytes, if self.is_near(now) { NEAR_FACTOR } else { 1 })
     }
 
     pub fn came(&mut self, took_ms: u64, now: u64) {
@@ -69,7 +71,7 @@ impl Whole {
     }
 
     pub fn was_late(&mut self, bundle_bytes: usize, now: u64) {
-        if !self.fits(bundle_bytes, FAR_BYTES) {
+        if !self.fits(bundle_bytes, 1) {
             self.wary_until = now + MEMORY_MS;
         }
     }
@@ -78,7 +80,7 @@ impl Whole {
 #[cfg(test)]
 #[test]
 fn a_megabyte_is_fetched_whole_only_from_near_peers_who_keep_up() {
-    let (mut whole, large) = (Whole::new(Thresholds::new(600)), 1 << 20);
+    let (mut whole, large) = (Whole::new(&Config::default(), Thresholds::new(600)), 1 << 20);
     whole.came(100, 1000);
     assert!(whole.is_fetched(100_000, 1000) && !whole.is_fetched(large, 1000));
     whole.came(2, 2000);
