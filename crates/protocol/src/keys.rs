@@ -58,9 +58,9 @@ pub(crate) fn verify_all(samples: &[Sample], seed: Digest) -> bool {
         let (public_key, message, signature) = sample;
         BatchEntry { namespace: NAMESPACE, message: &message.0, public_key, signature }
     }
-    probe::spend(Work::Ed25519Verify { signatures: samples.len() });
     let weights = &mut ChaCha20Rng::from_seed(seed.0);
-    ed25519::PublicKey::verify_batch(weights, samples, entry, &Sequential)
+    let verify = || ed25519::PublicKey::verify_batch(weights, samples, entry, &Sequential);
+    probe::once(Work::Ed25519Verify { signatures: samples.len() }, || seed, verify)
 }
 
 /// 32 secret bytes. They are never printed, so they cannot reach a log.

@@ -1,4 +1,4 @@
-//! The seam through which a simulator sees signature work.
+//! The seam through which a simulator sees a validator's work.
 //!
 //! A simulator runs many validators on one thread. It needs to know what each would have spent, so
 //! that it can let that much simulated time pass. It also saves real time by working out only once
@@ -6,7 +6,11 @@
 //! then every function here just does the work.
 
 use crate::Digest;
-use std::{any::Any, cell::RefCell, rc::Rc};
+use std::{
+    any::Any,
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 /// An operation that takes long enough to matter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +33,39 @@ pub enum Work {
     },
 }
 
+/// An operation that is too short to tell a probe of, but that comes the more often the more blocks
+/// and chains there are. These are only counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    /// One pending block or chain, in a pass over many.
+    Visit,
+    /// One found by its key.
+    Lookup,
+    /// One of the hashes that a ticket or an approval is made of.
+    TicketHash,
+    /// Adding one validator's key to a sum.
+    KeySum,
+}
+
+impl Chore {
+    const ALL: [Self; 4] = [Self::Visit, Self::Lookup, Self::TicketHash, Self::KeySum];
+
+    #[inline]
+    pub fn count(self, times: usize) {
+        CHORES.with(|all| all[self as usize].update(|count| count.wrapping_add(times)));
+    }
+
+    /// How often this thread has done each since the last call.
+    pub fn take_counts() -> [(Self, usize); 4] {
+        CHORES.with(|all| Self::ALL.map(|chore| (chore, all[chore as usize].take())))
+    }
+}
+
+/// Counts a [`Chore::Visit`] for each item that is taken.
+pub fn visiting<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    items.inspect(|_| Chore::Visit.count(1))
+}
+
 pub trait Probe {
     /// The running validator does `work`, whether or not its result is remembered.
     fn spend(&self, work: Work);
@@ -41,6 +78,7 @@ pub trait Probe {
 
 thread_local! {
     static PROBE: RefCell<Option<Rc<dyn Probe>>> = const { RefCell::new(None) };
+    static CHORES: [Cell<usize>; 4] = const { [const { Cell::new(0) }; 4] };
 }
 
 /// Sets or removes the probe of this thread.

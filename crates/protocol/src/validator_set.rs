@@ -2,7 +2,7 @@
 
 use crate::{
     Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
-    Thresholds, ValidatorIndex, bls, lately::Lately,
+    Thresholds, ValidatorIndex, bls, lately::Lately, probe::Chore,
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
@@ -139,6 +139,7 @@ impl ValidatorSet {
     pub(crate) fn voting_sum(&self, signers: &Signers) -> bls::PublicKey {
         let absent = self.thresholds().indices().filter(|&index| !signers.contains(index));
         let absent: Vec<_> = absent.map(|index| self.voting[usize::from(index)]).collect();
+        Chore::KeySum.count(absent.len());
         let mut sum = self.voting_sum;
         if !absent.is_empty() {
             sum.sub_aggregate(&absent.add());

@@ -19,7 +19,7 @@ const HOSTILE_OWNERS: [Conduct; 5] = [
 ];
 
 /// Something that happens to one validator's machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mishap {
     /// The process dies, and its unsynced writes stay in the machine's cache.
     Kill,
@@ -50,6 +50,10 @@ pub enum Mishap {
     /// Each slice of a check takes up to this long.
     Slow {
         ms: u64,
+    },
+    /// On hardware, each check holds its worker this many times as long.
+    SlowCores {
+        factor: f64,
     },
 }
 

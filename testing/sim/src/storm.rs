@@ -185,6 +185,7 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
         Mishap::FullDisk => machine.disk.set_capacity(Some(machine.disk.used_bytes() + 2000)),
         Mishap::Skew { ms } => machine.set_skew_ms(ms),
         Mishap::Slow { ms } => machine.set_check_ms(ms),
+        Mishap::SlowCores { factor } => machine.set_check_factor(factor),
     }
 }
 
@@ -200,6 +201,8 @@ fn mend(world: &mut World, victim: ValidatorIndex, mishap: Mishap) {
             machine.set_skew_ms(0);
         }
         Mishap::Slow { .. } => machine.reset_check_ms(),
+        // The machine may have been killed meanwhile, and then stays off.
+        Mishap::SlowCores { .. } => return machine.set_check_factor(1.0),
         _ => {}
     }
     machine.start();

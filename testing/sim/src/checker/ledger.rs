@@ -187,9 +187,10 @@ impl Ledger {
 
     fn vote(&mut self, voter: ValidatorIndex, serial: Serial, verdict: Verdict) {
         // The relay chain may be more willing than this to hear an accuser, but never less.
-        let busy = self.blocks.iter().any(|block| {
-            block.ending.is_none() && !block.upheld && block.votes.contains(&(voter, verdict))
-        });
+        let busy = verdict == Verdict::Invalid
+            && self.blocks.iter().any(|block| {
+                block.ending.is_none() && !block.upheld && block.votes.contains(&(voter, verdict))
+            });
         let Some(block) = self.blocks.get_mut(serial as usize) else { return };
         block.votes.insert((voter, verdict));
         let able = !busy && !self.disabled.contains(&voter);

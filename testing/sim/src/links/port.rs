@@ -1,8 +1,10 @@
 //! One direction of one machine's link.
 
 use super::Piece;
+use crate::FastMap;
 use lattice_net::Lane;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use slab::Slab;
+use std::{cmp::Reverse, collections::BinaryHeap, iter::successors, mem::replace};
 
 /// How the connections on one link share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -13,50 +15,74 @@ pub enum Sharing {
     Fifo,
 }
 
+/// Where the first and the last piece of a queue are, unless it is empty.
+type Ends = Option<[u32; 2]>;
+
+struct Queued<T> {
+    piece: Piece<T>,
+    next: Option<u32>,
+}
+
 /// Fair sharing is by self-clocked fair queueing.
 pub struct Port<T> {
-    /// Only with [`Sharing::Fifo`]. It then holds all pieces.
-    one_queue: Option<VecDeque<Piece<T>>>,
+    sharing: Sharing,
+    /// All queues are lists in one place. A large run would otherwise mostly wait for memory.
+    pieces: Slab<Queued<T>>,
     /// By peer, and then by lane.
-    waiting: BTreeMap<usize, [VecDeque<Piece<T>>; 4]>,
+    waiting: FastMap<u16, [Ends; 4]>,
     /// Each waiting peer, by how many bytes a busy peer will have had when its next piece is done.
-    turns: BTreeSet<(usize, usize)>,
-    served: usize,
+    turns: BinaryHeap<Reverse<(u64, u16)>>,
+    served: u64,
     pub busy: bool,
 }
 
+/// With [`Sharing::Fifo`], all pieces wait in this peer's first lane.
+const EVERYBODY: u16 = u16::MAX;
+
 impl<T> Port<T> {
     pub fn new(sharing: Sharing) -> Self {
-        let one_queue = (sharing == Sharing::Fifo).then(VecDeque::new);
-        Self { one_queue, waiting: BTreeMap::new(), turns: BTreeSet::new(), served: 0, busy: false }
+        let (pieces, waiting, turns) = Default::default();
+        Self { sharing, pieces, waiting, turns, served: 0, busy: false }
     }
 
-    pub fn push(&mut self, peer: usize, piece: Piece<T>) {
-        if let Some(queue) = &mut self.one_queue {
-            return queue.push_back(piece);
+    pub fn push(&mut self, peer: u16, piece: Piece<T>) {
+        let (peer, lane) = match self.sharing {
+            Sharing::Fair => (peer, piece.route.lane as usize),
+            Sharing::Fifo => (EVERYBODY, 0),
+        };
+        let lanes = self.waiting.entry(peer).or_insert_with(|| {
+            self.turns.push(Reverse((self.served + u64::from(piece.bytes), peer)));
+            Default::default()
+        });
+        let place = self.pieces.insert(Queued { piece, next: None }) as u32;
+        match &mut lanes[lane] {
+            Some([_, last]) => self.pieces[replace(last, place) as usize].next = Some(place),
+            empty => *empty = Some([place; 2]),
         }
-        if !self.waiting.contains_key(&peer) {
-            self.turns.insert((self.served + piece.bytes, peer));
-        }
-        self.waiting.entry(peer).or_default()[piece.route.lane as usize].push_back(piece);
     }
 
     pub fn pop(&mut self) -> Option<Piece<T>> {
-        if let Some(queue) = &mut self.one_queue {
-            return queue.pop_front();
-        }
-        let (served, peer) = self.turns.pop_first()?;
+        let Reverse((served, peer)) = self.turns.pop()?;
         self.served = served;
         let lanes = self.waiting.get_mut(&peer)?;
-        let piece = lanes.iter_mut().find_map(VecDeque::pop_front);
-        match lanes.iter().find_map(VecDeque::front) {
-            Some(next) => _ = self.turns.insert((served + next.bytes, peer)),
+        let ends = lanes.iter_mut().find(|ends| ends.is_some())?;
+        let [first, last] = (*ends)?;
+        let Queued { piece, next } = self.pieces.remove(first as usize);
+        *ends = next.map(|next| [next, last]);
+        match lanes.iter().flatten().next() {
+            Some(&[next, _]) => {
+                let bytes = self.pieces[next as usize].piece.bytes;
+                self.turns.push(Reverse((served + u64::from(bytes), peer)));
+            }
             None => _ = self.waiting.remove(&peer),
         }
-        piece
+        Some(piece)
     }
 
-    pub fn queue(&self, peer: usize, lane: Lane) -> impl Iterator<Item = &Piece<T>> {
-        self.waiting.get(&peer).into_iter().flat_map(move |lanes| &lanes[lane as usize])
+    pub fn queue(&self, peer: u16, lane: Lane) -> impl Iterator<Item = &Piece<T>> {
+        let at = |place: u32| &self.pieces[place as usize];
+        let ends = self.waiting.get(&peer).and_then(|lanes| lanes[lane as usize]);
+        successors(ends.map(|[first, _]| at(first)), move |one| one.next.map(at))
+            .map(|one| &one.piece)
     }
 }

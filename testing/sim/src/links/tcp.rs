@@ -41,7 +41,7 @@ impl<T> Connection<T> {
         let lane = self.waiting.iter_mut().find(|lane| !lane.is_empty())?;
         let message = lane.front_mut()?;
         let bytes = self.window.room_for(message.bytes.min(PIECE_BYTES))?;
-        let piece = Piece { window_bytes: bytes, ..message.cut(bytes) };
+        let piece = Piece { window_bytes: bytes as u32, ..message.cut(bytes) };
         if piece.cargo.is_some() {
             lane.pop_front();
         }

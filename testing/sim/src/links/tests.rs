@@ -4,11 +4,11 @@ const MB: usize = 1_000_000;
 
 /// Sends (from, to, lane, bytes) at once on links of 1 MB/s and 100 ms, and gives the
 /// millisecond at which each arrives.
-fn arrivals(messages: &[(usize, usize, Lane, usize)]) -> Vec<Option<u128>> {
+fn arrivals(messages: &[(u16, u16, Lane, usize)]) -> Vec<Option<u128>> {
     arrivals_on(Hardware::REFERENCE, messages)
 }
 
-fn arrivals_on(hardware: Hardware, messages: &[(usize, usize, Lane, usize)]) -> Vec<Option<u128>> {
+fn arrivals_on(hardware: Hardware, messages: &[(u16, u16, Lane, usize)]) -> Vec<Option<u128>> {
     let mut links = Links::new(Hardware { mbit_s: 8, ..hardware }, 4);
     for (id, &(from, to, lane, bytes)) in messages.iter().enumerate() {
         links.send(Duration::ZERO, Route { from, to, lane }, bytes, id);

@@ -1,11 +1,14 @@
 //! The options of one scripted run.
 
-use super::{Script, measure};
-use crate::{Hardware, Hosts, Plan, Sharing};
+use super::{Script, departures, measure, script::ENGINE_FACTOR};
+use crate::{Hardware, Hosts, Setup, Sharing};
 use lattice_policy::Config;
 use lattice_protocol::Params;
+use lattice_scenario::score::Class;
 use serde::Deserialize;
-use std::{error::Error, fs, num::NonZeroU32, num::NonZeroUsize, path::PathBuf};
+use std::{
+    collections::BTreeMap, error::Error, fs, num::NonZeroU32, num::NonZeroUsize, path::PathBuf,
+};
 
 type Fallible<T> = Result<T, Box<dyn Error>>;
 
@@ -39,13 +42,26 @@ pub struct Scripted {
     // `Setup::drill_clock` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     drill_clock: bool,
-    /// Save memory and time: each byte of a bundle stands for this many.
-    #[arg(long, default_value = "1", requires = "scenario")]
-    scale: NonZeroU32,
+    /// Where the product cannot carry the scenario, play the nearest load that it can.
+    // It gives figures for `full-target` today. It is off because they are not those of the load
+    // that the file names. See `journal/simulated-event-loop.md`.
+    #[arg(long, requires = "scenario", conflicts_with = "expect")]
+    nearest: bool,
+    /// What a millisecond of `work_ms` takes, in milliseconds. The default is our engine's.
+    #[arg(long, default_value_t = ENGINE_FACTOR, requires = "scenario", conflicts_with = "expect")]
+    engine_factor: f64,
+    /// Save memory and time: each byte of a bundle stands for this many. Without it, a run whose
+    /// bundles have over 1 GiB in all gets `--scale 64`, and `--threads` unless it has `--cores`.
+    #[arg(long, requires = "scenario")]
+    scale: Option<NonZeroU32>,
     /// Save time: search no disk for what a validator signed, and rebuild each valid block once.
     // `Setup::quick` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     quick: bool,
+    /// Save time: run the validators on 16 threads. It implies --quick.
+    // `Setup::is_sharded` says what it gains, why it is off and when to turn it on.
+    #[arg(long, requires = "scenario", conflicts_with = "cores")]
+    threads: bool,
     #[command(flatten)]
     links: LinkOptions,
     #[command(flatten)]
@@ -80,7 +96,7 @@ struct LinkOptions {
 #[derive(clap::Args)]
 #[command(next_help_heading = "A scripted run's machines")]
 struct MachineOptions {
-    /// Each validator's workers for checks.
+    /// Each validator's workers for checks, unless the file has `[hardware]`.
     #[arg(long, default_value_t = Hardware::REFERENCE.checkers)]
     checkers: usize,
     /// The validators share hosts with this many cores each, and messages cost CPU time.
@@ -106,12 +122,25 @@ impl Scripted {
     /// Plays the scenario, if there is one, and prints its figures.
     pub fn run(&self, print_counts: bool) -> Fallible<()> {
         let Some(file) = &self.scenario else { return Ok(()) };
-        let script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
-        let plan = self.plan(&script)?;
+        let mut script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
+        let mut notes = script.omissions();
+        let (block_time_ms, checkers) = (self.block_time_ms, self.machines.checkers);
+        let mut plan = if self.nearest {
+            notes.extend(script.divide_large_chains());
+            let (plan, refusal) = script.plan_at_any_rate(block_time_ms, checkers)?;
+            notes.extend(refusal);
+            plan
+        } else {
+            script.plan(block_time_ms, checkers)?
+        };
+        self.equip(&script, &mut plan.setup)?;
+        notes.extend(departures::of_setup(&plan.setup));
         let (name, size) = (&script.scenario.name, plan.setup.validators);
         let hardware = plan.setup.hardware.unwrap_or(Hardware::REFERENCE);
         println!("{name}: {size} validators, a pace of {} ms, {hardware:?}", self.block_time_ms);
+        notes.iter().for_each(|note| println!("note: {note}"));
         let figures = measure(&plan).map_err(|failure| format!("{failure:?}"))?;
+        print_classes(&figures.classes(&script.scenario));
         print!("{figures}");
         if print_counts {
             figures.counts.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
@@ -124,6 +153,7 @@ impl Scripted {
     }
 
     fn amend(&self, mut script: Script) -> Script {
+        script.engine_factor = self.engine_factor;
         let scenario = &mut script.scenario;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.validators = self.validators.unwrap_or(scenario.validators);
@@ -135,18 +165,17 @@ impl Scripted {
         script
     }
 
-    fn plan(&self, script: &Script) -> Fallible<Plan> {
-        let MachineOptions { checkers, cores, hosts, message_us, slow_hosts, slowdown } =
-            self.machines;
+    fn equip(&self, script: &Script, setup: &mut Setup) -> Fallible<()> {
+        let MachineOptions { cores, hosts, message_us, slow_hosts, slowdown, .. } = self.machines;
         if cores.is_some_and(|cores| !(0.01..=1e6).contains(&cores)) {
             return Err("--cores must be 0.01 to a million".into());
         }
         if slow_hosts > hosts.get() || !(1.0..=1000.0).contains(&slowdown) {
             return Err("--slow-hosts must be at most --hosts, and --slowdown 1 to 1000".into());
         }
-        let mut plan = script.plan(self.block_time_ms, checkers)?;
-        let setup = &mut plan.setup;
-        setup.quick = self.quick;
+        let is_large = self.scale.is_none() && script.is_large();
+        setup.is_sharded = self.threads || is_large && cores.is_none();
+        setup.quick = self.quick || setup.is_sharded;
         setup.hosts = cores.map(|cores| Hosts {
             count: hosts.get(),
             cores,
@@ -163,9 +192,23 @@ impl Scripted {
         for assignment in &self.set {
             set(&mut setup.policy, assignment).map_err(|why| format!("{assignment}: {why}"))?;
         }
-        setup.scale_bundles(self.scale.get());
-        Ok(plan)
+        let unasked = if is_large { departures::LARGE_RUNS_SCALE } else { 1 };
+        setup.scale_bundles(self.scale.map_or(unasked, NonZeroU32::get));
+        Ok(())
     }
+}
+
+fn print_classes(classes: &BTreeMap<String, Class>) {
+    if classes.is_empty() {
+        return;
+    }
+    let titles = ["due", "final", "p50", "p99", "max", "limit"].map(|title| format!("{title:>8}"));
+    println!("\n{:24}{}", "the wait by class, s", titles.concat());
+    for (name, Class { due, r#final: finals, p50, p99, max, limit, .. }) in classes {
+        let limit = limit.map_or(String::new(), |limit| format!("{limit:8.2}"));
+        println!("  {name:22}{due:8}{finals:8}{p50:8.2}{p99:8.2}{max:8.2}{limit}");
+    }
+    println!();
 }
 
 /// The value is written as in TOML.

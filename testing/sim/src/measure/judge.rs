@@ -1,18 +1,20 @@
 //! Holds a scripted run to the limits that a drill of the same scenario has.
 
 use super::Figures;
-use crate::Journey;
+use crate::{Journey, producer};
 use lattice_scenario::{
     Scenario,
     plan::Plan,
-    score::{MAX_LAG_MS, Measured, quorate_ms},
+    score::{Class, MAX_LAG_MS, Measured, quorate_ms},
 };
+use std::collections::BTreeMap;
 
 impl Figures {
     /// What a drill would report as broken about the waits.
     pub fn misses(&self, scenario: &Scenario) -> Vec<String> {
         let plan = Plan::new(scenario);
         let mut misses = scenario.expect.misses(self.measured(scenario, &plan));
+        misses.extend(self.classes(scenario).iter().filter_map(|(name, class)| class.miss(name)));
         let quorate = plan.quorate();
         let is_late = |one: &&Journey| {
             let accepted_ms = one.received_ms.map(|ms| self.on_clock(ms));
@@ -28,6 +30,18 @@ impl Figures {
             misses.push(format!("a chain got under half the mean service: {service:?}"));
         }
         misses
+    }
+
+    /// The waits of each class of chains that the scenario names.
+    pub fn classes(&self, scenario: &Scenario) -> BTreeMap<String, Class> {
+        let plan = Plan::new(scenario);
+        let places = (0..plan.chains.len()).map(|place| (producer::name(place).to_string(), place));
+        let places = BTreeMap::from_iter(places);
+        let wait = |one: &Journey| {
+            let proven_ms = self.proven_ms(one).map(|ms| self.on_clock(ms));
+            (places[&one.chain], self.on_clock(one.made_ms), proven_ms)
+        };
+        plan.classes(&Vec::from_iter(self.journeys.iter().map(wait)))
     }
 
     fn measured(&self, scenario: &Scenario, plan: &Plan) -> Measured {

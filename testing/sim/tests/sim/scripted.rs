@@ -96,3 +96,47 @@ fn on_a_drills_clock_the_first_blocks_are_due_at_the_start() {
     let figures = run(&text, |setup| setup.drill_clock = true);
     assert_eq!((figures.journeys.len(), figures.waits_ms().len()), (6, 2));
 }
+
+#[test]
+fn on_many_threads_a_run_repeats_exactly_and_has_about_the_figures_of_one() {
+    let restart = "[[faults]]\nat_s = 1\naction = 'kill'\ncount = 2\nfor_s = 1";
+    let text = format!("{TWO_CHAINS}{restart}").replace("= 7", "= 40");
+    let sharded = || run(&text, |setup| (setup.quick, setup.is_sharded) = (true, true));
+    let (one, many) = (run(&text, |setup| setup.quick = true), sharded());
+    assert_eq!(many, sharded());
+    assert!(total_ms(&one).abs_diff(total_ms(&many)) * 5 < total_ms(&one), "{one}{many}");
+}
+
+#[test]
+fn each_class_is_held_to_its_own_limit_and_fixed_work_takes_what_our_engine_needs() {
+    let group = "[[chains]]\ncount = 1\ninterval_ms = 4000\nphase = 'aligned'
+                 bundle_bytes = [9, 9]\np99_s = 3.5";
+    let text = format!(
+        "name = 'test'\nseed = 1\nduration_s = 9\nvalidators = 7
+         {group}\nclass = 'timed'\ncost_ms = [1000, 1000]
+         {group}\nclass = 'fixed'\nwork_ms = [1000, 1000]"
+    );
+    let script = Script { engine_factor: 3.0, ..Script::parse(&text).unwrap() };
+    let figures = measure(&script.plan(100, 4).unwrap()).unwrap();
+    let classes = figures.classes(&script.scenario);
+    assert!(classes.values().all(|class| (class.due, class.r#final) == (2, 2)), "{classes:?}");
+    let misses = misses(&figures, &text);
+    assert!(misses.contains("class fixed") && !misses.contains("timed"), "{classes:?}");
+}
+
+#[test]
+fn stated_hardware_sets_the_workers_and_nothing_is_fitted_to_the_load() {
+    let plan = |chains: &str| {
+        let text = format!("{TWO_CHAINS}[hardware]\ncores = 16").replace("count = 2", chains);
+        Script::parse(&text).unwrap().plan(100, 2)
+    };
+    assert_eq!(plan("count = 1").unwrap().setup.hardware.unwrap().checkers, 15);
+    let refusal = plan("count = 900").unwrap_err().to_string();
+    assert!(refusal.contains("the registrar must refuse"), "{refusal}");
+}
+
+#[test]
+fn a_slow_fault_lengthens_its_victims_checks() {
+    let slow = format!("{TWO_CHAINS}[[faults]]\nat_s = 0\naction = 'slow'\ncount = 7\nfactor = 4");
+    assert!(total_ms(&run(&slow, |_| {})) > total_ms(&run(TWO_CHAINS, |_| {})) + 4 * 500);
+}
