@@ -65,6 +65,7 @@ pub struct Connection<'a> {
     turns: [Option<BoxFuture<'a, Place<'a>>>; 4],
     owes_probe: bool,
     probes_heard: u32,
+    has_heard: bool,
     since: Instant,
 }
 
@@ -91,13 +92,19 @@ impl<'a> Connection<'a> {
             turns: Default::default(),
             owes_probe: false,
             probes_heard: 0,
+            has_heard: true,
             since: Instant::now(),
         }
     }
 
-    /// Sends an empty record, if nothing else is going.
+    /// Sends an empty record, which the end that was called answers with another.
     pub fn probe(&mut self) {
         self.owes_probe = true;
+    }
+
+    /// Whether anything has come from the peer since this was last asked. The handshake counts.
+    pub fn take_heard(&mut self) -> bool {
+        std::mem::take(&mut self.has_heard)
     }
 
     /// Does one turn's work. Ready once the connection has broken.
@@ -123,6 +130,7 @@ impl<'a> Connection<'a> {
             if fresh.filled().is_empty() {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }
+            self.has_heard = true;
             turn_bytes += fresh.filled().len();
             self.shared.metrics.received_bytes.inc_by(fresh.filled().len() as u64);
             self.take_bytes(fresh.filled_mut())?;
@@ -163,6 +171,7 @@ impl<'a> Connection<'a> {
             if due > 2 * self.since.elapsed() {
                 return Err(Violation("too many probes"));
             }
+            self.owes_probe |= self.index < self.shared.me;
         }
         while !frames.is_empty() {
             match Frame::read(&mut frames)? {
@@ -227,13 +236,17 @@ impl<'a> Connection<'a> {
     fn finalize_next(&mut self, record: &mut Vec<u8>) -> bool {
         record.clear();
         record.resize(LENGTH_BYTES, 0);
+        if std::mem::take(&mut self.owes_probe) {
+            self.sending.seal(record);
+            return true;
+        }
         for (lane, intake) in Lane::ALL.into_iter().zip(&mut self.intakes) {
             if let Some(credit) = intake.take_grant() {
                 Frame::Grant { lane, credit }.write(record);
             }
         }
         self.outbox(|outbox| outbox.fill(record, LENGTH_BYTES + RECORD_BYTES));
-        let is_due = std::mem::take(&mut self.owes_probe) || record.len() > LENGTH_BYTES;
+        let is_due = record.len() > LENGTH_BYTES;
         if is_due {
             self.sending.seal(record);
         }

@@ -1,0 +1,5 @@
+//! Real validators and gateways among what the internet puts around them.
+
+mod balancer;
+#[path = "../common/mod.rs"]
+mod common;
