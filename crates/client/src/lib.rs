@@ -80,6 +80,11 @@ struct Shared {
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
     pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
+        validator_set
+            .genesis()
+            .validators
+            .iter()
+            .for_each(|it| resolver::Resolver::expect(&it.api));
         Self::over(validator_set, || {
             let pool = http();
             Arc::new(move |request| pool.execute(request).map_err(Error::from).boxed())

@@ -1,24 +1,120 @@
 //! Validators choose their own host names, and a name server may never answer. The usual resolver
 //! would wait for it, once for each request, on the threads that [`blocking`](crate::blocking) needs
 //! for a gateway's disk and for checking proofs.
+//!
+//! Hyper also never leaves a silent address for another of the same family. So where a name has such
+//! a choice, one that answers is found here and put first.
 
-use lattice_names::Address;
+use futures::future::select_ok;
+use lattice_names::{Address, race};
 use parking_lot::Mutex;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use std::{collections::BTreeMap, sync::Arc};
+use reqwest::{
+    Url,
+    dns::{Addrs, Name, Resolve, Resolving},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
+
+/// A race costs a connection and a round trip, so its result stands for this long.
+const CHOICE_TIME: Duration = Duration::from_secs(5);
+const RACE_TIME: Duration = Duration::from_secs(2);
+/// Validators may share a host, and some of them may be down.
+const PORTS_TRIED: usize = 4;
 
 /// All of a process's pools share these. Only the hosts of a genesis are ever asked for.
-static HOSTS: Mutex<BTreeMap<String, Arc<Address>>> = Mutex::new(BTreeMap::new());
+static HOSTS: Mutex<BTreeMap<String, Arc<Host>>> = Mutex::new(BTreeMap::new());
+
+struct Host {
+    address: Address,
+    ports: Mutex<BTreeSet<u16>>,
+    /// The last race's end, and its winner.
+    choice: tokio::sync::Mutex<(Option<Instant>, Option<IpAddr>)>,
+}
+
+impl Host {
+    fn at(address: Address) -> Arc<Self> {
+        Arc::new(Self { address, ports: Mutex::default(), choice: Default::default() })
+    }
+
+    fn named(name: &str) -> Arc<Self> {
+        // The request's own port takes the place of this one.
+        let new = || Self::at(Address::new(format!("{name}:0")));
+        HOSTS.lock().entry(name.into()).or_insert_with(new).clone()
+    }
+
+    async fn best_first(&self) -> io::Result<Vec<SocketAddr>> {
+        let mut all = self.address.resolve().await?;
+        let short = all.iter().filter(|address| address.is_ipv4()).count();
+        if short.max(all.len() - short) < 2 {
+            return Ok(all);
+        }
+        let (raced, winner) = &mut *self.choice.lock().await;
+        if raced.is_none_or(|at| at.elapsed() > CHOICE_TIME) {
+            all.sort_by_key(|address| Some(address.ip()) != *winner);
+            let found = timeout(RACE_TIME, race(&all, |address| self.call(address.ip()))).await;
+            (*raced, *winner) = (Some(Instant::now()), found.ok().and_then(Result::ok));
+        }
+        all.sort_by_key(|address| Some(address.ip()) != *winner);
+        Ok(all)
+    }
+
+    async fn call(&self, ip: IpAddr) -> io::Result<IpAddr> {
+        let ports = Vec::from_iter(self.ports.lock().iter().copied().take(PORTS_TRIED));
+        if !ports.is_empty() {
+            select_ok(ports.into_iter().map(|port| Box::pin(TcpStream::connect((ip, port)))))
+                .await?;
+        }
+        Ok(ip)
+    }
+}
 
 pub struct Resolver;
 
+impl Resolver {
+    /// Notes a URL that will be called, since a resolver is not told a request's port.
+    pub fn expect(url: &str) {
+        if let Ok(url) = Url::parse(url)
+            && let Some(name) = url.domain()
+        {
+            Host::named(name).ports.lock().extend(url.port_or_known_default());
+        }
+    }
+}
+
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        // The request's own port takes the place of this one.
-        let new = |host: &String| Arc::new(Address::new(format!("{host}:0")));
-        let address = HOSTS.lock().entry(name.as_str().into()).or_insert_with_key(new).clone();
-        Box::pin(async move { Ok(Box::new(address.resolve().await?.into_iter()) as Addrs) })
+        let host = Host::named(name.as_str());
+        Box::pin(async move { Ok(Box::new(host.best_first().await?.into_iter()) as Addrs) })
     }
+}
+
+/// Bug 316.
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_silent_first_address_costs_under_a_second() {
+    use tokio::net::{TcpListener, TcpSocket};
+    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let good = port.local_addr().unwrap();
+    tokio::spawn(lattice_http::server::serve(port, Default::default()));
+    // Linux drops the packets that come for a full backlog.
+    let (silent, socket) = (([127, 0, 0, 2], good.port()).into(), TcpSocket::new_v4().unwrap());
+    socket.bind(silent).unwrap();
+    let _full = (socket.listen(0).unwrap(), TcpStream::connect(silent).await.unwrap());
+    let address = Address::with("peer.invalid:1".into(), Arc::new(move |_| Ok(vec![silent, good])));
+    HOSTS.lock().insert("peer.invalid".into(), Host::at(address));
+    let url = format!("http://peer.invalid:{}/", good.port());
+    Resolver::expect(&url);
+    let answer = crate::http().get(url).timeout(Duration::from_secs(1)).send().await.unwrap();
+    assert_eq!(answer.remote_addr(), Some(good));
 }
 
 #[cfg(test)]

@@ -4,6 +4,10 @@
 //! thread of its own, never one of the runtime's, which are those that wait for the disk. And it
 //! belongs to the address and not to the call that began it, so that a peer has one at most.
 
+mod race;
+
+pub use race::race;
+
 use std::{
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},

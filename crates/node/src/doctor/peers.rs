@@ -3,12 +3,13 @@
 use super::{Finding, Grade, Http, TIMEOUT, median, millis};
 use crate::Config;
 use futures::{StreamExt, stream};
+use lattice_net::sockets;
 use lattice_protocol::{Digest, Member, ValidatorIndex, ValidatorSet};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 
 const AT_ONCE: usize = 128;
 const CLOCKS_ASKED: usize = 31;
@@ -44,9 +45,9 @@ pub fn reach(calls: &Calls, validator_set: &ValidatorSet) -> Finding {
     Finding::new("peers", grade, found, advice)
 }
 
-async fn connect(address: &String) -> Option<Duration> {
+async fn connect(address: &str) -> Option<Duration> {
     let began = Instant::now();
-    timeout(TIMEOUT, TcpStream::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
+    timeout(TIMEOUT, sockets::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
 }
 
 pub async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
