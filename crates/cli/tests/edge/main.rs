@@ -3,3 +3,25 @@
 mod balancer;
 #[path = "../common/mod.rs"]
 mod common;
+mod event_source;
+
+use common::{Network, Running, lattice};
+use lattice_node::keyfile;
+use lattice_protocol::Seed;
+use reqwest::blocking::Client;
+use std::{fs::File, net::SocketAddr};
+
+fn http() -> Client {
+    Client::builder().no_proxy().timeout(std::time::Duration::from_secs(120)).build().unwrap()
+}
+
+/// Starts a gateway of the network's chain.
+fn gateway(network: &Network, address: SocketAddr, options: &[&str]) -> Running {
+    let folder = network.dir.path();
+    keyfile::write(&folder.join("toy.key"), &Seed([1; 32]), None).unwrap();
+    let mut command = lattice();
+    command.args(["gateway", "--genesis=genesis.json", "--chain=toy", "--key=toy.key"]);
+    command.args(["--data=gateway", &format!("--listen={address}")]).args(options);
+    let log = File::create(folder.join("gateway.log")).unwrap();
+    Running(command.current_dir(folder).stderr(log).spawn().unwrap())
+}

@@ -10,8 +10,10 @@ use crate::{
     wire::{BlockStatus, UNBUFFERED},
 };
 use axum::{
-    extract::State,
-    http::HeaderMap,
+    body::to_bytes,
+    extract::{Request, State},
+    http::{HeaderMap, header},
+    middleware::Next,
     response::{
         IntoResponse, Response, Sse,
         sse::{Event, KeepAlive},
@@ -24,6 +26,7 @@ use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
+const EVENT_STREAM: &str = "text/event-stream";
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_secs(10);
 /// A server that cannot answer for this long ends the stream, so that its client tries another.
@@ -77,13 +80,34 @@ pub(super) async fn chain_events(
         Some(true) => site.reads.stages(&name),
         _ => stream::empty().boxed(),
     };
+    // An id without data is no event. It makes an EventSource that has had no block yet resume here.
+    let start = (after.is_none() && is_event_source(&headers))
+        .then(|| Event::default().id((next - 1).to_string()));
     let finals = stream::unfold((site, name, next), async |(site, name, number)| {
         let status = final_status(&site, &name, number).await?;
         Some((Some(event(&status).id(number.to_string())), (site, name, number + 1)))
     });
     let both = stream::select(finals.chain(stream::iter([None])), stages.map(|s| Some(event(&s))));
     let until_finals_end = both.scan((), |(), event| std::future::ready(event));
-    Ok(event_stream(permit, until_finals_end))
+    Ok(event_stream(permit, stream::iter(start).chain(until_finals_end)))
+}
+
+fn is_event_source(headers: &HeaderMap) -> bool {
+    headers.get(header::ACCEPT).is_some_and(|accepted| accepted == EVENT_STREAM)
+}
+
+/// An EventSource calls again when a stream ends, but never after an error's status. So a problem that
+/// will pass reaches it as a stream that ends at once, with the document in a comment.
+pub(super) async fn keep_event_sources(request: Request, next: Next) -> Response {
+    let is_event_source = is_event_source(request.headers()) && request.method().is_safe();
+    let response = next.run(request).await;
+    let wait = response.headers().get(header::RETRY_AFTER).filter(|_| is_event_source);
+    let Some(seconds) = wait.and_then(|it| it.to_str().ok()?.parse::<u64>().ok()) else {
+        return response;
+    };
+    let problem = to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    let lines = format!("retry: {seconds}000\n: {}\n", String::from_utf8_lossy(&problem));
+    ([(header::CONTENT_TYPE, EVENT_STREAM)], lines).into_response()
 }
 
 async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {

@@ -105,6 +105,7 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     listener: TcpListener,
     router: Router,
 ) -> Infallible {
+    let router = router.layer(axum::middleware::from_fn(super::events::keep_event_sources));
     let most = most_connections();
     let permits = Permits::new("connections", most, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
