@@ -19,9 +19,12 @@ struct Cli {
 fn main() -> ExitCode {
     lattice_sandbox::enter();
     match Cli::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            lattice_node::logs::flush();
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            lattice_node::logs::say(&format!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -25,7 +25,12 @@ struct Cli {
 
 fn main() -> anyhow::Result<()> {
     lattice_sandbox::enter();
-    let cli = Cli::parse();
+    let result = run(Cli::parse());
+    lattice_node::logs::flush();
+    result
+}
+
+fn run(cli: Cli) -> anyhow::Result<()> {
     if let Some(orders) = cli.gateway {
         return rogue::gateway(&orders);
     }

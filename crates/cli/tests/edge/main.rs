@@ -4,6 +4,7 @@ mod balancer;
 #[path = "../common/mod.rs"]
 mod common;
 mod event_source;
+mod unread_log;
 
 use common::{Network, Running, lattice};
 use lattice_node::keyfile;
