@@ -28,7 +28,7 @@
 
 Fixes made these true: that a gateway never forks (bug 13), that no answer is stale (19 and 62), and that no clock or wiping in turn loses a block (1 to 5).
 The protocol now says that a chain's queued blocks wait in turn (39), and that failed views can lengthen the deadline (46). That costly rules delay only their own chain is open as bug 41.
-The record of the 60 s now includes the attacks on real processes, and its figures name their commits. The README has the one list of [known issues](../README.md#known-issues).
+The record of the 60 s now includes the attacks on real processes, and its figures name their commits. The README has the one list of [known issues](../docs/known-issues.md).
 
 ## The switches
 

@@ -202,3 +202,45 @@ None of those stops a real machine. These do, in this order:
 3. **Repair.** A wiped validator rebuilds whole bundles to get its chunks back. At 20 MB/s it cannot
    restore a day of even today's full load (4.5 TB) before that expires. It needs a code with cheap repair.
 4. **Fixed bounds:** 1,024 validators, 1,024 chains, and 256 inclusions in a relay block.
+
+## Commit 730715e, on many machines
+
+Each row is one shortened run of 730715e on 245 virtual machines of 4 cores, whose speeds differ by a factor of two and whose tunnels use the same cores.
+The figures of 53d84b8 are from other such machines. Every promise held. [drills.md](../docs/drills.md#on-many-machines) has the commands.
+
+| scenario | p99 at 53d84b8 | p99 | target | longest | checks | cores | Mbit/s |
+|---|---|---|---|---|---|---|---|
+| `full-reference` | 5.54 | **4.22, missed** | 3.8 | 4.4 | 57 | 0.19 | 44 |
+| `full-150-down` | 6.34 | **5.40, missed** | 5.0 | 6.4 | 84 | 0.26 | 69 |
+| `full-third-malicious` | 16.75 | **12.4, missed** | 12 | 13.1 | 101 | 0.47 | 174 |
+| `full-thousand-malicious` | 66.8 | **41.5, missed** | 25 | 50.0 | 123 | 0.37 | 77 |
+
+Those runs showed [three faults in fetching](full-load-third-round.md), whose fixes have not been measured at this size.
+`full-healthy` and `full-thousand` have not been run since 53d84b8, where they gave 4.14 and 4.10.
+
+## The third round, on one machine
+
+    cargo build --release
+    target/release/lattice drill scenarios/NAME.toml
+
+`wide-area` with `--slow-start` was timed alternately on 32 idle cores, three times each. **The usual block has become quicker, and the slowest have become slower.**
+Large bundles are saved 0.7 s sooner, but [their approval takes twice as long](fetching.md#slow-start-looks-like-a-queue).
+
+| commit | p50 | p99 | saved, p99 | approved, p99 |
+|---|---|---|---|---|
+| 456e4e1 | 2.38, 2.29, 2.23 | 5.05, 4.73, 4.63 | 1.66, 1.75, 1.63 | 1.75, 1.80, 1.60 |
+| ba07af6 | 2.06, 2.05, 2.04 | **5.95, 5.94, 5.48** | 0.94, 0.93, 0.94 | 3.84, 3.67, 3.39 |
+
+The rest are whole runs on a machine that was doing other work too, of ea42361 or the commit after it that changed a validator.
+
+| scenario | result | limit |
+|---|---|---|
+| `thin-links` | **p99 66.6 and 62.1, which breaks the 60 s promise;** at most 38.0 from acceptance ([why](full-load-third-round.md#thin-links-still-breaks-the-60-s-on-real-processes)) | 50; 35 |
+| `six-hundred-overloaded`, on 12 cores | **37.3 from acceptance, missed;** the drill also ran out of open files | 30 |
+| `second-crash` | recovery in **10.1, missed,** and 8.1 | 10 |
+| `hostile-owners` | **failed three runs of three.** In the last, on 8fc7408, honest blocks waited 1.6 at most, but [hostile chains' own blocks did not end in time](full-load-third-round.md#what-failed). | |
+| `interrupted-trials` | passed nine runs of ten. In the other a validator stopped just after its restart, and its message was lost. A test that ran beside it could take its port, which is now mended. | |
+| `smoke`, `crashes`, `amnesia`, `flapping`, `split-jury`, `every-owner-attack` | passed | |
+
+The journal has newer runs of [`thin-links`](bug-38-thin-links.md#on-real-processes), [`hostile-owners`](bug-41-costly-blocks.md#tests) and [`six-hundred-overloaded`](bug-45-too-little-cpu.md#the-second-attempt).
+The other scenarios have not been run since 53d84b8.

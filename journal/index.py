@@ -47,7 +47,7 @@ BUGS = """\
 
 The fourth round only fixed bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first.
 Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
-A bug that is fixed only in part is still open, and is among the README's [known issues](../README.md#known-issues).
+A bug that is fixed only in part is still open, and is among the [known issues](../docs/known-issues.md).
 
 | bug | what happened | now |
 |---|---|---|"""

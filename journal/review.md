@@ -2,7 +2,7 @@
 round: 1
 topic: "Tests and reviews"
 summary: "Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then)."
-since: "The README has the [known issues](../README.md#known-issues)."
+since: "The README has the [known issues](../docs/known-issues.md)."
 ---
 
 # A newcomer's reading
@@ -58,7 +58,7 @@ only on what they find, do not confirm.
 
 ## What was open then
 
-This list is of its time, and is no longer kept up. It was not complete, and later reviews did find wrong answers within the fault bound. The README has the [known issues](../README.md#known-issues).
+This list is of its time, and is no longer kept up. It was not complete, and later reviews did find wrong answers within the fault bound. The README has the [known issues](../docs/known-issues.md).
 
 Six items of this list could give a wrong answer, lose data or fill a disk. [answers.md](answers.md) tells
 how each was reproduced and fixed. A seventh, that no-shows could put off more checkers for 28 s, concerned

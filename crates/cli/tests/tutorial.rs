@@ -80,10 +80,26 @@ fn the_tutorial_works_as_it_is_written() {
     let steps = steps(&TUTORIAL.replace("127.0.0.1", &host));
     assert!(steps.iter().filter(|step| step.must_fail()).count() >= 8);
 
-    let (folder, out) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    follow(&steps, TempDir::new().unwrap());
+}
+
+#[test]
+#[ignore = "slow, and needs curl"]
+fn the_readmes_example_can_be_pasted() {
+    let folder = TempDir::new().unwrap();
+    let examples = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+    std::os::unix::fs::symlink(examples, folder.path().join("examples")).unwrap();
+    let steps = steps(include_str!("../../../README.md"));
+    assert!(steps.last().unwrap().command.starts_with("lattice verify"));
+    follow(&steps, folder);
+}
+
+fn follow(steps: &[TutorialStep], folder: TempDir) {
+    let binaries = Path::new(env!("CARGO_BIN_EXE_lattice")).parent().unwrap();
+    let out = TempDir::new().unwrap();
     let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
-    bash.args(["-c", &script(&steps)]).current_dir(&folder).stdin(Stdio::null()).process_group(0);
+    bash.args(["-c", &script(steps)]).current_dir(&folder).stdin(Stdio::null()).process_group(0);
     let mut shell =
         Shell(bash.env_clear().env("PATH", path).env("OUT", out.path()).spawn().unwrap());
 
