@@ -489,3 +489,20 @@ A new genesis hash gives every seed other leaders. Two tests had passed by the l
 ## The rule `siblings`
 
 Its excuse for a block that went with its parent passed three forks that its first form caught, and every form excused a block that was ever seen dropped. A drop now counts only after the block's last sign of life, and a parent's only if it was asked for after that, and before the parent was final. `testing/promises/tests/test_siblings.py` has the eight forks.
+
+## Who checked the changes since d7b9d78
+
+A tester who wrote none of them read each against its old form.
+
+| change | verdict |
+|---|---|
+| The gateway's tests under "Saved at inclusion" | As strict for a block that is called saved. They no longer protect a stored one against a queued sibling or under a retired key, and the product no longer promises that. |
+| `is_stored` in both outside checks, and the act `forgetful` | As strict. |
+| The act `crowds` | `among_failures` is as strict. `once_dropped` now tests only an included block, for the reason above. |
+| The rule `siblings` | It excuses less than before. But no form of it sees a saved block lose to a sibling that was signed earlier, which is bug 197. The new rule `unbeaten` does. |
+| The simulations of bug 216 | As strict. |
+| The two tests under "Genesis version 2" | As strict. One arranges the leaders that its seed used to give. In the other only the observer stays longer. |
+| `a_start_that_refuses_any_stores_version_leaves_all_data_as_it_is` | Stricter: every store, and every file. |
+| `cli/tests/workers.rs`, for `a_run_that_panics_ends_without_a_verdict` | Stricter, since it ends real workers. It kills them, and does not make one panic. |
+| Check 42's taps, and the two tests of `deliveries/uploads.rs` | As strict. Each `send` needs its own invitation. |
+| The drill's promise "no validator stops by itself" | Only its name changed. |

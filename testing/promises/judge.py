@@ -548,6 +548,17 @@ def siblings(h):
 
 
 @rule
+def unbeaten(h):
+    """A valid block that was called saved loses to no sibling, whoever signed that and whenever."""
+    for e, status in h.statuses:
+        block, header = status["id"], status["header"]
+        winner = h.by_number.get((header["chain"], header["number"]), block)
+        is_valid = block in h.recipes and block not in h.forged
+        if is_valid and status["stage"] in SAVED and winner != block and h.headers[winner]["parent"] == header["parent"]:
+            yield f"{show(e)}, but its sibling {winner[:8]} is final"
+
+
+@rule
 def unfenced(h):
     """A torn, unsynced tail is not damage."""
     for e in statuses(h) if h.of["power"] else ():

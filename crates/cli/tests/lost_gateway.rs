@@ -1,4 +1,4 @@
-//! A gateway that starts on an empty disk, on a real devnet.
+//! Blocks that are stored and not included, and a gateway that has lost them, on a real devnet.
 
 #![allow(dead_code, reason = "the helpers are shared with `clients`")]
 
@@ -12,7 +12,7 @@ mod web;
 use devnet::{Devnet, Running, free_port, signal, text};
 use liars::{Producer, block_on};
 use std::{process::Command, time::Duration};
-use web::{ZEROS, ended, post};
+use web::{ZEROS, ended, get, post};
 
 /// Block 2 is saved, and cannot be included, since block 1 was lost with the gateway's disk. The
 /// team posts block 1 again, and then something else.
@@ -54,4 +54,39 @@ fn a_wiped_gateway_signs_no_sibling_of_a_saved_block() {
     post(&gateway, "mine", &on_first, b"a sibling").problem(409, &saved.id().to_string());
     let again = post(&gateway, "mine", &on_first, b"saved").json();
     assert_eq!(ended(&gateway, &again)["stage"], "final");
+}
+
+/// The id of a block that is stored, and waits for the chain's rate.
+fn stored_block(net: &Devnet) -> String {
+    let (gateway, key) = (net.gateway("mine"), net.key("mine"));
+    net.prints(&["chain", "limits", "mine", "--key", key, "--burst=1", "--interval-ms=3600000"]);
+    let id = |wait| text(&post(gateway, "mine", wait, b"a block").json()["id"]).to_owned();
+    let [_, stored] = ["wait=final", ""].map(id);
+    let wait = format!("/v1/blocks/{stored}?until=backed&hint=true&wait_ms=30000");
+    assert_eq!(get(gateway, &wait).json()["stored"], true);
+    stored
+}
+
+/// The upgrade has spared the stored block, so it still holds its place.
+#[test]
+#[should_panic(expected = "it signed a sibling")] // Open bug 300.
+fn a_wiped_gateway_signs_no_sibling_of_a_stored_block_under_outgoing_rules() {
+    let net = Devnet::start(["mine"]);
+    let stored = stored_block(&net);
+    let module = net.file("upgraded", &lattice_executor::toy::padded(1, 2000));
+    net.prints(&["chain", "upgrade", "mine", &module, "--key", net.key("mine")]);
+    let port = free_port();
+    let _wiped = net.start_gateway("mine", "wiped", port, &[]);
+    let next = post(&format!("http://127.0.0.1:{port}"), "mine", "", &[0; 8]).json();
+    assert_eq!(next["parent"], stored, "it signed a sibling");
+}
+
+#[test]
+fn status_names_the_rate_that_a_stored_block_waits_for() {
+    let net = Devnet::start(["mine"]);
+    let stored = stored_block(&net);
+    let printed = devnet::until("its backers agree", || {
+        Some(net.prints(&["status", &stored])).filter(|printed| printed.contains("rate"))
+    });
+    assert!(printed.contains("waits for its chain's registered rate"), "{printed}");
 }

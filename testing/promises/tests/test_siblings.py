@@ -1,4 +1,4 @@
-"""The rule `siblings`, on made-up records. P is the parent, A its saved child, and B the sibling."""
+"""The rules on forks, on made-up records. P is the parent, A its saved child, and B the sibling."""
 
 import pathlib
 import sys
@@ -17,6 +17,7 @@ def told(t, block, stage, post=False):
 
 SAVED, DROP, FORK = told(10, "A", "saved"), told(15, "P", "dropped"), told(30, "B", "received", True)
 BACK = [told(18, "P", "received", True), told(20, "P", "final")]
+SETUP = {"kind": "setup", "t": 0, "n": 4, "retention_s": 86400, "genesis": "", "liars": []}
 RESTART = {"kind": "fail", "t": 16, "at": "g", "why": "down"}
 FORKS = {
     "plain": [SAVED, FORK],
@@ -36,10 +37,17 @@ ALLOWED = {
 
 class Siblings(unittest.TestCase):
     def test_every_fork_is_caught_and_nothing_else(self):
-        setup = {"kind": "setup", "t": 0, "n": 4, "retention_s": 86400, "genesis": "", "liars": []}
         for name, events in {**FORKS, **ALLOWED}.items():
             with self.subTest(name):
-                self.assertEqual(any(judge.siblings(judge.History([setup, *events]))), name in FORKS)
+                self.assertEqual(any(judge.siblings(judge.History([SETUP, *events]))), name in FORKS)
+
+    def test_a_saved_block_may_not_lose_to_a_sibling_that_was_signed_before_it(self):
+        """Bug 197, which `siblings` cannot see."""
+        for stage in "backed", "saved":
+            events = [told(5, "B", "received", True), told(10, "A", stage, True), told(20, "B", "final")]
+            history = judge.History([SETUP, *events])
+            self.assertFalse(any(judge.siblings(history)))
+            self.assertEqual(any(judge.unbeaten(history)), stage == "saved")
 
 
 if __name__ == "__main__":

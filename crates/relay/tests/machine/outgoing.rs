@@ -143,3 +143,24 @@ fn an_upgrade_that_names_a_later_block_drops_none_before_it() {
     upgrade(&mut net, rules(2), 100);
     finalize(&mut net, 0);
 }
+
+/// Bug 301. The queue has blocks from before the upgrade, and then some from before its undoing.
+#[test]
+#[should_panic(expected = "WrongRules")] // Open bug 301.
+fn an_upgrade_that_is_undone_drops_no_queued_block() {
+    let mut net = Net::new(4, 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    upgrade(&mut net, rules(0), FROM_NEXT);
+    for variant in [0, 0, 1, 1, 0] {
+        finalize(&mut net, variant);
+    }
+    refuses(&net, 1);
+}
+
+#[test]
+#[should_panic(expected = "WrongRules")] // Open bug 303.
+fn a_fifth_upgrade_drops_no_queued_block() {
+    let mut net = Net::new(4, 1);
+    (1..=5).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    finalize(&mut net, 0);
+}
