@@ -20,6 +20,12 @@ pub(crate) struct Outgoing {
     pub last_number: u64,
 }
 
+impl Outgoing {
+    fn numbers(&self) -> std::ops::RangeInclusive<u64> {
+        self.first_number..=self.last_number
+    }
+}
+
 impl Chain {
     /// The rules of block `number` if it names `hash`. If they have another hash, it may not.
     pub fn rules_named(&self, number: u64, hash: Digest) -> &Arc<Registered> {
@@ -71,13 +77,18 @@ impl Chain {
     }
 
     /// Drops those that spare nothing. The rest give way to whatever else needs the quota.
+    ///
+    /// Rules that are back in force keep their place before later ones, which their blocks must not end.
     pub(crate) fn drop_unfit_outgoing(&mut self) {
-        let mut outgoing = std::mem::take(&mut self.outgoing);
-        outgoing.retain(|it| {
-            let differs = |number| self.rules_at(number).hash != it.rules.hash;
-            !it.rules.rules.module.is_empty() && (it.first_number..=it.last_number).any(differs)
-        });
-        self.outgoing = outgoing;
+        for it in std::mem::take(&mut self.outgoing).into_iter().rev() {
+            let matters = |number| {
+                self.rules_at(number).hash != it.rules.hash
+                    || self.outgoing.iter().any(|later| later.numbers().contains(&number))
+            };
+            if !it.rules.rules.module.is_empty() && it.numbers().any(matters) {
+                self.outgoing.insert(0, it);
+            }
+        }
         while self.outgoing.len() > MOST_OUTGOING || self.outgoing_exceeds_quota() {
             self.outgoing.remove(0);
         }
@@ -107,9 +118,7 @@ impl Chain {
     }
 
     fn outgoing_at(&self, number: u64, hash: Digest) -> Option<usize> {
-        self.outgoing.iter().position(|it| {
-            it.rules.hash == hash && (it.first_number..=it.last_number).contains(&number)
-        })
+        self.outgoing.iter().position(|it| it.rules.hash == hash && it.numbers().contains(&number))
     }
 
     fn outgoing_exceeds_quota(&self) -> bool {

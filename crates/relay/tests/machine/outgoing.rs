@@ -146,7 +146,6 @@ fn an_upgrade_that_names_a_later_block_drops_none_before_it() {
 
 /// Bug 301. The queue has blocks from before the upgrade, and then some from before its undoing.
 #[test]
-#[should_panic(expected = "WrongRules")] // Open bug 301.
 fn an_upgrade_that_is_undone_drops_no_queued_block() {
     let mut net = Net::new(4, 1);
     upgrade(&mut net, rules(1), FROM_NEXT);
@@ -163,4 +162,22 @@ fn a_fifth_upgrade_drops_no_queued_block() {
     let mut net = Net::new(4, 1);
     (1..=5).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
     finalize(&mut net, 0);
+}
+
+/// Each upgrade is to one of three rules, and a block may be signed before it and included after it.
+#[test]
+#[ignore = "slow"]
+fn no_three_upgrades_drop_a_queued_block() {
+    for case in 0..9u64.pow(3) {
+        let (mut net, mut queue, mut newest) = (Net::new(4, 1), vec![], 0);
+        for step in [case % 9, case / 9 % 9, case / 81] {
+            queue.extend((step % 3 > 0).then_some(newest));
+            newest = step / 3;
+            upgrade(&mut net, rules(newest), FROM_NEXT);
+            if step % 3 == 2 {
+                include(&mut net, queue.remove(0));
+            }
+        }
+        queue.into_iter().chain([newest]).for_each(|variant| _ = include(&mut net, variant));
+    }
 }
