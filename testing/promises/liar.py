@@ -32,7 +32,9 @@ def twist(got, turn):
     if "schedule" in got:
         got["final"]["number"] = got["included"]["number"] = turn % 3 * 10**6
         got["suspended"] = turn % 4 == 0
-    if "seal" in got:
+    if "state_witness" in got:
+        twist(got["chain"], turn)
+    elif "seal" in got:
         got["ruling"]["kind"] = "invalid"
     return got
 

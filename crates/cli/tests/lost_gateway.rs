@@ -69,7 +69,6 @@ fn stored_block(net: &Devnet) -> String {
 
 /// The upgrade has spared the stored block, so it still holds its place.
 #[test]
-#[should_panic(expected = "it signed a sibling")] // Open bug 300.
 fn a_wiped_gateway_signs_no_sibling_of_a_stored_block_under_outgoing_rules() {
     let net = Devnet::start(["mine"]);
     let stored = stored_block(&net);

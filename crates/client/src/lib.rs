@@ -12,6 +12,7 @@ mod draft;
 mod groups;
 mod hand_in;
 mod peers;
+mod proven;
 mod quorum_query;
 mod reads;
 mod recency;
@@ -30,6 +31,7 @@ pub use config::Config;
 pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
 pub use draft::{Draft, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
+pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
 
@@ -39,8 +41,9 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
 
-/// Idle connections kept to each validator, and for how long. Servers keep them for longer.
-pub const IDLE_CONNECTIONS: usize = 3;
+/// Idle connections kept to each validator, and for how long. Servers keep them for longer. There
+/// are only as many as were in use at once, and with less room each burst would use up ports.
+pub const IDLE_CONNECTIONS: usize = 64;
 pub const IDLE_TIME: Duration = Duration::from_secs(10);
 
 /// A pool of connections. It sends a request, within the request's own time limit.
@@ -112,6 +115,11 @@ impl Client {
             fetched_rules: rules::Fetched::default(),
         };
         Self(Arc::new(shared), quorum_query::Care::Thorough)
+    }
+
+    /// Another client over the same connections. Its questions never make this one's wait their turn.
+    pub fn apart(&self) -> Self {
+        Self::over(self.0.validator_set.clone(), || self.0.reads.clone())
     }
 
     pub fn validator_set(&self) -> &Arc<ValidatorSet> {

@@ -1,9 +1,20 @@
 //! The network's status, as a third and one of the validators vouch for it.
 
-use crate::{Client, wire::NodeStatus};
-use std::cmp::Ordering;
+use crate::{Client, Error, wire::NodeStatus};
+use std::{cmp::Ordering, time::Duration};
 
 impl Client {
+    /// [`Self::network_status`] of the first quorum to answer, or of those who do so within `limit`.
+    pub async fn survey_status(&self, limit: Duration) -> Option<NodeStatus> {
+        let (quorum, mut all) = (self.validator_set().thresholds().quorum(), Vec::new());
+        let judge = |answer: Result<NodeStatus, Error>| {
+            all.extend(answer.map(|status| NodeStatus { validator: None, ..status }));
+            (all.len() >= quorum).then_some(())
+        };
+        let _ = tokio::time::timeout(limit, self.survey(quorum, |at| self.status(at), judge)).await;
+        self.network_status(&all)
+    }
+
     /// What `all`, each from another validator, show together, if they are enough to show anything.
     /// Each figure is the best that a third and one reach, so an honest validator has said at least
     /// that. If two thirds have answered, an honest one has also said no more.

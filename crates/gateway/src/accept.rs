@@ -2,7 +2,7 @@
 
 use super::{
     Disk, DiskError, Gateway,
-    ledger::{QUEUE, disk_fails, lacks, terms_are_old},
+    ledger::{Ledger, QUEUE, disk_fails, lacks, terms_are_old},
     parents::{doubt, leads_elsewhere},
 };
 use bytes::Bytes;
@@ -23,12 +23,18 @@ const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
+/// Refusals that a chain update or a new tip can undo.
+const BY_TERMS: [Code; 4] =
+    [Code::UnknownProducer, Code::Suspended, Code::TooLarge, Code::InvalidBlock];
+
 #[derive(Clone)]
 pub(super) struct Post {
     pub bundle: Bytes,
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
     pub arrived: Instant,
+    /// Whether it must go by all that was final when it arrived.
+    pub current: bool,
 }
 
 impl Post {
@@ -62,7 +68,7 @@ impl Gateway {
 
     /// Must not be cancelled: the disk and the ledger change together.
     pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
-        match self.decide(post.clone()).await {
+        match self.decide_surely(&post).await {
             Err(problem) if problem.code.is_passing() => self.unless_queued(problem, post).await,
             answer => answer,
         }
@@ -97,18 +103,37 @@ impl Gateway {
         status.ok_or_else(|| in_doubt(&problem, child.parent))
     }
 
+    /// Taking a block promises nothing of its end, so the newest proven terms will do. A refusal is a
+    /// promise, and its poster may just have changed the terms, so that takes current ones.
+    async fn decide_surely(self: &Arc<Self>, post: &Post) -> Result<BlockStatus, Problem> {
+        if post.current {
+            self.confirm(post.arrived).await?;
+        } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
+            // Another producer may just have had it included.
+            let _ = self.confirm(post.arrived).await;
+        }
+        let is_current = self.ledger.borrow().freshness.is_current_for(post.arrived);
+        match self.decide(post.clone()).await {
+            Err(refusal) if !is_current && BY_TERMS.contains(&refusal.code) => {
+                self.confirm(post.arrived).await?;
+                self.decide(post.clone()).await
+            }
+            answer => answer,
+        }
+    }
+
     async fn decide(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
-        let terms = self.terms().await?;
-        self.until(DOUBT_TIME, |ledger| ledger.newest(&terms).is_some()).await;
+        self.terms().await?;
+        self.until(DOUBT_TIME, Ledger::is_settled).await;
         let _writing = tokio::select! {
             biased;
             writing = self.writing.lock() => writing,
             // A burial keeps the lock until it is on disk.
             _ = self.until(Duration::MAX, |ledger| ledger.disk_faults > 0) => return Err(disk_fails()),
         };
-        let (terms, is_fresh) = {
+        let (terms, is_sure) = {
             let ledger = self.ledger.borrow();
-            (ledger.terms.clone()?, ledger.is_fresh_for(post.arrived))
+            (ledger.terms.clone()?, ledger.freshness.is_sure())
         };
         let parent = self.parent(&terms, post.parent).await?;
         // A rival's child may have the next number. Until that is final, the parent may still win.
@@ -129,7 +154,7 @@ impl Gateway {
         }
         let may_sign = self.ledger.borrow().may_sign();
         may_sign.map_err(|problem| self.turn_away(problem))?;
-        self.may_take(&terms, is_fresh, parent, &post)?;
+        self.may_take(&terms, is_sure, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
@@ -234,12 +259,12 @@ impl Gateway {
     fn may_take(
         &self,
         terms: &ChainInfo,
-        is_fresh: bool,
+        is_sure: bool,
         parent: Tip,
         post: &Post,
     ) -> Result<(), Problem> {
         // The terms of a gateway that was cut off or paused are old, so nothing is decided by them.
-        if !is_fresh {
+        if !is_sure {
             return Err(self.turn_away(terms_are_old()));
         }
         self.may_produce(terms)?;

@@ -49,7 +49,6 @@ impl Gateway {
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
-            let stored = tokio::sync::Notify::new();
             let ending = self.client.deliver(draft, |progress| match progress {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
@@ -57,33 +56,17 @@ impl Gateway {
                 Progress::Delayed(why) => {
                     tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
                 }
-                Progress::Stored(_) => {
-                    self.reach(header, Stage::Backed);
-                    stored.notify_one();
-                }
+                Progress::Stored(_) => self.reach(header, Stage::Backed),
             });
-            let inclusion = async {
-                stored.notified().await;
-                self.client.wait_included(header.id()).await;
-                self.reach(header, Stage::Saved);
-                self.reach(header, Stage::Included);
-                std::future::pending().await
-            };
-            let ending = tokio::select! {
-                ending = ending => ending,
-                never = inclusion => never,
-            };
+            let ending = ending.await;
             match &ending {
                 Err(Undelivered::Undetermined(_)) => {}
                 Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why),
                 _ => return ending,
             }
-            if let Ok(info) = self.client.polling().certain_chain(&self.chain).await {
-                self.change(|ledger| ledger.raise(info.finalized));
-            }
             if self.ledger.borrow().has_passed(header) {
                 let number = header.number.min(self.ledger.borrow().final_number());
-                match self.due_proof(&self.chain, number).await {
+                match self.due_proof(number).await {
                     Ok(proof) => return against_final(header, proof).unwrap_or(ending),
                     // A chain's origin has no proof.
                     Err(problem) if number == 0 || !problem.code.is_passing() => return ending,
@@ -94,7 +77,10 @@ impl Gateway {
         }
     }
 
-    fn reach(&self, header: &Header, stage: Stage) {
+    pub(super) fn reach(&self, header: &Header, stage: Stage) {
+        if self.ledger.borrow().has_reached(header.id(), stage) {
+            return;
+        }
         tracing::debug!(target: "lattice::block", block = %header.id(), "{stage}");
         self.change(|ledger| {
             if let Some(block) = ledger.alive.get_mut(&header.number) {

@@ -45,8 +45,8 @@ impl Gateway {
     }
 
     /// Validators leave out a wait that one chain can cause, but that chain's team must see it.
-    pub(super) fn own_status(&self) -> NodeStatus {
-        let network = self.pulse.lock().status();
+    pub(super) async fn own_status(&self) -> NodeStatus {
+        let network = self.questions.status().await;
         let ledger = self.ledger.borrow();
         let waits = ledger.alive.values().map(|block| block.since.elapsed().as_secs_f64());
         let waiting_s = waits.fold(network.waiting_s, f64::max);

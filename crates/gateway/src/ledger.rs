@@ -1,14 +1,17 @@
 //! What the gateway knows. No I/O.
 
-use super::disk::Found;
+use super::{disk::Found, freshness::Freshness};
+use lattice_client::ProvenChain;
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, SignedHeader, Tip, WINDOW};
+use lattice_protocol::{
+    BlockId, ChainName, Header, Params, Proof, RulingKind, SignedHeader, Tip, WINDOW,
+};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::task::AbortHandle;
 
@@ -16,9 +19,6 @@ use tokio::task::AbortHandle;
 pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
-
-/// Without a look that began so lately, the gateway is not ready. Two slow looks fit into it.
-const READY_LOOK_AGE: Duration = Duration::from_secs(10);
 
 pub(super) fn terms_are_old() -> Problem {
     Code::Unavailable.because("the gateway has not heard of its chain lately")
@@ -77,22 +77,16 @@ pub(super) struct Ledger {
     /// Queued blocks that share a number, and then those that were once dropped. Each waits here for
     /// [its turn](Self::next_spare).
     spares: Vec<Header>,
-    /// Blocks whose chunks validators held at the start, and that are not alive here.
+    /// Blocks whose chunks validators held at the start, and that were not queued since.
     pub held: Vec<SignedHeader>,
     /// Those of them that were found invalid. They get no ruling unless they are included.
     pub flawed: BTreeSet<BlockId>,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
     finalized: Option<Tip>,
-    /// The chain as `faulty + 1` validators last gave it, or why it is not known.
+    /// The chain at the newest relay height that is proven here, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
-    /// When the newest look began that gave or confirmed `terms`. A pause can fall inside a look, so
-    /// its end says nothing.
-    looked_at: Option<Instant>,
-    /// The same, among the looks that a third and one have answered after consulting a quorum.
-    certain_at: Option<Instant>,
-    /// After this the network counts as unable to finalize.
-    pub moving_until: Option<Instant>,
+    pub freshness: Freshness,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
     pub resumed: u64,
     /// Pieces of disk work that have failed, and are being tried again.
@@ -103,7 +97,7 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn resume(found: Found) -> Self {
+    pub fn resume(found: Found, params: &Params) -> Self {
         let mut ledger = Self {
             alive: BTreeMap::new(),
             spares: Vec::new(),
@@ -113,9 +107,7 @@ impl Ledger {
             proofs: VecDeque::new(),
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
-            looked_at: None,
-            certain_at: None,
-            moving_until: None,
+            freshness: Freshness::new(params),
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
             unwritten: None,
@@ -185,7 +177,7 @@ impl Ledger {
 
     pub fn final_proof(&self, chain: &ChainName, number: u64) -> Option<&Proof> {
         self.proofs.iter().rfind(|Proof { header, ruling, .. }| {
-            (&header.chain, header.number, ruling.kind) == (chain, number, RulingKind::Final)
+            (header.number, &header.chain, ruling.kind) == (number, chain, RulingKind::Final)
         })
     }
 
@@ -235,45 +227,54 @@ impl Ledger {
         if self.next_spare().is_some() {
             return Err(Code::Unavailable.because("the gateway is taking up a block of its queue"));
         }
-        if !self.is_moving() {
+        if !self.freshness.is_moving() {
             return Err(Code::Unavailable
                 .because("the network cannot finalize now")
                 .retry_in(2000));
         }
-        if self.has_lapsed() {
+        if self.freshness.stays_in_doubt() {
             return Err(terms_are_old());
         }
         Ok(())
     }
 
-    pub fn note_look(&mut self, began: Instant) {
-        self.looked_at = self.looked_at.max(Some(began));
-    }
-
-    /// Takes the word of a third and one, unless a look that began later has overtaken it. The
-    /// included tip can truly go back, so its number does not show which is newer.
-    pub fn hear(&mut self, info: ChainInfo, began: Instant) {
-        if self.certain_at > Some(began) {
-            return;
+    /// Takes the chain of a greater height than any before. Returns the blocks that it shows included.
+    pub fn hear(&mut self, ProvenChain { height, info }: ProvenChain, at: Instant) -> Vec<Header> {
+        if !self.freshness.rise(height, at) {
+            return Vec::new();
         }
-        if self.is_news(&info) {
-            self.adopt(info);
+        let (mut id, mut included) = (info.included.id, Vec::new());
+        for (_, block) in self.alive.range(..=info.included.number).rev() {
+            if block.id != id || block.stage >= Stage::Included {
+                break;
+            }
+            id = block.header.parent;
+            included.insert(0, block.header.clone());
         }
-        self.certain_at = Some(began);
-        self.note_look(began);
+        self.raise(info.finalized);
+        self.terms = Ok(info);
+        included
     }
 
-    pub fn has_lapsed(&self) -> bool {
-        self.looked_at.is_none_or(|at| at.elapsed() > READY_LOOK_AGE)
+    pub fn knows(&self, id: BlockId) -> bool {
+        let is_tip = |terms: &ChainInfo| [terms.included.id, terms.finalized.id].contains(&id);
+        self.terms.as_ref().is_ok_and(is_tip) || self.status(id).is_some()
     }
 
-    /// Whether the terms may decide a post that arrived then. Its sender may just have changed them.
-    pub fn is_fresh_for(&self, arrived: Instant) -> bool {
-        self.certain_at.is_some_and(|at| at >= arrived)
+    /// Whether waiting would tell a post no more. In an outage its answer is 503 whatever the terms are.
+    pub fn is_settled(&self) -> bool {
+        self.terms.as_ref().is_ok_and(|terms| self.newest(terms).is_some())
+            && (self.freshness.is_sure() || !self.freshness.is_moving())
     }
 
-    pub fn is_moving(&self) -> bool {
-        self.moving_until.is_some_and(|end| Instant::now() < end)
+    /// Whether an included block of the chain is one that the next post might be made a sibling of.
+    pub fn is_ahead(&self, block: Tip) -> bool {
+        self.terms.as_ref().is_ok_and(|terms| {
+            block.number >= terms.included.number
+                && block != terms.included
+                && self.is_foreign(block.id)
+                && block.number > self.final_number()
+        })
     }
 
     /// Whether a block that is seen on the relay chain is there by another's effort. One that was
@@ -326,8 +327,8 @@ impl Ledger {
         let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
             return Vec::new();
         };
-        let rules = terms.rules_at(tip.number + 1);
         let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
+            let rules = terms.rules_of(body);
             body.extends(&tip)
                 && terms.producers.contains(key)
                 && body.rules == rules.hash
@@ -335,35 +336,6 @@ impl Ledger {
                 && self.is_foreign(body.id())
         };
         self.held.iter().filter(is_child).cloned().collect()
-    }
-
-    /// The headers of blocks that are alive here are kept too. Such a block may yet be dropped,
-    /// although it was stored under another key after this disk was copied.
-    pub fn catch_up(&mut self, terms: ChainInfo, held: Vec<SignedHeader>) {
-        self.held = held;
-        self.adopt(terms);
-    }
-
-    /// Whether `info` says anything that the gateway would act on, and does not know.
-    pub fn is_news(&self, info: &ChainInfo) -> bool {
-        let Ok(terms) = &self.terms else { return true };
-        let known = |tip: Tip| tip.number <= self.final_number() || self.alive(tip.id).is_some();
-        let base = self.foundation(terms);
-        let moved = if base.number > self.final_number() {
-            info.included != base
-        } else {
-            !known(info.included)
-        };
-        moved || !known(info.finalized) || info.chain_updates() != terms.chain_updates()
-    }
-
-    /// Takes `terms`, unless it has a later version of them.
-    fn adopt(&mut self, terms: ChainInfo) {
-        if self.terms.as_ref().is_ok_and(|known| known.chain_updates() > terms.chain_updates()) {
-            return;
-        }
-        self.raise(terms.finalized);
-        self.terms = Ok(terms);
     }
 
     pub fn raise(&mut self, tip: Tip) {
@@ -404,6 +376,8 @@ impl Ledger {
 
     /// Frees the parent of `family`. Returns the deaths that are no longer remembered.
     pub fn bury(&mut self, family: &[BlockStatus]) -> Vec<BlockStatus> {
+        // A rival or a chain update may have ended it, which its replacement must go by.
+        self.freshness.doubt();
         for (generation, status) in family.iter().enumerate() {
             // One that began meanwhile would later end whichever block has taken its number.
             if generation > 0 {

@@ -8,13 +8,15 @@ mod accept;
 mod carry;
 mod disk;
 mod follow;
+mod freshness;
 mod health;
 mod ledger;
 mod parents;
 mod proofs;
-mod pulse;
+mod questions;
 mod reads;
 mod recover;
+mod rounds;
 mod routes;
 mod rules;
 
@@ -67,7 +69,8 @@ struct Gateway {
     key: SigningKey,
     disk: Arc<Disk>,
     ledger: watch::Sender<Ledger>,
-    pulse: parking_lot::Mutex<pulse::Pulse>,
+    /// Readers reach the network only through this.
+    questions: questions::Questions,
     /// Posts are taken one at a time, in the order in which their bodies arrived.
     turn: Arc<Mutex<()>>,
     /// Held while a parent is taken or freed, from the decision until it is on disk.
@@ -109,12 +112,12 @@ async fn run(client: Client, config: Config, listener: TcpListener) -> Result<()
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
     let gateway = Arc::new(Gateway {
-        pulse: pulse::Pulse::new(validator_set).into(),
+        questions: questions::Questions::new(client.apart()),
         client,
         chain,
         key: SigningKey::new(&producer),
         disk: Arc::new(disk),
-        ledger: watch::Sender::new(Ledger::resume(found)),
+        ledger: watch::Sender::new(Ledger::resume(found, validator_set.params())),
         turn: Arc::default(),
         writing: Mutex::new(()),
         rules: None.into(),

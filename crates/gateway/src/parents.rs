@@ -49,7 +49,7 @@ impl Gateway {
                 Err(error) if error.code() == Some(Code::UnknownBlock) => {
                     // It may be an old final block, unless even the first still has its proof.
                     if self.ledger.borrow().final_number() > 0 {
-                        self.due_proof(&self.chain, 1).await?;
+                        self.due_proof(1).await?;
                     }
                     return Err(unknown());
                 }
@@ -88,7 +88,7 @@ impl Gateway {
         };
         // An old disk may have a loser alive at a number that is final.
         if number <= final_number {
-            return Ok(Some(BlockStatus::ruled(&self.due_proof(&self.chain, number).await?)));
+            return Ok(Some(BlockStatus::ruled(&self.due_proof(number).await?)));
         }
         if alive.is_some() {
             return Ok(alive);

@@ -4,8 +4,8 @@
 //! says it only of a number above the final tip that a third and one give just then, each having
 //! consulted a quorum. A stream of events only asks again, and spares them that.
 
-use super::Gateway;
-use lattice_client::Client;
+use super::{Gateway, ledger::Ledger, questions::Care};
+use lattice_client::Error;
 use lattice_http::{Code, Problem, wire::BlockStatus};
 use lattice_protocol::{ChainName, Proof};
 use std::time::Duration;
@@ -14,9 +14,23 @@ use tokio::time::timeout;
 /// Nearly every proof has one relay header. A liar can add all later ones, and it stays genuine.
 const MOST_KEPT_HEADERS: usize = 16;
 
+fn not_final(number: u64) -> Problem {
+    Code::NotFinal.because(format!("block {number} is not final yet"))
+}
+
+fn as_due(problem: Problem) -> Problem {
+    match problem.code {
+        Code::NotFinal => Code::Unavailable.because("the proof has not been found yet"),
+        _ => problem,
+    }
+}
+
 impl Gateway {
     /// A long proof is not kept, so the next reader gets another validator's.
     pub(super) fn noted(&self, proof: Proof) -> Proof {
+        if self.ledger.borrow().proof(proof.ruling.block).is_some() {
+            return proof;
+        }
         self.change(|ledger| {
             if proof.finality_certificate.headers.len() <= MOST_KEPT_HEADERS {
                 ledger.proven(&self.chain, &proof);
@@ -27,63 +41,76 @@ impl Gateway {
         proof
     }
 
-    async fn fetch_proof(&self, name: &ChainName, number: u64) -> Result<Proof, Problem> {
-        let known = self.ledger.borrow().final_proof(name, number).cloned();
-        match known {
-            Some(proof) => Ok(proof),
-            None => Ok(self.noted(self.client.polling().final_block(name, number).await?)),
+    /// The ledger's, or else `fetch`'s, unless a delivery brings it meanwhile.
+    async fn fetch_proof(
+        &self,
+        name: &ChainName,
+        number: u64,
+        fetch: impl Future<Output = Result<Proof, Error>>,
+    ) -> Result<Proof, Problem> {
+        let mut known = None;
+        let is_known = |ledger: &Ledger| {
+            known = ledger.final_proof(name, number).cloned();
+            known.is_some()
+        };
+        tokio::select! {
+            biased;
+            _ = self.until(Duration::MAX, is_known) => Ok(known.expect("it was waited for")),
+            fetched = fetch => Ok(self.noted(fetched?)),
         }
     }
 
-    /// The proof at a number that is known to be final.
-    pub(super) async fn due_proof(&self, name: &ChainName, number: u64) -> Result<Proof, Problem> {
-        self.fetch_proof(name, number).await.map_err(|problem| match problem.code {
-            Code::NotFinal => Code::Unavailable.because("the proof has not been found yet"),
-            _ => problem,
-        })
+    /// The proof at a number of the gateway's chain that is known to be final. No reader delays it.
+    pub(super) async fn due_proof(&self, number: u64) -> Result<Proof, Problem> {
+        let (client, name) = (self.client.polling(), &self.chain);
+        self.fetch_proof(name, number, client.final_block(name, number)).await.map_err(as_due)
     }
 
-    /// `asker` reads the tip on which a "not final" rests.
+    /// `care` is for the tip on which a "not final" rests.
     pub(super) async fn wait_for_proof(
         &self,
-        asker: &Client,
+        care: Care,
         name: &ChainName,
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Problem> {
         if *name == self.chain {
-            self.until(wait, |ledger| ledger.final_number() >= number).await;
+            let is_final = self.until(wait, |ledger| ledger.final_number() >= number).await;
+            if !is_final && care != Care::Current && self.ledger.borrow().freshness.is_moving() {
+                return Err(not_final(number));
+            }
         } else if !wait.is_zero() {
-            match self.final_proof(&self.client.polling(), name, number).await {
+            match self.final_proof(Care::Polling, name, number).await {
                 Err(problem) if problem.code == Code::NotFinal => {}
                 answer => return answer,
             }
-            if let Ok(proof) = timeout(wait, self.client.wait_final_block(name, number)).await {
+            if let Ok(proof) = timeout(wait, self.questions.wait_final_block(name, number)).await {
                 return Ok(self.noted(proof));
             }
         }
-        self.final_proof(asker, name, number).await
+        self.final_proof(care, name, number).await
     }
 
     async fn final_proof(
         &self,
-        asker: &Client,
+        care: Care,
         name: &ChainName,
         number: u64,
     ) -> Result<Proof, Problem> {
-        match self.fetch_proof(name, number).await {
+        let fetch = || self.fetch_proof(name, number, self.questions.final_block(name, number));
+        match fetch().await {
             Err(problem) if problem.code == Code::NotFinal => {}
             answer => return answer,
         }
-        if asker.certain_chain(name).await?.finalized.number < number {
-            return Err(Code::NotFinal.because(format!("block {number} is not final yet")));
+        if self.questions.chain(name, care).await?.finalized.number < number {
+            return Err(not_final(number));
         }
-        self.due_proof(name, number).await
+        fetch().await.map_err(as_due)
     }
 
     /// The answer for a block whose proof was not found by its id.
     pub(super) async fn proof_by_number(&self, block: BlockStatus) -> Result<Proof, Problem> {
-        let why = match self.final_proof(&self.client, &block.chain, block.number).await {
+        let why = match self.final_proof(Care::Current, &block.chain, block.number).await {
             Ok(proof) if proof.ruling.block == block.id => return Ok(proof),
             Ok(proof) => format!("the final block with its number is {}", proof.ruling.block),
             Err(problem) if problem.code == Code::NotFinal => "the block is not final yet".into(),

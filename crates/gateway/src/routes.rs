@@ -1,6 +1,6 @@
 //! The gateway's one route of its own, and its guard.
 
-use super::{Gateway, accept::Post, ledger::Ledger};
+use super::{Gateway, accept::Post};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -10,7 +10,6 @@ use axum::{
     response::Response,
     routing::post,
 };
-use futures::{FutureExt, future::join};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
@@ -19,19 +18,17 @@ use lattice_http::{
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
 use serde::Deserialize;
 use std::{
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::time::timeout;
 use utoipa::{
     IntoParams, OpenApi, ToSchema,
     openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
 
-/// How long a post waits for a gateway that has just started, or whose terms are old.
+/// How long a post waits for a gateway that has just started.
 const START_TIME: Duration = Duration::from_secs(5);
-/// How long a post waits to hear of a new tip or new rules.
+/// How long a post waits to hear that an outage is over.
 const LOOK_TIME: Duration = Duration::from_millis(500);
 const DEFAULT_WAIT_MS: u64 = 60_000;
 const LONGEST_WAIT_MS: u64 = 600_000;
@@ -103,6 +100,12 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
+    /// Go by all that is final now, and not by the newest relay block that the gateway has seen.
+    // A post that follows a chain update within a round trip can else be signed under the old terms. It
+    // is off because a quorum's word takes up to 2.4 s among 600. Turn it on for the first post after
+    // a chain update. See `journal/bug-180-one-post-for-each-round.md`.
+    #[serde(default)]
+    current: bool,
 }
 
 /// Hands in a block. It is on the gateway's disk before the answer.
@@ -129,7 +132,7 @@ async fn post_block(
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
     let arrived = Instant::now();
-    let look = gateway.catch_up(arrived);
+    let look = gateway.catch_up();
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
     let (bundle, upload) = received.map_err(unread)?;
@@ -137,8 +140,16 @@ async fn post_block(
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
     let turn = upload.hold(gateway.turn.clone().lock_owned()).await.map_err(unread)?;
-    let (post, taker) =
-        (Post { bundle, parent: options.parent, head: options.head, arrived }, gateway.clone());
+    let (post, taker) = (
+        Post {
+            bundle,
+            parent: options.parent,
+            head: options.head,
+            arrived,
+            current: options.current,
+        },
+        gateway.clone(),
+    );
     let accepted = tokio::spawn(async move {
         let _held = (turn, upload);
         taker.accept(post).await
@@ -169,20 +180,10 @@ async fn post_block(
 }
 
 impl Gateway {
-    /// A chain update or a recovery that the poster has just seen must not be news to the gateway.
-    async fn catch_up(&self, arrived: Instant) {
-        let mut look = pin!(self.look_for_post().fuse());
-        let ready = self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok());
-        let _ = timeout(LOOK_TIME, join(&mut look, ready)).await;
-        // In an outage the answer is 503 whatever the terms are.
-        let may_answer = |ledger: &Ledger| {
-            ledger.terms.is_ok() && (ledger.is_fresh_for(arrived) || !ledger.is_moving())
-        };
-        let mut answerable = pin!(self.until(START_TIME, may_answer));
-        futures::select! {
-            _ = look => drop(answerable.await),
-            _ = answerable.as_mut().fuse() => {}
-        }
+    /// A start or a recovery that the poster has just seen should not cost it a 503.
+    async fn catch_up(&self) {
+        self.until(START_TIME, |ledger| ledger.terms.is_ok()).await;
+        self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok()).await;
     }
 
     async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {

@@ -1,9 +1,11 @@
 //! What crosses the HTTP interface, as JSON. `docs/api.md` lists the routes.
 
+pub use lattice_protocol::{ChainInfo, RulesInfo, UploadInfo};
+
 use crate::Problem;
 use lattice_protocol::{
-    Allowance, BlockId, Candidate, ChainName, Digest, Head, Header, Limits, Proof, PublicKey,
-    RelayHeader, RulingKind, Timeline, Tip, ValidatorIndex,
+    BlockId, Candidate, ChainName, Digest, Head, Header, Proof, PublicKey, RelayHeader, RulingKind,
+    Timeline, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
@@ -170,71 +172,6 @@ impl BlockStatus {
             RulingKind::Upheld => Stage::Included,
         };
         Self::new(&proof.header, stage)
-    }
-}
-
-/// Rules, and the first block that must name them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct RulesInfo {
-    pub from_number: u64,
-    pub hash: Digest,
-    pub limits: Limits,
-}
-
-/// A chain as the relay chain has it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ChainInfo {
-    pub name: ChainName,
-    /// Its newest final block. Number 0 is the parent of its first.
-    #[serde(rename = "final")]
-    pub finalized: Tip,
-    /// Its newest included block.
-    pub included: Tip,
-    /// This period's backing group.
-    pub backers: Vec<ValidatorIndex>,
-    /// The rest of the last period's group, who may still back.
-    pub spare_backers: Vec<ValidatorIndex>,
-    /// The hash of the rules that the next block to be included must name.
-    pub rules: Digest,
-    /// The limits of those rules.
-    pub limits: Limits,
-    /// The rules of all blocks after the final one, oldest first.
-    pub schedule: Vec<RulesInfo>,
-    pub owner: PublicKey,
-    pub producers: Vec<PublicKey>,
-    pub interval_ms: u32,
-    pub burst: u32,
-    /// What the owner's next chain update must carry.
-    pub sequence: u64,
-    /// What the registrar's next chain update must carry.
-    pub registrar_sequence: u64,
-    /// What the registrar allows it.
-    pub allowance: Allowance,
-    pub suspended: bool,
-    /// How much of its module quota is used.
-    pub module_bytes: u64,
-    pub upload: Option<UploadInfo>,
-}
-
-/// A module that is being uploaded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct UploadInfo {
-    pub module: Digest,
-    pub module_bytes: u32,
-    pub received: u32,
-}
-
-impl ChainInfo {
-    /// How many chain updates its owner and the registrar have given it.
-    pub fn chain_updates(&self) -> u64 {
-        self.sequence.saturating_add(self.registrar_sequence)
-    }
-
-    /// The rules of block `number`, which must come after the final one.
-    pub fn rules_at(&self, number: u64) -> RulesInfo {
-        let next = RulesInfo { from_number: 0, hash: self.rules, limits: self.limits };
-        let begun = self.schedule.iter().rfind(|rules| rules.from_number <= number);
-        *begun.or(self.schedule.first()).unwrap_or(&next)
     }
 }
 

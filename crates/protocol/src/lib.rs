@@ -8,6 +8,8 @@
 mod beacon;
 mod bls;
 mod chain;
+mod chain_info;
+mod chain_proof;
 mod chain_update;
 mod digest;
 #[cfg(feature = "engine")]
@@ -40,6 +42,8 @@ pub use chain::{
     BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
     QUEUE, Registration, Rules, SignedHeader, Tip, WINDOW,
 };
+pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
+pub use chain_proof::{ChainProof, StateWitness};
 pub use chain_update::{Allowance, ChainUpdate, FROM_NEXT, PART_BYTES, Part, SignedChainUpdate};
 pub use digest::{BlockId, Digest, Head, decode, encode};
 #[cfg(feature = "engine")]

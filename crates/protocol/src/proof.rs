@@ -18,6 +18,8 @@ pub enum ProofError {
     OtherBlock,
     #[error("the relay header does not hold this ruling")]
     NotRuled,
+    #[error("the relay header does not hold this state of the chain")]
+    NotInState,
     #[error("the relay headers do not form a chain")]
     BrokenChain,
     #[error("no quorum of this genesis finalized the relay header")]

@@ -194,6 +194,10 @@ impl Chain {
 }
 
 impl Commit for Chain {
+    fn digest(&self) -> lattice_protocol::Digest {
+        lattice_protocol::StateWitness::leaf(&self.info(), self.plain_digest())
+    }
+
     fn commit(&self, out: &mut Vec<u8>) {
         let Self {
             name,

@@ -48,6 +48,7 @@ mod shared;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod witness;
 
 pub use allowance::MAX_BURST;
 pub use capacity::{calm_pending_ms, checkers_for, make_room, worst_cost_ms};

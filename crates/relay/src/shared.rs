@@ -15,6 +15,10 @@ pub(crate) trait Commit {
     fn commit(&self, out: &mut Vec<u8>);
 
     fn digest(&self) -> Digest {
+        self.plain_digest()
+    }
+
+    fn plain_digest(&self) -> Digest {
         let mut bytes = Vec::with_capacity(1024);
         self.commit(&mut bytes);
         Digest::of("state", &bytes)
@@ -84,9 +88,15 @@ impl<T> Deref for Shared<T> {
     }
 }
 
+impl<T: Commit> Shared<T> {
+    pub fn hash(&self) -> Digest {
+        *self.digest.get_or_init(|| self.value.digest())
+    }
+}
+
 impl<T: Commit> Commit for Shared<T> {
     fn commit(&self, out: &mut Vec<u8>) {
-        out.extend(self.digest.get_or_init(|| self.value.digest()).0);
+        out.extend(self.hash().0);
     }
 }
 

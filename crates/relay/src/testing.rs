@@ -3,11 +3,11 @@
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
     Approvals, AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares,
-    BlockId, Candidate, ChainName, ChainUpdate, Digest, Entry, FinalityCertificate, Head, Header,
-    KeySigned, Level, Limits, Params, Proof, Registration, RelayHeader, Rules, SavedCertificate,
-    Seed, Serial, Signed, SignedHeader, SigningKey, Tickets, Tip, UNSTATED_CHECKERS,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as,
-    merkle::Tree,
+    BlockId, Candidate, ChainInfo, ChainName, ChainProof, ChainUpdate, Digest, Entry,
+    FinalityCertificate, Head, Header, KeySigned, Level, Limits, Params, Proof, Registration,
+    RelayHeader, Rules, SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey,
+    StateWitness, Tickets, Tip, UNSTATED_CHECKERS, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    Verdict, Votes, WINDOW, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -209,8 +209,6 @@ impl Net {
             state: applied.state.root(),
             rulings: applied.rulings_root(),
         };
-        let finalization =
-            finalize_as(&self.validator_set, &self.keys, &header).expect("every key");
         let leaves = applied.ruled.iter().map(|ruled| ruled.ruling.leaf());
         Proof {
             version: lattice_protocol::format::PROOF.version,
@@ -219,8 +217,32 @@ impl Net {
             ruling: applied.ruled[index].ruling,
             index: index as u32,
             path: Tree::new(leaves.collect()).path(index),
-            finality_certificate: FinalityCertificate { headers: vec![header], finalization },
+            finality_certificate: self.seal(header),
         }
+    }
+
+    /// A genuine proof of any tips and terms, for scripted validators.
+    pub fn chain_proof(&self, info: &ChainInfo, height: u64) -> ChainProof {
+        let chain = ChainInfo { backers: Vec::new(), spare_backers: Vec::new(), ..info.clone() };
+        let zero = Digest::ZERO;
+        let state_witness = StateWitness { chain: zero, index: 0, path: Vec::new(), state: zero };
+        let state = state_witness.root(&chain).expect("the only leaf");
+        let header = RelayHeader {
+            height,
+            view: height,
+            parent: zero,
+            time_ms: 0,
+            entries: zero,
+            state,
+            rulings: zero,
+        };
+        ChainProof { chain, state_witness, finality_certificate: self.seal(header) }
+    }
+
+    fn seal(&self, header: RelayHeader) -> FinalityCertificate {
+        let finalization =
+            finalize_as(&self.validator_set, &self.keys, &header).expect("every key");
+        FinalityCertificate { headers: vec![header], finalization }
     }
 
     #[track_caller]

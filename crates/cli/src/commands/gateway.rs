@@ -38,6 +38,10 @@ pub struct Args {
     force_block: Option<u64>,
 }
 
+/// Rules, encoding and proofs have threads of their own. The allocator keeps freed memory for each
+/// thread, so with one for each core, readers made a gateway grow by hundreds of megabytes.
+const MOST_THREADS: usize = 4;
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
     let token = match &args.token_file {
@@ -56,7 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         token,
         force_block: args.force_block,
     };
-    tokio::runtime::Runtime::new()?.block_on(async {
+    let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(threads).enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await.with_context(|| {
             format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
         })?;

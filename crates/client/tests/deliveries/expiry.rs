@@ -21,15 +21,18 @@ struct Gateway {
 impl Gateway {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let Network { validator_set, info, .. } =
+        let Network { validator_set, info, net, .. } =
             Network::new(4, &listener.local_addr().unwrap().to_string());
         let (name, chain) = (info.name.clone(), Arc::new(Mutex::new(info)));
-        let shared = chain.clone();
+        let (shared, heights) = (chain.clone(), Arc::new(Mutex::new(1..)));
         let answer = async move |uri: Uri| {
             let info = shared.lock().clone();
             match Request::new(uri.path(), Body::empty()).path()[..] {
                 ["status"] => {
                     Json(NodeStatus { synced: true, ..Default::default() }).into_response()
+                }
+                ["chains", _, "proof"] => {
+                    Json(net.chain_proof(&info, heights.lock().next().unwrap())).into_response()
                 }
                 ["chains", _, "held"] => Json([(); 0]).into_response(),
                 ["chains", _] => Json(info).into_response(),

@@ -87,6 +87,7 @@ impl Network {
             suspended: false,
             module_bytes: 0,
             upload: None,
+            outgoing: Vec::new(),
         };
         Self { validator_set, info, net }
     }

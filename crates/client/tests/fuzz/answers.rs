@@ -132,3 +132,19 @@ async fn a_backer_cannot_put_its_own_signature_on_the_saved_block() {
     let candidate = client.hand_in(0, &draft.header, &[0], draft.bundle.clone()).await.unwrap();
     assert_eq!(candidate.header, draft.header, "the log would refuse it");
 }
+
+#[tokio::test]
+async fn no_false_proof_of_a_chain_is_believed() {
+    panics();
+    let validators = Validators::start().await;
+    let (client, name) =
+        (Client::new(validators.validator_set.clone()), &validators.draft.header.body.chain);
+    let truth = client.current_chain(name).await.unwrap().info;
+    for rng in inputs(300) {
+        *validators.mood.lock() = Mood::Lying(Box::new(rng));
+        if let Ok(Some(proven)) = client.poll_chain(name, || 0, None, Duration::ZERO).await {
+            assert_eq!(proven.info, truth);
+        }
+    }
+    assert_eq!(panics(), 0);
+}

@@ -128,7 +128,10 @@ fn nor_does_the_record_of_its_parents_drop() {
         drop(disk);
         let (disk, found) = machine.start();
         disk.confirm(&child.header.body).unwrap();
-        assert_eq!(Ledger::resume(found).status(child.id()).unwrap().stage, Stage::Received);
+        assert_eq!(
+            Ledger::resume(found, &Default::default()).status(child.id()).unwrap().stage,
+            Stage::Received
+        );
     }
 }
 
@@ -141,10 +144,12 @@ fn a_backups_copies_of_dropped_blocks_do_not_compete_with_their_replacement() {
     disk.accept(&new).unwrap();
     family.iter().for_each(|draft| disk.restore(draft).unwrap());
     drop(disk);
-    let (mut ledger, terms) = (Ledger::resume(machine.start().1), first_terms(&machine.net));
-    ledger.catch_up(terms.clone(), family.map(|draft| draft.header).into());
+    let (mut ledger, terms) =
+        (Ledger::resume(machine.start().1, &Default::default()), first_terms(&machine.net));
+    ledger.held = family.map(|draft| draft.header).into();
+    ledger.hear(terms.clone(), std::time::Instant::now());
     assert_eq!((ledger.alive.len(), ledger.next_spare()), (1, None));
-    assert_eq!(ledger.newest(&terms), Some(new.tip()));
+    assert_eq!(ledger.newest(&terms.info), Some(new.tip()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
     let parent = net.header(&lattice_relay::testing::chain(0), 0);
     let queue = vec![parent.clone(), net.child(&parent.chain, parent.tip(), 0)];
     let family: Vec<_> = queue.iter().map(|one| BlockStatus::new(one, Stage::Orphaned)).collect();
-    let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
+    let mut ledger = Ledger::resume(Found { queue, ..Found::default() }, &Params::default());
     let delivery = tokio::spawn(tokio::time::sleep(std::time::Duration::from_secs(5)));
     ledger.alive.get_mut(&2).unwrap().task = Some(delivery.abort_handle());
     ledger.bury(&family);
@@ -16,11 +16,11 @@ async fn burying_a_family_stops_a_delivery_that_began_meanwhile() {
 #[test]
 fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
     let (net, name) = (lattice_relay::testing::Net::new(4, 1), lattice_relay::testing::chain(0));
-    let before = first_terms(&net);
+    let before = first_terms(&net).info;
     let after = ChainInfo { included: net.header(&name, 0).tip(), ..before.clone() };
-    let (mut ledger, start) = (Ledger::resume(Found::default()), Instant::now());
-    let mut hear = |info: &ChainInfo, began_s| {
-        ledger.hear(info.clone(), start + Duration::from_secs(began_s));
+    let mut ledger = Ledger::resume(Found::default(), &Params::default());
+    let mut hear = |info: &ChainInfo, height| {
+        ledger.hear(ProvenChain { height, info: info.clone() }, Instant::now());
         ledger.newest(ledger.terms.as_ref().unwrap())
     };
     assert_eq!(hear(&after, 2), Some(after.included));
@@ -28,27 +28,10 @@ fn a_look_that_was_overtaken_does_not_take_the_included_tip_back() {
     assert_eq!(hear(&before, 3), Some(before.included), "an orphaning is followed");
 }
 
-pub fn first_terms(net: &lattice_relay::testing::Net) -> ChainInfo {
-    let own = &net.validator_set.genesis().chains[0];
-    ChainInfo {
-        name: lattice_relay::testing::chain(0),
-        finalized: own.origin(),
-        included: own.origin(),
-        backers: Vec::new(),
-        spare_backers: Vec::new(),
-        rules: own.rules.hash(),
-        limits: own.rules.limits,
-        schedule: Vec::new(),
-        owner: own.owner,
-        producers: own.producers.clone(),
-        interval_ms: own.interval_ms,
-        burst: own.burst,
-        sequence: 0,
-        registrar_sequence: 0,
-        allowance: own.allowance(),
-        suspended: false,
-        module_bytes: 0,
-        upload: None,
+pub fn first_terms(net: &lattice_relay::testing::Net) -> ProvenChain {
+    ProvenChain {
+        height: 1,
+        info: net.state.chain(&lattice_relay::testing::chain(0)).unwrap().info(),
     }
 }
 
@@ -59,9 +42,9 @@ fn the_second_block_of_a_number_has_its_turn_once_the_first_has_ended() {
     let [one, other] = [0, 1].map(|variant| net.header(&name, variant));
     for is_final in [true, false] {
         let queue = vec![one.clone(), other.clone()];
-        let mut ledger = Ledger::resume(Found { queue, ..Found::default() });
+        let mut ledger = Ledger::resume(Found { queue, ..Found::default() }, &Params::default());
         assert!(ledger.alive.is_empty() && ledger.next_spare().is_none(), "the lists come first");
-        ledger.catch_up(first_terms(&net), Vec::new());
+        ledger.hear(first_terms(&net), Instant::now());
         ledger.take_up_spare();
         assert!(ledger.alive(one.id()).is_some() && ledger.next_spare().is_none());
         if is_final {

@@ -131,6 +131,7 @@ async fn a_third_sets_neither_the_status_nor_the_readiness() {
     validators.script(move |at, path| match path {
         ["status"] if at < 199 => lie(),
         ["status"] => Some(Json(NodeStatus { height: 5, ..Default::default() }).into_response()),
+        ["chains", _, "proof"] if at >= 199 => no(Code::NotSynced),
         _ => None,
     });
     let gateway = validators.gateway().await;

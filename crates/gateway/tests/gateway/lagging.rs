@@ -1,7 +1,7 @@
 //! A third and one give an old state, unless they are asked to consult a quorum first. That takes
 //! liars and one honest validator that was just cut off.
 
-use crate::stand_in::{Gateway, Validators, ZEROS, no, until};
+use crate::stand_in::{Gateway, Validators, ZEROS, is_look, no, until};
 use axum::{Json, response::IntoResponse};
 use lattice_client::{
     Code,
@@ -75,13 +75,14 @@ async fn old_terms_refuse_no_post() {
 }
 
 #[tokio::test]
-async fn an_old_tip_takes_no_post() {
+async fn an_old_tip_takes_no_post_that_asks_to_be_current() {
     for count in [4, 13] {
         let validators = Validators::start(count).await;
         let gateway = validators.gateway().await;
         until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
         change_unseen(&validators, |chain| chain.included = FIRST);
-        let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
+        let (status, body) =
+            gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
         assert_ne!(status, 200, "{body}");
         assert_eq!(gateway.patiently("", "next").await.1["parent"], FIRST.id.to_string());
     }
@@ -109,9 +110,8 @@ async fn a_stage_that_nobody_confirms_is_given_only_as_a_hint() {
     assert_eq!(stage().await, "included");
 }
 
-/// A producer that waits for each answer gets one block for each round, whatever its chain's rate.
+/// Bug 180.
 #[tokio::test]
-#[should_panic(expected = "each post waited for a round of its own")] // Open bug 180.
 async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
@@ -121,7 +121,7 @@ async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
     let questions = Arc::new(AtomicUsize::new(0));
     let count = questions.clone();
     validators.script(move |_, path| {
-        count.fetch_add(matches!(path, ["chains", _]).into(), Relaxed);
+        count.fetch_add(is_look(path).into(), Relaxed);
         None
     });
     let bundles = ["a", "b", "c", "d", "e", "f", "g", "h"];
@@ -130,4 +130,43 @@ async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
     }
     let rounds = questions.load(Relaxed) / (validators.set.thresholds().faulty() + 1);
     assert!(rounds < bundles.len(), "each post waited for a round of its own");
+}
+
+#[tokio::test]
+async fn a_post_gets_no_sibling_of_a_block_that_a_reader_was_told_is_included() {
+    for by_status in [false, true] {
+        let validators = Validators::start(4).await;
+        let gateway = validators.gateway().await;
+        until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+        let saved = crate::lost_disks::draft(&validators, validators.chain.lock().included, 8);
+        change_unseen(&validators, |chain| chain.included = saved.tip());
+        let status = BlockStatus::new(&saved.header.body, Stage::Included);
+        validators.script(move |_, path| {
+            matches!(path, ["blocks", _]).then(|| Json(&status).into_response())
+        });
+        let path =
+            if by_status { format!("blocks/{}", saved.id()) } else { "chains/chain-0".into() };
+        assert_eq!(gateway.get(&format!("/v1/{path}")).await.0, 200);
+        let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
+        assert_eq!(status, 409, "{body}");
+    }
+}
+
+/// A third put a false tip and a great height into a genuine proof.
+#[tokio::test]
+async fn a_forged_proof_of_the_chain_changes_nothing() {
+    let validators = Validators::start(13).await;
+    let genuine = validators.net().chain_proof(&validators.chain.lock(), 1000);
+    validators.script(move |at, path| {
+        let mut forged = genuine.clone();
+        forged.chain.included = FIRST;
+        if at % 2 == 0 {
+            forged.finality_certificate.headers[0].state =
+                forged.state_witness.root(&forged.chain)?;
+        }
+        (at < 4 && is_look(path)).then(|| Json(forged).into_response())
+    });
+    for _ in 0..3 {
+        assert_eq!(validators.gateway().await.patiently("", "one").await.1["parent"], ZEROS);
+    }
 }

@@ -199,3 +199,16 @@ async fn a_retired_keys_invalid_block_does_not_hold_a_gateway_up() {
     let gateway = wiped(&validators, vec![by_another_key(&validators, invalid)], 0, None).await;
     assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
 }
+
+/// Bug 300.
+#[tokio::test]
+async fn a_wiped_gateway_carries_on_from_a_stored_block_of_outgoing_rules() {
+    let validators = Validators::start(4).await;
+    let old = validators.chain.lock().clone();
+    let stored = draft(&validators, old.included, 8);
+    let outgoing = vec![lattice_protocol::OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
+    *validators.chain.lock() =
+        lattice_protocol::ChainInfo { rules: rules(1).hash(), outgoing, ..old };
+    let gateway = wiped(&validators, vec![stored.clone()], 0, None).await;
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], stored.id().to_string());
+}

@@ -11,6 +11,7 @@ mod long_lists;
 mod lost_disks;
 mod old_terms;
 mod padded_proofs;
+mod readers;
 mod repeats;
 mod rivals;
 mod slow_rules;

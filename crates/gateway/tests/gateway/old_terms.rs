@@ -1,7 +1,7 @@
 //! A gateway that hears that the network moves, but has not heard of its own chain for a while. That
 //! is how it is just after a pause.
 
-use crate::stand_in::{Gateway, Validators, ZEROS, no, until};
+use crate::stand_in::{Gateway, Validators, ZEROS, is_look, no, until};
 use axum::{Json, body::Body, response::IntoResponse};
 use lattice_client::{Code, wire::ChainInfo};
 use lattice_protocol::{BlockId, Digest, Head, Tip};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 async fn change_unseen(validators: &Validators, change: impl FnOnce(&mut ChainInfo)) {
-    validators.script(|_, path| no(Code::Busy).filter(|_| matches!(path, ["chains", _])));
+    validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));
     change(&mut validators.chain.lock());
     tokio::time::sleep(Duration::from_secs(3)).await;
 }
@@ -26,9 +26,10 @@ async fn it_signs_no_sibling_of_a_final_block() {
     wait_for_readiness(&gateway, 200).await;
     let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
     change_unseen(&validators, |chain| (chain.finalized, chain.included) = (rival, rival)).await;
-    let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
+    let (status, body) = gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
     assert_eq!(status, 503, "{body}");
     wait_for_readiness(&gateway, 503).await;
+    assert_eq!(gateway.post(&format!("parent={ZEROS}"), "a sibling").await.0, 503);
     validators.script(|_, _| None);
     assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
 }
@@ -64,7 +65,7 @@ async fn a_look_from_just_before_a_post_refuses_nothing() {
     validators.chain.lock().suspended = true;
     let gateway = validators.gateway().await;
     assert_eq!(gateway.patiently("", "one").await.0, 403);
-    validators.script(|_, path| no(Code::Busy).filter(|_| matches!(path, ["chains", _])));
+    validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));
     let (status, body) = gateway.post("", "one").await;
     assert_eq!(status, 503, "{body}");
 }
@@ -79,7 +80,7 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
     wait_for_readiness(&gateway, 200).await;
     let (chain, (looks, seen)) = (validators.clone(), watch::channel(None));
     validators.script(move |_, path| {
-        if matches!(path, ["chains", _]) {
+        if is_look(path) {
             looks.send_modify(|count| *count = count.map(|count: u32| count + 1));
         }
         matches!(path, [_, _, "rules"]).then(|| {
@@ -105,10 +106,10 @@ async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
     let validators = Validators::start(13).await;
     let gateway = validators.gateway().await;
     wait_for_readiness(&gateway, 200).await;
-    let old = validators.chain.lock().clone();
+    let (old, liars) = (validators.chain.lock().clone(), validators.clone());
     validators.script(move |at, path| match path {
-        ["chains", _] if at < 4 => Some(Json(&old).into_response()),
-        ["chains", _] => no(Code::Busy),
+        ["chains", _, "proof"] if at < 4 => Some(liars.old_proof(&old)),
+        ["chains", _, "proof"] => no(Code::Busy),
         _ => None,
     });
     let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
@@ -116,8 +117,30 @@ async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
         let mut chain = validators.chain.lock();
         (chain.finalized, chain.included) = (rival, rival);
     }
-    let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
+    let (status, body) = gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
     assert_eq!(status, 503, "{body}");
     validators.script(|_, _| None);
-    assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
+    assert_eq!(gateway.patiently("current=true", "next").await.1["parent"], rival.id.to_string());
+}
+
+/// The liars have a genuine proof of a height that the gateway missed, from before the rival.
+#[tokio::test]
+async fn after_a_gap_one_proof_does_not_make_it_take_posts_again() {
+    let validators = Validators::start(13).await;
+    let gateway = validators.gateway().await;
+    wait_for_readiness(&gateway, 200).await;
+    let missed = validators.net().chain_proof(&validators.chain.lock(), 1000);
+    validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));
+    wait_for_readiness(&gateway, 503).await;
+    validators.script(move |at, path| match path {
+        ["chains", _, "proof"] if at < 4 => Some(Json(&missed).into_response()),
+        _ => no(Code::Busy),
+    });
+    until(async || {
+        let (status, body) = gateway.post("", "a sibling").await;
+        assert_eq!(status, 503, "{body}");
+        body["detail"].as_str()?.find("not heard of its chain")
+    })
+    .await;
+    assert_eq!(gateway.get("/readyz").await.0, 503);
 }

@@ -52,6 +52,7 @@ async fn a_stored_block_is_called_saved_only_once_it_is_included() {
     assert_eq!(post(&gateway, "wait=saved&wait_ms=1500").await, (202, status));
 
     store(&validators, &both, 2);
+    validators.chain.lock().included = both[0].tip();
     assert_eq!(post(&gateway, "wait=saved").await.0, 200);
     let mut text = String::new();
     while !text.contains("event: included") {

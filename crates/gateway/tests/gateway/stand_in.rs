@@ -10,8 +10,8 @@ use lattice_client::{
     wire::{ChainInfo, NodeStatus},
 };
 use lattice_protocol::{
-    Params, Registration, Seed, SignedHeader, SigningKey, Tickets, ValidatorKeys, ValidatorSet,
-    deal,
+    ChainProof, Params, Registration, Seed, SignedHeader, SigningKey, Tickets, ValidatorKeys,
+    ValidatorSet, deal,
 };
 use lattice_relay::{
     State,
@@ -20,7 +20,10 @@ use lattice_relay::{
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::Value;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 use tokio::{net::TcpListener, time::sleep};
 
 pub const PRODUCER: Seed = Seed([1; 32]);
@@ -39,11 +42,19 @@ pub struct Validators {
     /// If there are any, they all list these, in pages.
     pub listed: Mutex<Vec<SignedHeader>>,
     script: Mutex<Script>,
+    /// The newest proof of the chain, and when the next relay block is due.
+    proven: Mutex<Option<(ChainProof, Instant)>>,
+    net: OnceLock<Net>,
 }
 
 /// A refusal by the first version of the chain's terms.
 pub fn no(code: Code) -> Option<Response> {
     Some(Problem { chain_updates: Some(0), ..code.because("no") }.into_response())
+}
+
+/// Whether it asks for a chain's tips and terms, with or without their proof.
+pub fn is_look(path: &[&str]) -> bool {
+    matches!(path, ["chains", _] | ["chains", _, "proof"])
 }
 
 impl Validators {
@@ -74,6 +85,7 @@ impl Validators {
             suspended: false,
             module_bytes: 0,
             upload: None,
+            outgoing: Vec::new(),
         };
         let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
         let this = Arc::new(Self {
@@ -83,15 +95,17 @@ impl Validators {
             stale: Mutex::default(),
             listed: Mutex::default(),
             script: Mutex::new(script),
+            proven: Mutex::default(),
+            net: OnceLock::new(),
         });
         let server = this.clone();
         let answer = async move |uri: Uri| {
             let path: Vec<_> = uri.path().split('/').collect();
             let is_hint = uri.query().is_some_and(|query| query.contains("hint=true"));
-            if let (Some(["chains", _]), true, Some(stale)) =
-                (path.get(3..), is_hint, &*server.stale.lock())
-            {
-                return Json(stale).into_response();
+            match (path.get(3..), server.stale.lock().as_ref().filter(|_| is_hint)) {
+                (Some(["chains", _]), Some(stale)) => return Json(stale).into_response(),
+                (Some(["chains", _, "proof"]), Some(stale)) => return server.old_proof(stale),
+                _ => {}
             }
             if path.last() == Some(&"held") && !server.listed.lock().is_empty() {
                 return server.page(uri.query().unwrap());
@@ -113,6 +127,23 @@ impl Validators {
             producer: SigningKey::new(&PRODUCER),
             validator_set: self.set.clone(),
         }
+    }
+
+    pub fn old_proof(&self, info: &ChainInfo) -> Response {
+        Json(self.net.get_or_init(|| self.net()).chain_proof(info, 1)).into_response()
+    }
+
+    /// A relay block comes with each change, and else seldom, since everybody must sign it.
+    fn proof(&self, mut info: ChainInfo) -> ChainProof {
+        let mut proven = self.proven.lock();
+        let height = proven.as_ref().map_or(1, |(proof, _)| proof.height()) + 1;
+        info.backers.clear();
+        proven.take_if(|(proof, due)| proof.chain != info || *due < Instant::now());
+        let next = || {
+            let proof = self.net.get_or_init(|| self.net()).chain_proof(&info, height);
+            (proof, Instant::now() + Duration::from_secs(2))
+        };
+        proven.get_or_insert_with(next).0.clone()
     }
 
     pub fn script(&self, script: impl Fn(u16, &[&str]) -> Option<Response> + Send + 'static) {
@@ -138,6 +169,7 @@ impl Validators {
                 Json(NodeStatus { height: 5, synced: true, ..Default::default() }).into_response()
             }
             ["chains", _, "held"] => Json([(); 0]).into_response(),
+            ["chains", _, "proof"] => Json(self.proof(info)).into_response(),
             ["chains", _] => Json(info).into_response(),
             ["chains", _, "final", at] if at.parse::<u64>().unwrap() > info.finalized.number => {
                 Code::NotFinal.because("not yet").into_response()

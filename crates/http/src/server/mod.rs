@@ -16,5 +16,5 @@ pub use events::event_stream;
 pub use extract::{Path, Query};
 pub use limits::Limits;
 pub use permits::{Permit, Permits};
-pub use routes::{Binary, Hint, Reads, Site};
+pub use routes::{Binary, Hint, Reads, Site, Wait};
 pub use serve::{Caller, Connection, serve, serve_over};

@@ -198,13 +198,13 @@ pub struct Binary(pub Vec<u8>);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Wait {
+pub struct Wait {
     /// How long to wait for it, up to a minute.
     wait_ms: Option<u64>,
 }
 
 impl Wait {
-    fn time(&self) -> Duration {
+    pub fn time(&self) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS))
     }
 }

@@ -3,6 +3,7 @@
 //! The reads that a gateway answers too are in [`lattice_http::server`], and `reads` supplies
 //! their answers. `hand_in` and `records` hold the routes that only validators have.
 
+mod chain_proof;
 mod explorer;
 mod hand_in;
 mod padded;
@@ -24,6 +25,7 @@ use axum::{
     routing::{any_service, get, post},
 };
 use futures::{FutureExt, Stream, StreamExt};
+use lattice_consensus::Finalized;
 use lattice_http::{
     server::{Limits, Site},
     wire::{DIRECT, GENESIS_HEADER},
@@ -47,6 +49,8 @@ struct Api {
     header_checks: places::Turns,
     screening: places::Turns,
     saved: parking_lot::Mutex<waiting::Saved>,
+    /// The newest final relay block, once there has been one in this run.
+    newest: tokio::sync::watch::Sender<Option<Arc<Finalized>>>,
     genesis: OnceLock<bytes::Bytes>,
 }
 
@@ -61,6 +65,7 @@ struct Api {
         hand_in::order,
         records::chains,
         records::held,
+        chain_proof::chain_proof,
         records::block_header,
         records::validators,
         records::disputes,
@@ -85,9 +90,10 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         header_checks: Default::default(),
         screening: Default::default(),
         saved: Default::default(),
+        newest: Default::default(),
         genesis: Default::default(),
     });
-    tokio::spawn(follow_saved(Arc::downgrade(&api), api.heights()));
+    tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
         .route("/v1/hand-in/ahead", post(hand_in::ahead))
@@ -97,6 +103,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/chains", get(records::chains))
         .route("/v1/blocks/{id}/header", get(records::block_header))
         .route("/v1/chains/{name}/held", get(records::held))
+        .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))
@@ -139,11 +146,14 @@ pub(crate) fn from_the_start(
     })
 }
 
-async fn follow_saved(api: Weak<Api>, heights: impl Stream) {
+async fn follow(api: Weak<Api>, heights: impl Stream<Item = Option<Arc<Finalized>>>) {
     let mut heights = std::pin::pin!(heights);
-    while heights.next().await.is_some()
+    while let Some(height) = heights.next().await
         && let Some(api) = api.upgrade()
     {
+        if height.is_some() {
+            api.newest.send_replace(height);
+        }
         let again = api.saved.lock().follow(api.validator.validator_set(), &api.validator.state());
         again.into_iter().for_each(|entry| api.validator.consensus().submit(entry));
     }

@@ -1,0 +1,57 @@
+//! The proof of a chain's tips and terms at one relay height. It never shows that the height is the
+//! newest.
+
+use crate::{ChainInfo, Digest, FinalityCertificate, ProofError, ValidatorSet, merkle::climb};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The way from one chain to [`RelayHeader::state`](crate::RelayHeader::state).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StateWitness {
+    /// The hash of all that the relay chain keeps of this chain.
+    pub chain: Digest,
+    /// The chain's place by name, and its Merkle path.
+    pub index: u32,
+    pub path: Vec<Digest>,
+    /// The hash of the whole state.
+    pub state: Digest,
+}
+
+impl StateWitness {
+    pub fn leaf(info: &ChainInfo, chain: Digest) -> Digest {
+        Digest::of("chain leaf", &(info.digest(), chain))
+    }
+
+    pub fn state_root(chains: Digest, state: Digest) -> Digest {
+        Digest::of("state root", &(chains, state))
+    }
+
+    /// The root of the state that has `info`, if this is its witness.
+    pub fn root(&self, info: &ChainInfo) -> Option<Digest> {
+        let chains = climb(Self::leaf(info, self.chain), self.index as usize, &self.path)?;
+        Some(Self::state_root(chains, self.state))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChainProof {
+    /// It names no backers.
+    pub chain: ChainInfo,
+    pub state_witness: StateWitness,
+    #[serde(rename = "seal")]
+    pub finality_certificate: FinalityCertificate,
+}
+
+impl ChainProof {
+    /// The relay height that it claims.
+    pub fn height(&self) -> u64 {
+        self.finality_certificate.headers.first().map_or(0, |header| header.height)
+    }
+
+    pub fn verify(&self, validator_set: &ValidatorSet) -> Result<(), ProofError> {
+        let state = self.finality_certificate.verify(validator_set)?.state;
+        (self.state_witness.root(&self.chain) == Some(state))
+            .then_some(())
+            .ok_or(ProofError::NotInState)
+    }
+}

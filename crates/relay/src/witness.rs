@@ -1,0 +1,90 @@
+//! The state's root, and the proof of one chain's tips and terms against it.
+
+use crate::{
+    Chain, Registered, State,
+    shared::{Commit, Shared},
+};
+use lattice_protocol::{
+    ChainInfo, ChainName, Digest, OutgoingInfo, RulesInfo, StateWitness, UploadInfo, merkle::Tree,
+};
+use std::sync::Arc;
+
+impl Chain {
+    /// What a proof shows of it. That names no backers, since they change while the chain does not.
+    pub fn info(&self) -> ChainInfo {
+        let next = self.rules_at(self.included.number + 1);
+        let rules = |(from_number, registered): (u64, &Arc<Registered>)| RulesInfo {
+            from_number,
+            hash: registered.hash,
+            limits: registered.rules.limits,
+        };
+        let outgoing = self.outgoing.iter().map(|it| OutgoingInfo {
+            rules: rules((it.first_number, &it.rules)),
+            last_number: it.last_number,
+        });
+        ChainInfo {
+            name: self.name.clone(),
+            finalized: self.finalized,
+            included: self.included,
+            backers: Vec::new(),
+            spare_backers: Vec::new(),
+            rules: next.hash,
+            limits: next.rules.limits,
+            schedule: self.schedule().map(rules).collect(),
+            outgoing: outgoing.collect(),
+            owner: self.owner,
+            producers: self.producers.clone(),
+            interval_ms: self.interval_ms,
+            burst: self.burst,
+            sequence: self.sequence,
+            registrar_sequence: self.registrar_sequence,
+            allowance: self.allowance(),
+            suspended: self.is_suspended(),
+            module_bytes: self.module_bytes(),
+            upload: self.upload().map(|upload| UploadInfo {
+                module: upload.module,
+                module_bytes: upload.module_bytes,
+                received: upload.received(),
+            }),
+        }
+    }
+}
+
+impl State {
+    /// Commits to the whole state. Only parts that changed are hashed again, and the tree above them.
+    pub fn root(&self) -> Digest {
+        StateWitness::state_root(self.chain_tree().root(), self.digest())
+    }
+
+    pub fn witness(&self, name: &ChainName) -> Option<StateWitness> {
+        let index = self.chains.keys().position(|other| other == name)?;
+        Some(StateWitness {
+            chain: self.chain(name)?.plain_digest(),
+            index: index as u32,
+            path: self.chain_tree().path(index),
+            state: self.digest(),
+        })
+    }
+
+    fn chain_tree(&self) -> Tree {
+        Tree::new(self.chains.values().map(Shared::hash).collect())
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_witness_proves_its_own_chain_as_it_is_and_nothing_else() {
+    use crate::testing::{Net, chain};
+    let mut net = Net::new(4, 5);
+    let old = net.state.clone();
+    net.include(&chain(2));
+    let root = Some(net.state.root());
+    for (own, other) in net.state.chains().zip(net.state.chains().skip(1).chain(old.chains())) {
+        let (info, witness) = (own.info(), net.state.witness(&own.name).unwrap());
+        assert_eq!(witness.root(&info), root);
+        assert_ne!(witness.root(&other.info()), root);
+        assert_ne!(witness.root(&ChainInfo { suspended: true, ..info.clone() }), root);
+        assert_ne!(witness.root(&ChainInfo { backers: vec![0], ..info.clone() }), root);
+        assert_ne!(old.witness(&own.name).unwrap().root(&info), root);
+    }
+}
