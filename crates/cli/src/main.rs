@@ -4,6 +4,7 @@ mod commands;
 mod network;
 mod output;
 mod secrets;
+mod tls;
 
 use clap::Parser;
 use std::process::ExitCode;

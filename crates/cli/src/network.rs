@@ -50,6 +50,8 @@ pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
         .genesis()
         .check_current()
         .with_context(|| format!("cannot use {}", path.display()))?;
+    // A client would only fail each of its requests.
+    drop(lattice_client::connections(&validator_set)?);
     Ok(validator_set)
 }
 

@@ -7,6 +7,7 @@
 mod chain_updates;
 mod chains;
 mod config;
+mod connections;
 mod deliver;
 mod draft;
 mod groups;
@@ -28,6 +29,7 @@ mod watch;
 
 pub use chain_updates::Basis;
 pub use config::Config;
+pub use connections::{BadAuthorities, connections};
 pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
 pub use draft::{Draft, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
@@ -35,7 +37,8 @@ pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
 
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use connections::http;
+use futures::future::BoxFuture;
 use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -83,15 +86,7 @@ struct Shared {
 impl Client {
     /// Reaches the validators at the URLs in the genesis.
     pub fn new(validator_set: Arc<ValidatorSet>) -> Self {
-        validator_set
-            .genesis()
-            .validators
-            .iter()
-            .for_each(|it| resolver::Resolver::expect(&it.api));
-        Self::over(validator_set, || {
-            let pool = http();
-            Arc::new(move |request| pool.execute(request).map_err(Error::from).boxed())
-        })
+        Self::over(validator_set.clone(), || connections::pool(&validator_set))
     }
 
     /// As [`Self::new`], over pools of connections that `pool` makes.
@@ -130,18 +125,6 @@ impl Client {
     pub fn runner(&self) -> &Runner {
         &self.0.runner
     }
-}
-
-fn http() -> reqwest::Client {
-    reqwest::Client::builder()
-        .no_proxy()
-        .dns_resolver(resolver::Resolver)
-        .redirect(reqwest::redirect::Policy::none())
-        .tcp_nodelay(true)
-        .pool_max_idle_per_host(IDLE_CONNECTIONS)
-        .pool_idle_timeout(IDLE_TIME)
-        .build()
-        .expect("these settings need nothing from the machine")
 }
 
 /// Runs CPU or disk work off the async threads.

@@ -81,10 +81,8 @@ pub struct Resolver;
 
 impl Resolver {
     /// Notes a URL that will be called, since a resolver is not told a request's port.
-    pub fn expect(url: &str) {
-        if let Ok(url) = Url::parse(url)
-            && let Some(name) = url.domain()
-        {
+    pub fn expect(url: &Url) {
+        if let Some(name) = url.domain() {
             Host::named(name).ports.lock().extend(url.port_or_known_default());
         }
     }
@@ -111,7 +109,7 @@ async fn a_silent_first_address_costs_under_a_second() {
     let _full = (socket.listen(0).unwrap(), TcpStream::connect(silent).await.unwrap());
     let address = Address::with("peer.invalid:1".into(), Arc::new(move |_| Ok(vec![silent, good])));
     HOSTS.lock().insert("peer.invalid".into(), Host::at(address));
-    let url = format!("http://peer.invalid:{}/", good.port());
+    let url: Url = format!("http://peer.invalid:{}/", good.port()).parse().unwrap();
     Resolver::expect(&url);
     let answer = crate::http().get(url).timeout(Duration::from_secs(1)).send().await.unwrap();
     assert_eq!(answer.remote_addr(), Some(good));

@@ -25,14 +25,11 @@ pub use disk::DiskError;
 use disk::Disk;
 use futures::future::BoxFuture;
 use lattice_client::{Client, blocking};
-use lattice_http::server;
+use lattice_http::server::{self, Door};
 use lattice_protocol::{ChainName, Seed, SigningKey, ValidatorSet};
 use ledger::Ledger;
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
-use tokio::{
-    net::TcpListener,
-    sync::{Mutex, broadcast, watch},
-};
+use tokio::sync::{Mutex, broadcast, watch};
 
 /// Changes of stage that an event stream may fall behind by. Beyond that it misses some.
 const STAGE_BACKLOG: usize = 256;
@@ -89,22 +86,25 @@ struct Gateway {
 /// folder has taken that directory's place.
 ///
 /// The future is boxed so that the gateway is compiled here, and not again for each caller.
-pub fn serve(config: Config, listener: TcpListener) -> BoxFuture<'static, Result<(), Error>> {
-    serve_through(Client::new(config.validator_set.clone()), config, listener)
+pub fn serve(config: Config, door: impl Into<Door>) -> BoxFuture<'static, Result<(), Error>> {
+    serve_through(Client::new(config.validator_set.clone()), config, door)
 }
 
 /// As [`serve`], with a client of the caller's for the same network.
 pub fn serve_through(
     client: Client,
     config: Config,
-    listener: TcpListener,
+    door: impl Into<Door>,
 ) -> BoxFuture<'static, Result<(), Error>> {
-    Box::pin(run(client, config, listener))
+    fn boxed(client: Client, config: Config, door: Door) -> BoxFuture<'static, Result<(), Error>> {
+        Box::pin(run(client, config, door))
+    }
+    boxed(client, config, door.into())
 }
 
-async fn run(client: Client, config: Config, listener: TcpListener) -> Result<(), Error> {
+async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let Config { validator_set, chain, producer, data, token, force_block } = config;
-    let (address, token) = (listener.local_addr()?, token.filter(|token| !token.is_empty()));
+    let (address, token) = (door.listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
@@ -127,7 +127,7 @@ async fn run(client: Client, config: Config, listener: TcpListener) -> Result<()
         fetches: tokio::sync::Semaphore::new(reads::FETCHES),
     });
     tokio::select! {
-        never = server::serve(listener, routes::router(&gateway, token)) => match never {},
+        never = server::serve(door, routes::router(&gateway, token)) => match never {},
         never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
         never = gateway.take_up_spares() => match never {},

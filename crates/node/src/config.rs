@@ -2,6 +2,7 @@
 
 use crate::tape::Tape;
 use lattice_files as files;
+use lattice_http::server::TlsFiles;
 use lattice_protocol::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -45,6 +46,8 @@ pub struct Config {
     /// Where the HTTP API and the explorer are served.
     #[serde(default = "Config::default_api")]
     pub api: SocketAddr,
+    /// With these, the API speaks HTTPS and nothing else.
+    pub tls: Option<TlsFiles>,
     /// Threads that check blocks. The default follows the number of cores.
     pub checkers: Option<usize>,
     /// Threads for the network, the relay chain and the API. The default follows the number of
@@ -65,6 +68,11 @@ impl Config {
     /// Loopback: the API faces the world only when told to.
     pub fn default_api() -> SocketAddr {
         ([127, 0, 0, 1], 7480).into()
+    }
+
+    /// The API's URL for a caller that reaches it at `address`.
+    pub fn url(&self, address: SocketAddr) -> String {
+        format!("{}://{address}", if self.tls.is_some() { "https" } else { "http" })
     }
 
     /// The variables that override files and addresses, which are one validator's own.
@@ -105,11 +113,14 @@ impl Config {
             }
             table.insert(name.into(), value);
         }
-        let config: Self = toml::from_str(&table.to_string()).map_err(|mut e| {
+        let mut config: Self = toml::from_str(&table.to_string()).map_err(|mut e| {
             // Its line numbers would be those of the merged text.
             e.set_input(None);
             ConfigError::Setting(path.into(), Box::new(e))
         })?;
+        for file in config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]) {
+            *file = files::folder_of(path).join(&*file);
+        }
         for (name, count) in [("checkers", config.checkers), ("threads", config.threads)] {
             if count.is_some_and(|count| !(1..=MAX_THREADS).contains(&count)) {
                 return Err(ConfigError::Threads(name));

@@ -1,5 +1,6 @@
 use crate::{network, secrets};
 use anyhow::{Context, ensure};
+use lattice_http::server::{Door, TlsFiles};
 use lattice_protocol::ChainName;
 use std::{net::SocketAddr, path::PathBuf};
 use tokio::net::TcpListener;
@@ -22,6 +23,8 @@ pub struct Args {
     /// Any address but loopback needs a token
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
     listen: SocketAddr,
+    #[command(flatten)]
+    tls: crate::tls::Options,
     /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead
     // A token keeps strangers from having blocks signed. It is off because the default address is
     // loopback. Turn it on for any other address, or if others can log in to the machine. Nothing
@@ -52,6 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(token.as_deref() != Some(""), "the token is empty");
     let (validator_set, producer) =
         (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
+    let tls = args.tls.files()?.map(TlsFiles::watch).transpose()?;
     let config = lattice_gateway::Config {
         validator_set,
         chain: args.chain,
@@ -69,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let stop = lattice_node::stop_signal()?;
         // All that it has accepted is on disk, so it may stop at any moment.
         tokio::select! {
-            ended = lattice_gateway::serve(config, listener) => Ok(ended?),
+            ended = lattice_gateway::serve(config, Door { tls, ..listener.into() }) => Ok(ended?),
             () = stop => Ok(()),
         }
     })

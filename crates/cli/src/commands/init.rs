@@ -1,5 +1,6 @@
 use crate::secrets;
 use anyhow::{Context, ensure};
+use lattice_http::server::TlsFiles;
 use lattice_node::{Config, Identity, read_genesis};
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
@@ -20,6 +21,8 @@ pub struct Args {
     /// Where to serve the API [default: the port on its card]. Behind a proxy, give a loopback address
     #[arg(long)]
     api: Option<SocketAddr>,
+    #[command(flatten)]
+    tls: crate::tls::Options,
     /// This key has run before, on any disk: found nothing, so that it starts fenced
     // It keeps a key that has voted before from contradicting those votes. It is off because a
     // fenced validator waits for the others, so a new network could not start. Turn it on when both
@@ -41,9 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Identity { validator_set, me, .. } =
         Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
     let member = &validator_set.genesis().validators[usize::from(me)];
-    // A URL without a port, or with a path, is a proxy's.
-    let published =
-        member.api.strip_prefix("http://").and_then(|it| bound_for(it.trim_end_matches('/')));
+    let tls = args.tls.files()?;
+    tls.clone().map(TlsFiles::watch).transpose()?;
+    let published = own_port(member.api.trim_end_matches('/'), tls.is_some());
     let config = Config {
         genesis: "genesis.json".into(),
         keys: "validator.key".into(),
@@ -53,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .or_else(|| bound_for(&member.address))
             .context("its card has no port; use --listen")?,
         api: args.api.or(published).unwrap_or_else(Config::default_api),
+        tls,
         checkers: None,
         threads: None,
         peers: Default::default(),
@@ -71,6 +75,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     println!("validator {me} is ready: lattice validator --config {}", path.display());
     Ok(())
+}
+
+/// Where to listen for a card's URL, unless that is a proxy's: it has a path, or a scheme that the
+/// validator does not speak, or is plain HTTP without a port.
+fn own_port(url: &str, has_tls: bool) -> Option<SocketAddr> {
+    let place = url.strip_prefix(if has_tls { "https://" } else { "http://" })?;
+    let usual = || bound_for(&format!("{place}:443")).filter(|_| has_tls && !place.contains('/'));
+    bound_for(place).or_else(usual)
 }
 
 /// Where to listen, to be found at a card's `host:port`. A loopback card stays on loopback. Any other

@@ -32,8 +32,9 @@ fn host_and_port(text: &str) -> Result<String, &'static str> {
 }
 
 fn url(text: &str) -> Result<String, &'static str> {
-    let url = text.starts_with("http://").then(|| text.trim_end_matches('/').into());
-    url.ok_or("expected something like http://relay.example.org:7480; clients speak no TLS")
+    let is_web = text.starts_with("https://") || text.starts_with("http://");
+    let url = is_web.then(|| text.trim_end_matches('/').into());
+    url.ok_or("expected something like https://relay.example.org:7480")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -112,6 +112,7 @@ impl Network {
                 checkers,
                 threads,
                 peers,
+                tls: None,
                 tape: None,
             }
         };

@@ -4,6 +4,7 @@ mod balancer;
 #[path = "../common/mod.rs"]
 mod common;
 mod event_source;
+mod https;
 mod unread_log;
 
 use common::{Network, Running, lattice};
@@ -23,6 +24,7 @@ fn gateway(network: &Network, address: SocketAddr, options: &[&str]) -> Running 
     let mut command = lattice();
     command.args(["gateway", "--genesis=genesis.json", "--chain=toy", "--key=toy.key"]);
     command.args(["--data=gateway", &format!("--listen={address}")]).args(options);
+    command.env("LATTICE_CA_FILE", "authority.pem");
     let log = File::create(folder.join("gateway.log")).unwrap();
     Running(command.current_dir(folder).stderr(log).spawn().unwrap())
 }

@@ -112,6 +112,7 @@ impl Site {
             checkers: Some(settings.checkers),
             threads: Some(settings.threads),
             peers: Default::default(),
+            tls: None,
             tape: None,
         }
     }

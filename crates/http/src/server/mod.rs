@@ -9,6 +9,7 @@ mod line;
 mod permits;
 mod routes;
 mod serve;
+mod tls;
 mod unparsed;
 
 pub use body::{declared_length, receive, receive_on, send};
@@ -17,4 +18,5 @@ pub use extract::{Path, Query};
 pub use limits::Limits;
 pub use permits::{Permit, Permits};
 pub use routes::{Binary, Hint, Reads, Site, Wait};
-pub use serve::{Caller, Connection, serve, serve_over};
+pub use serve::{Caller, Connection, Door, serve, serve_over};
+pub use tls::{Tls, TlsError, TlsFiles};

@@ -1,7 +1,7 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
 use super::{
-    Permit, Permits,
+    Permit, Permits, Tls,
     unparsed::{Counted, Filter, Owed},
 };
 use crate::{Code, Problem};
@@ -24,7 +24,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
 };
 
@@ -34,6 +34,19 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// For a request's head, and so also between requests.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const LINGER_TIME: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+
+/// Where callers come in, and on what terms.
+pub struct Door {
+    pub listener: TcpListener,
+    pub tls: Option<Tls>,
+}
+
+impl From<TcpListener> for Door {
+    fn from(listener: TcpListener) -> Self {
+        Self { listener, tls: None }
+    }
+}
 
 /// Where a request came from. [`serve`] puts it among each request's extensions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,16 +108,17 @@ fn most_connections() -> usize {
 }
 
 /// Serves `router` until the future is dropped.
-pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
-    serve_over(|stream| stream, listener, router).await
+pub async fn serve(door: impl Into<Door>, router: Router) -> Infallible {
+    serve_over(|stream| stream, door, router).await
 }
 
 /// As [`serve`], with each connection passed through `transport`.
 pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     transport: impl Fn(TcpStream) -> S,
-    listener: TcpListener,
+    door: impl Into<Door>,
     router: Router,
 ) -> Infallible {
+    let Door { listener, tls } = door.into();
     let router = router.layer(axum::middleware::from_fn(super::events::keep_event_sources));
     let most = most_connections();
     let permits = Permits::new("connections", most, Duration::ZERO);
@@ -125,14 +139,41 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         while connections.try_join_next().is_some() {}
         let permit = match permits.take_for(caller, 1) {
             Ok(permit) => Arc::new(permit),
+            // Saying why would take a handshake.
+            Err(_) if tls.is_some() => continue,
             Err(problem) => {
                 let _ = turn_away(stream, &problem);
                 continue;
             }
         };
         let _ = stream.set_nodelay(true);
-        let life = converse(transport(stream), router.clone(), caller, permit.clone());
+        let life = greet(transport(stream), tls.clone(), router.clone(), caller, permit.clone());
         connections.spawn(CALLER.scope(caller, async move { drop(permit.hold(life).await) }));
+    }
+}
+
+async fn greet(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    tls: Option<Tls>,
+    router: Router,
+    caller: Caller,
+    permit: Arc<Permit>,
+) {
+    let Some(Tls(acceptor)) = tls else { return converse(stream, router, caller, permit).await };
+    let handshake = async {
+        // A request begins with its method, and a handshake with a control character.
+        let mut stream = BufReader::with_capacity(1, stream);
+        if stream.fill_buf().await.ok()?.first()?.is_ascii_uppercase() {
+            let answer = last_answer(&Code::BadRequest.because("this port takes only https://"));
+            stream.write_all(answer.as_bytes()).await.ok()?;
+            linger(stream).await;
+            return None;
+        }
+        let accepted = acceptor.accept(stream).await;
+        accepted.inspect_err(|error| tracing::debug!(%error, "a TLS handshake failed")).ok()
+    };
+    if let Ok(Some(stream)) = tokio::time::timeout(HANDSHAKE_TIME, handshake).await {
+        converse(Box::new(stream), router, caller, permit).await;
     }
 }
 

@@ -11,18 +11,26 @@ pub async fn examine(
     validator_set: &ValidatorSet,
     me: ValidatorIndex,
     calls: &Calls,
-    http: &Http,
+    [local, http]: [&Http; 2],
 ) -> Vec<Finding> {
-    let own_status = async |url: &str| -> Option<ValidatorStatus> {
+    let own_status = async |http: &Http, url: &str| -> Option<ValidatorStatus> {
         let status = http.status(url.trim_end_matches('/')).await?;
         status.validator.filter(|it| it.index == me && status.genesis == Some(validator_set.hash()))
     };
     let Member { address, api, .. } = &validator_set.genesis().validators[usize::from(me)];
-    let Some(own) = own_status(&own_url(config.api)).await else { return Vec::new() };
-    let way_in = if own_status(api).await.is_some() {
+    let Some(own) = own_status(local, &own_url(config)).await else { return Vec::new() };
+    let way_in = if own_status(http, api).await.is_some() {
         largest_bundle(api, http).await
+    } else if api.starts_with("https://")
+        && let Err(error) = http.0.get(api).send().await
+    {
+        let found = format!("clients call {api}, and get {}", lattice_client::Error::from(error));
+        let advice =
+            "check `api` and `[tls]`, or the proxy, and that the certificate names that host";
+        Finding::new("api", Grade::Fail, found, advice)
     } else {
-        let found = format!("clients call {api}, but it answers only at {}", config.api);
+        let found =
+            format!("clients call {api}, but it answers only at {}", config.url(config.api));
         let advice =
             "set `api` to an address that they reach, or have a proxy or the NAT pass them on";
         Finding::new("api", Grade::Fail, found, advice)

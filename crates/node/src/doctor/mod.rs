@@ -15,7 +15,7 @@ use crate::{Config, Identity, read_genesis};
 use lattice_http::wire::{ChainInfo, NodeStatus};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{Ipv4Addr, Ipv6Addr},
     time::Duration,
 };
 
@@ -59,9 +59,17 @@ impl Grade {
 pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let validator_set = read_genesis(&config.genesis)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let http = Http(reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?);
-    let own = own_url(config.api);
-    let chains: Option<Vec<ChainInfo>> = runtime.block_on(http.json(&own, "/v1/chains?hint=true"));
+    let own = own_url(config);
+    let http = Http(lattice_client::connections(&validator_set)?.timeout(TIMEOUT).build()?);
+    // A certificate names the URL in the genesis, and is checked there. This is for the local address.
+    let local = Http(
+        reqwest::Client::builder()
+            .no_proxy()
+            .timeout(TIMEOUT)
+            .tls_danger_accept_invalid_certs(true)
+            .build()?,
+    );
+    let chains: Option<Vec<ChainInfo>> = runtime.block_on(local.json(&own, "/v1/chains?hint=true"));
     let identity = Identity::load(config);
     // If the keys are locked, the data directory still tells whose it is.
     let me = identity.as_ref().ok().map(|identity| identity.me).or_else(|| {
@@ -78,11 +86,11 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
             &validator_set,
             me,
             &calls,
-            &http,
+            [&local, &http],
         )));
     }
     findings.push(runtime.block_on(peers::clock(&validator_set, &http)));
-    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &http)));
+    findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &local)));
     findings.extend(tcp::examine());
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
@@ -109,12 +117,13 @@ fn keys(identity: anyhow::Result<Identity>) -> Finding {
     Finding::new("keys", grade, found, "the validator cannot start without them")
 }
 
-fn own_url(mut api: SocketAddr) -> String {
+fn own_url(config: &Config) -> String {
+    let mut api = config.api;
     if api.ip().is_unspecified() {
         let loopback = api.is_ipv4().then_some(Ipv4Addr::LOCALHOST.into());
         api.set_ip(loopback.unwrap_or(Ipv6Addr::LOCALHOST.into()));
     }
-    format!("http://{api}")
+    config.url(api)
 }
 
 /// Requests whose only failure is silence.

@@ -37,7 +37,7 @@ impl Gateways {
             launches.insert(place as u16, launch(plan, layout, site, place, &keys[place], listen)?);
             urls.insert(place, format!("http://{listen}"));
         }
-        let http = reqwest::Client::builder().no_proxy().build()?;
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
         Ok(Self { fleet: Fleet::start_as("gateway", launches)?, urls, http, _ports: ports })
     }
 
