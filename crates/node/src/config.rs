@@ -9,6 +9,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::SocketAddr,
+    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -29,7 +30,7 @@ const MAX_THREADS: usize = 1024;
 /// The settings that the environment may override: `data` by `LATTICE_DATA`, and so on.
 /// `LATTICE_GENESIS` is also exported for clients, so it counts only if the file names no genesis.
 const TEXTS: [&str; 5] = ["genesis", "keys", "data", "listen", "api"];
-const NUMBERS: [&str; 2] = ["checkers", "threads"];
+const NUMBERS: [&str; 3] = ["checkers", "reads_per_second", "threads"];
 
 /// Nothing here has to match another validator's: what must is in the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +49,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// With these, the API speaks HTTPS and nothing else.
     pub tls: Option<TlsFiles>,
+    /// How often one address may read from the API.
+    pub reads_per_second: Option<NonZeroU32>,
     /// Threads that check blocks. The default follows the number of cores.
     pub checkers: Option<usize>,
     /// Threads for the network, the relay chain and the API. The default follows the number of

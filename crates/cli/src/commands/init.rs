@@ -60,6 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         checkers: None,
         threads: None,
         peers: Default::default(),
+        reads_per_second: None,
         tape: None,
     };
     if !args.rejoin {

@@ -113,6 +113,7 @@ impl Network {
                 threads,
                 peers,
                 tls: None,
+                reads_per_second: None,
                 tape: None,
             }
         };

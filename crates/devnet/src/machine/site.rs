@@ -113,6 +113,7 @@ impl Site {
             threads: Some(settings.threads),
             peers: Default::default(),
             tls: None,
+            reads_per_second: None,
             tape: None,
         }
     }

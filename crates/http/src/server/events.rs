@@ -107,7 +107,8 @@ pub(super) async fn keep_event_sources(request: Request, next: Next) -> Response
     };
     let problem = to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
     let lines = format!("retry: {seconds}000\n: {}\n", String::from_utf8_lossy(&problem));
-    ([(header::CONTENT_TYPE, EVENT_STREAM)], lines).into_response()
+    ([(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")], lines)
+        .into_response()
 }
 
 async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {

@@ -7,6 +7,8 @@ mod extract;
 mod limits;
 mod line;
 mod permits;
+mod public;
+mod rate;
 mod routes;
 mod serve;
 mod tls;

@@ -1,11 +1,15 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
 use super::{
-    Permit, Permits, Tls,
+    Permit, Permits, Tls, events, public,
+    rate::{self, Rate},
     unparsed::{Counted, Filter, Owed},
 };
 use crate::{Code, Problem};
-use axum::Router;
+use axum::{
+    Router,
+    middleware::{from_fn, from_fn_with_state},
+};
 use futures::TryFutureExt;
 use hyper::{
     server::conn::http1,
@@ -20,6 +24,7 @@ use std::{
     future::poll_fn,
     io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    num::NonZeroU32,
     sync::Arc,
     time::Duration,
 };
@@ -40,11 +45,13 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub struct Door {
     pub listener: TcpListener,
     pub tls: Option<Tls>,
+    /// For each address but this machine's own.
+    pub reads_per_second: Option<NonZeroU32>,
 }
 
 impl From<TcpListener> for Door {
     fn from(listener: TcpListener) -> Self {
-        Self { listener, tls: None }
+        Self { listener, tls: None, reads_per_second: None }
     }
 }
 
@@ -118,8 +125,11 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     door: impl Into<Door>,
     router: Router,
 ) -> Infallible {
-    let Door { listener, tls } = door.into();
-    let router = router.layer(axum::middleware::from_fn(super::events::keep_event_sources));
+    let Door { listener, tls, reads_per_second } = door.into();
+    let router = router
+        .layer(from_fn_with_state(reads_per_second.map(Rate::new), rate::limit))
+        .layer(from_fn(events::keep_event_sources))
+        .layer(from_fn(public::label));
     let most = most_connections();
     let permits = Permits::new("connections", most, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();

@@ -1,0 +1,68 @@
+//! How often one address may read.
+//!
+//! Permits bound what callers hold at once, but quick reads hold nothing for long, and take the threads
+//! that hand-ins need.
+
+use super::{Caller, public::is_read};
+use crate::{Code, Problem};
+use axum::{
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    num::NonZeroU32,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// An address may use the reads of this long at once.
+const WINDOW: Duration = Duration::from_secs(5);
+/// A proxy on this machine calls from one of these, for all of its callers.
+const OWN: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
+
+/// It remembers only those that have called within the current window.
+pub(super) struct Rate {
+    per_second: NonZeroU32,
+    window: Mutex<(Instant, HashMap<IpAddr, u64>)>,
+}
+
+impl Rate {
+    pub fn new(per_second: NonZeroU32) -> Arc<Self> {
+        Arc::new(Self { per_second, window: Mutex::new((Instant::now(), HashMap::new())) })
+    }
+
+    fn count(&self, Caller(address): Caller) -> Result<(), Problem> {
+        let (now, per_second) = (Instant::now(), self.per_second.get());
+        let (end, counts) = &mut *self.window.lock();
+        if *end <= now {
+            (*end, *counts) = (now + WINDOW, HashMap::new());
+        }
+        let count = counts.entry(address).or_default();
+        *count += 1;
+        if *count <= u64::from(per_second) * WINDOW.as_secs() {
+            return Ok(());
+        }
+        let why = format!("the limit on reads_per_second is {per_second} for each address");
+        Err(Code::Busy.because(why).retry_in((*end - now).as_millis() as u64 + 1))
+    }
+}
+
+pub(super) async fn limit(
+    State(rate): State<Option<Arc<Rate>>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let caller = Caller::current();
+    if let Some(rate) = rate
+        && is_read(request.method().as_str().as_bytes())
+        && !["/healthz", "/readyz"].contains(&request.uri().path())
+        && !OWN.map(Caller::from).contains(&caller)
+    {
+        rate.count(caller)?;
+    }
+    Ok(next.run(request).await)
+}
