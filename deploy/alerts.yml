@@ -1,5 +1,5 @@
-# Prometheus alert rules for validators that are scraped as the job `lattice`.
-# docs/operating.md says what to do about each.
+# Prometheus alert rules for validators that are scraped as the job `lattice`, and gateways as
+# `lattice-gateway`. docs/operating.md says what to do about each.
 groups:
   - name: lattice
     rules:
@@ -24,14 +24,14 @@ groups:
           summary: "{{ $labels.instance }}: It is starting, fenced, behind or without a quorum. Run `lattice doctor`."
 
       - alert: LatticeLogStalled
-        expr: lattice_lag_ms > 30000
+        expr: lattice_lag_seconds > 30
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }}: It has seen no relay block for 30 s. It is cut off, or the network has no quorum."
 
       - alert: LatticeBlocksWait
-        expr: lattice_waiting_ms > 30000
+        expr: lattice_waiting_seconds > 30
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }}: Blocks have waited 30 s for {{ $labels.step }}, although the relay chain moves."
@@ -100,3 +100,48 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }}: The log drops messages because its queues are full."
+
+  - name: lattice-disks
+    rules:
+      # A validator refuses chunks below 2 GiB, or below a quarter of a smaller disk.
+      - alert: LatticeDiskNearlyFull
+        expr: lattice_disk_free_bytes < 4 * 2^30 and lattice_disk_free_bytes < lattice_disk_size_bytes / 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its disk is nearly full. Add room."
+
+      - alert: LatticeDiskFillsUp
+        expr: predict_linear(lattice_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: At this rate its disk is full within six hours."
+
+  - name: lattice-gateways
+    rules:
+      - alert: LatticeGatewayDown
+        expr: up{job="lattice-gateway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: The gateway does not answer."
+
+      - alert: LatticeGatewayNotReady
+        expr: gateway_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: The gateway refuses posts. Its /readyz says why."
+
+      - alert: LatticeGatewayBlocksWait
+        expr: gateway_waiting_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: A block has waited for a minute. Its status says for what."
+
+      - alert: LatticeGatewayBlockFailed
+        expr: increase(gateway_failed_total[10m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: An accepted block will never be final. The log names it."

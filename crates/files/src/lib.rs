@@ -64,6 +64,16 @@ pub fn is_at(file: &File, path: &Path) -> io::Result<bool> {
     }
 }
 
+/// The free bytes of the disk that holds `path`, and all its bytes.
+pub fn space(path: &Path) -> io::Result<[u64; 2]> {
+    let disk = rustix::fs::statvfs(path)?;
+    // Some file systems do not tell, and must not pass for full.
+    if disk.f_blocks == 0 {
+        return Err(io::Error::other("the file system does not tell its size"));
+    }
+    Ok([disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize)))
+}
+
 /// The folder that holds `path`.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))

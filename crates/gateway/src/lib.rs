@@ -11,6 +11,7 @@ mod follow;
 mod freshness;
 mod health;
 mod ledger;
+mod metrics;
 mod parents;
 mod proofs;
 mod questions;
@@ -65,6 +66,7 @@ struct Gateway {
     chain: ChainName,
     key: SigningKey,
     disk: Arc<Disk>,
+    room: server::metrics::DiskMetrics,
     ledger: watch::Sender<Ledger>,
     /// Readers reach the network only through this.
     questions: questions::Questions,
@@ -108,7 +110,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    let (network, name) = (validator_set.clone(), chain.clone());
+    let (network, name, folder) = (validator_set.clone(), chain.clone(), data.clone());
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
     let gateway = Arc::new(Gateway {
@@ -117,6 +119,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
         chain,
         key: SigningKey::new(&producer),
         disk: Arc::new(disk),
+        room: server::metrics::DiskMetrics::watch(folder),
         ledger: watch::Sender::new(Ledger::resume(found, validator_set.params())),
         turn: Arc::default(),
         writing: Mutex::new(()),

@@ -170,13 +170,7 @@ impl DataDir {
 
 /// The file system that holds `path`, as far as this user may fill it.
 pub fn space(path: &Path) -> std::io::Result<lattice_validator::Space> {
-    let disk = rustix::fs::statvfs(path)?;
-    // Some file systems do not tell, and must not pass for full.
-    if disk.f_blocks == 0 {
-        return Err(std::io::Error::other("the file system does not tell its size"));
-    }
-    let [free_bytes, total_bytes] =
-        [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+    let [free_bytes, total_bytes] = lattice_files::space(path)?;
     Ok(lattice_validator::Space { free_bytes, total_bytes })
 }
 

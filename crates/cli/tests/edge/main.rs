@@ -5,6 +5,7 @@ mod balancer;
 mod common;
 mod event_source;
 mod https;
+mod metrics;
 mod public_reads;
 mod unread_log;
 

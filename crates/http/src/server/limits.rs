@@ -29,10 +29,14 @@ impl Limits {
     /// In Prometheus's text format.
     pub(super) fn metrics(&self) -> String {
         let all = [&self.uploads, &self.downloads, &self.waits, &self.streams];
-        let families =
-            [("taken", "gauge"), ("refused_total", "counter"), ("evicted_total", "counter")];
+        let families = [
+            ("taken", "gauge", "How much of a limit is in use"),
+            ("refused_total", "counter", "Requests that found no room"),
+            ("evicted_total", "counter", "Requests that had to make room"),
+        ];
         let mut text = String::new();
-        for (family, (name, kind)) in families.into_iter().enumerate() {
+        for (family, (name, kind, help)) in families.into_iter().enumerate() {
+            let _ = writeln!(text, "# HELP http_seats_{name} {help}.");
             let _ = writeln!(text, "# TYPE http_seats_{name} {kind}");
             for (of, readings) in all.map(Permits::readings) {
                 let _ = writeln!(text, "http_seats_{name}{{of=\"{of}\"}} {}", readings[family]);

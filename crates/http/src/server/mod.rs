@@ -6,6 +6,7 @@ mod events;
 mod extract;
 mod limits;
 mod line;
+pub mod metrics;
 mod permits;
 mod public;
 mod rate;

@@ -362,7 +362,7 @@ async fn readiness(State(site): State<Site>) -> Result<&'static str, Problem> {
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "The metrics", body = String)))]
 async fn metrics(State(site): State<Site>) -> impl IntoResponse {
-    let text = site.limits.metrics() + &site.reads.metrics();
+    let text = super::metrics::version() + &site.limits.metrics() + &site.reads.metrics();
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 

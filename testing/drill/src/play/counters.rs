@@ -12,7 +12,8 @@ const BEFORE_A_STOP_MS: u64 = 500;
 /// Each series, by its name and labels.
 type Counters = BTreeMap<String, u64>;
 
-const BUSY: &str = "event_loop_busy_nanoseconds_total";
+/// It is kept here in nanoseconds.
+const BUSY: &str = "event_loop_busy_seconds_total";
 
 /// How much each counter grew during `duration_s`, at each of this host's honest validators.
 pub async fn count(stage: &Stage) -> BTreeMap<ValidatorIndex, Counters> {
@@ -63,7 +64,8 @@ async fn read(stage: &Stage, validator: ValidatorIndex) -> Option<(u32, Counters
 /// One line of Prometheus's text format, if it is a counter of ours that has counted.
 fn counter(line: &str) -> Option<(String, u64)> {
     let (series, value) = line.strip_prefix("lattice_")?.rsplit_once(' ')?;
-    let count = value.parse().ok().filter(|&count| count > 0)?;
+    let unit = if series == BUSY { 1e9 } else { 1.0 };
+    let count = Some((value.parse::<f64>().ok()? * unit) as u64).filter(|&count| count > 0)?;
     // The engine counts by peer, which would be thousands of series in a large network.
     let is_by_peer = ["peer=", "leader="].iter().any(|label| series.contains(label));
     let is_kept = series.split('{').next()?.ends_with("_total") && !is_by_peer;
