@@ -50,7 +50,7 @@ async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> Non
     later = asyncio.get_running_loop().call_later
     with contextlib.suppress(OSError):
         while piece := await source.read(1 << 20):
-            later(ROUND_TRIP_S / 2, lambda due: sink.is_closing() or sink.write(due), piece)
+            later(ROUND_TRIP_S / 2, lambda due: None if sink.is_closing() else sink.write(due), piece)
     await asyncio.sleep(ROUND_TRIP_S / 2)
     sink.close()
 
