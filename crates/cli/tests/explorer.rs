@@ -51,6 +51,26 @@ fn click(page: &mut Browser, selector: &str) -> String {
     eventually(selector, || Some(page.eval(&script).as_str()?[1..].to_owned()))
 }
 
+fn it_finds_blocks_on_a_phone(page: &mut Browser, final_id: &str) {
+    let search = |page: &mut Browser, words: &str, found: &str| {
+        let form = "document.forms.search";
+        page.eval(&format!("scrollTo(0, 0); {form}[0].value = '{words}'; {form}.requestSubmit()"));
+        reads(page, "#block", found);
+    };
+    page.resize(375, 700);
+    search(page, "what is this?", "Give a block's id");
+    search(page, &format!(" 0x{}", final_id.to_uppercase()), final_id);
+    assert_eq!(page.eval("block.getBoundingClientRect().top < innerHeight"), true);
+    let chain = page.eval("block.querySelector('h2').textContent.split(' ')[0]");
+    let chain = chain.as_str().unwrap();
+    search(page, &format!("{chain} #1"), &format!("{chain} #1"));
+    search(page, "absent", "no chain named absent");
+    click(page, &format!(".lane a[href=\"#{chain}\"]"));
+    reads(page, "#block h2", chain);
+    let is_cut = "[...document.querySelectorAll('.heading .zone')].some(it => it.scrollWidth > it.clientWidth)";
+    assert_eq!(page.eval(is_cut), false);
+}
+
 #[test]
 fn it_shows_blocks_moving_and_an_attack_failing() {
     let Some(chromium) = Browser::find() else {
@@ -89,7 +109,8 @@ fn it_shows_blocks_moving_and_an_attack_failing() {
     reads(page, "#block .badge", "invalid");
     reads(page, "#block", "against");
 
-    for width in [1500, 800] {
+    it_finds_blocks_on_a_phone(page, &first);
+    for width in [1500, 800, 375] {
         page.resize(width, 900);
         assert_eq!(page.eval("document.documentElement.scrollWidth <= innerWidth"), true);
     }

@@ -28,7 +28,8 @@ function zones(labelled) {
 function newLane(name) {
   const track = html("div", { className: "track" }, ...zones(false));
   const number = html("span", { className: "number" });
-  const row = html("div", { className: "lane" }, html("span", { title: name }, name), track, number);
+  const label = html("span", { title: name }, html("a", { href: `#${name}` }, name));
+  const row = html("div", { className: "lane" }, label, track, number);
   return { row, track, number, marks: new Map() };
 }
 

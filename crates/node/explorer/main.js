@@ -4,6 +4,7 @@ import { drawBlock, drawNoBlock } from "./block.js";
 import { drawDisputes } from "./disputes.js";
 import { byId, count, fill, html, seconds } from "./dom.js";
 import { drawLanes } from "./lanes.js";
+import { blockAt, placeOf } from "./search.js";
 import { drawValidators } from "./validators.js";
 import { drawWaits } from "./waits.js";
 
@@ -13,10 +14,10 @@ const STALLED_MS = 10_000;
 
 /** The block that is shown until the reader picks one. */
 let example = null;
-/** A block whose status can change no more, and need not be asked for again. */
+/** A choice whose answer can change no more, and need not be asked for again. */
 let settled = null;
-
-const chosen = () => location.hash.match(/^#([0-9a-f]{64})$/)?.[1] ?? example;
+/** The id of the block that is shown. */
+let shown = null;
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
@@ -66,20 +67,22 @@ async function refreshNetwork() {
   }
   example ??= view.chains.flatMap((chain) => chain.blocks)[0]?.id;
   drawFigures(view);
-  drawLanes(view.chains, chosen());
+  drawLanes(view.chains, shown);
   drawWaits(view);
   drawValidators(view);
   drawDisputes(view);
 }
 
 async function refreshBlock() {
-  const id = chosen();
-  if (!id) return drawNoBlock("The first block will be shown here.");
-  if (id === settled) return;
+  const place = location.hash.slice(1) || example;
+  if (!place) return drawNoBlock("The first block will be shown here.");
+  if (place === settled) return;
   settled = null;
   try {
+    const { id, isFixed } = await blockAt(place, get);
     const status = await get(`v1/blocks/${id}?hint=true`);
-    if (["final", "invalid"].includes(status.stage)) settled = id;
+    if (isFixed && ["final", "invalid"].includes(status.stage)) settled = place;
+    shown = id;
     drawBlock(status);
   } catch (error) {
     drawNoBlock(error.message);
@@ -98,8 +101,9 @@ async function repeat(refresh) {
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = new FormData(event.target).get("id").trim();
+  location.hash = placeOf(new FormData(event.target).get("words"));
   event.target.reset();
 });
+addEventListener("hashchange", () => byId("block").scrollIntoView({ block: "nearest" }));
 repeat(refreshNetwork);
 repeat(refreshBlock);

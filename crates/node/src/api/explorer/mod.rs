@@ -19,7 +19,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str); 9] = [
+const FILES: [(&str, &str); 10] = [
     ("/", include_str!("../../../explorer/index.html")),
     asset!("style.css"),
     asset!("main.js"),
@@ -27,6 +27,7 @@ const FILES: [(&str, &str); 9] = [
     asset!("disputes.js"),
     asset!("dom.js"),
     asset!("lanes.js"),
+    asset!("search.js"),
     asset!("validators.js"),
     asset!("waits.js"),
 ];
