@@ -2,9 +2,9 @@
 
 **Fixed.** A server without a quorum ends its streams, and answered the next call with 503. The HTML standard forbids an EventSource to call again after any status but 200.
 
-**The fix,** in `http/src/server/events.rs`. A read with `Accept: text/event-stream`, which every EventSource sends, gets a 429 or 503 as a stream that holds `retry:` and ends. That covers every stream of both servers. A chain's stream also begins with an id, so that one which is cut before its first block misses none.
+**The fix,** in `http/src/server/events.rs`. A read with `Accept: text/event-stream` or `Last-Event-ID` gets a 429 or 503 as a stream that holds `retry:` and ends. That covers every stream of both servers. A chain's stream also begins with an id, so that one which is cut before its first block misses none.
 
-**What was not chosen.** Answering 200 to everybody and waiting would hide the outage from programs that change servers on a 503, and would hold a place for each.
+**What was not chosen.** The first fix went by `Accept` alone, which the standard does not demand. Answering 200 to everybody and waiting would hide the outage from programs that change servers on a 503, and would hold a place for each.
 
 **What is left.** A connection beyond the server's 2,048 is refused before its request is read. A proxy's own 502 also ends an EventSource, unless it is set up as `deploy/nginx.conf` is.
 

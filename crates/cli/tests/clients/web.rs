@@ -93,7 +93,13 @@ impl Events {
         let response = until("the stream opens", || {
             let request = http().get(format!("{server}{path}"));
             let request = last.into_iter().fold(request, |r, id| r.header("Last-Event-ID", id));
-            Some(request.send().unwrap()).filter(|response| response.status() != 503)
+            let response = request.send().unwrap();
+            if response.content_length().is_none() {
+                return Some(response);
+            }
+            // One who resumes gets the problem in a stream that ends at once.
+            assert!(response.text().unwrap().contains(r#""status":503"#));
+            None
         });
         assert_eq!(response.headers()["content-type"], "text/event-stream");
         Self(BufReader::new(response).lines())

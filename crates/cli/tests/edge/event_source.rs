@@ -19,6 +19,7 @@ fn a_server_without_a_quorum_tells_an_event_source_to_call_again() {
         assert_eq!(answer.headers()["content-type"], "text/event-stream");
         let text = answer.text().unwrap();
         assert!(text.starts_with("retry: ") && text.contains("\"status\":503"), "{text}");
+        assert_eq!(events().header("last-event-id", "1").send().unwrap().status(), 200);
 
         let wrong = events().header("accept", "text/event-stream").header("last-event-id", "x");
         assert_eq!(wrong.send().unwrap().status(), 400);

@@ -92,8 +92,10 @@ pub(super) async fn chain_events(
     Ok(event_stream(permit, stream::iter(start).chain(until_finals_end)))
 }
 
+/// Browsers send `Accept`, but the standard demands only `Last-Event-ID`.
 fn is_event_source(headers: &HeaderMap) -> bool {
-    headers.get(header::ACCEPT).is_some_and(|accepted| accepted == EVENT_STREAM)
+    headers.contains_key("last-event-id")
+        || headers.get(header::ACCEPT).is_some_and(|accepted| accepted == EVENT_STREAM)
 }
 
 /// An EventSource calls again when a stream ends, but never after an error's status. So a problem that
