@@ -2,7 +2,7 @@
 
 use super::{
     Disk, DiskError, Gateway,
-    ledger::{Ledger, QUEUE, disk_fails, lacks, terms_are_old},
+    ledger::{Ledger, disk_fails, lacks, terms_are_old},
     parents::{doubt, leads_elsewhere},
 };
 use bytes::Bytes;
@@ -273,8 +273,9 @@ impl Gateway {
         if post.bundle.len() > limit as usize {
             return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));
         }
-        if waiting >= QUEUE {
-            let full = Code::Busy.because(format!("{QUEUE} blocks are waiting to be final"));
+        let most = lattice_protocol::queue(terms.interval_ms);
+        if waiting as u64 >= most {
+            let full = Code::Busy.because(format!("{most} blocks are waiting to be final"));
             return Err(self.turn_away(full.retry_in(terms.interval_ms.into())));
         }
         Ok(())

@@ -14,7 +14,11 @@ impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
     pub(super) fn start_deliveries(self: &Arc<Self>, mut fresh: Option<Draft>) {
         self.change(|ledger| {
-            let window = ledger.alive.values_mut().take(WINDOW as usize);
+            let most = ledger
+                .terms
+                .as_ref()
+                .map_or(WINDOW, |terms| lattice_protocol::window(terms.interval_ms));
+            let window = ledger.alive.values_mut().take(most as usize);
             for block in window.filter(|block| block.task.is_none()) {
                 let draft = fresh.take_if(|draft| draft.header.body == block.header);
                 let task = tokio::spawn(self.clone().carry(block.header.clone(), draft));

@@ -6,17 +6,13 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{
-    BlockId, ChainName, Header, Params, Proof, RulingKind, SignedHeader, Tip, WINDOW,
-};
+use lattice_protocol::{BlockId, ChainName, Header, Params, Proof, RulingKind, SignedHeader, Tip};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Instant,
 };
 use tokio::task::AbortHandle;
 
-/// Accepted blocks that have not ended. Beyond this, posts get 429.
-pub(super) const QUEUE: usize = 4 * WINDOW as usize;
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
 
@@ -59,7 +55,7 @@ pub(super) struct Alive {
     pub stage: Stage,
     /// When this run of the gateway took it up.
     pub since: Instant,
-    /// Its delivery. Only the first [`WINDOW`] have one.
+    /// Its delivery. Only those within the chain's window have one.
     pub task: Option<AbortHandle>,
 }
 

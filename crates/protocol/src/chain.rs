@@ -14,11 +14,23 @@ pub const MAX_MODULE_BYTES: u32 = 4 << 20;
 
 pub const MAX_PRODUCERS: usize = 16;
 
-/// How many of a chain's blocks may be included but not yet final.
+/// A chain may have the blocks of this much time pending. Liars can delay finality by nearly that,
+/// and a chain that had to stand still meanwhile would never catch up.
+pub const CREDIT_MS: u64 = 30_000;
+
+/// The least [`window`], which a chain with an interval of 2 s or more has.
 pub const WINDOW: u64 = 16;
+const MAX_WINDOW: u64 = 256;
+
+/// How many of a chain's blocks may be accepted but not yet final.
+pub fn window(interval_ms: u32) -> u64 {
+    CREDIT_MS.div_ceil(interval_ms.max(1).into()).clamp(WINDOW, MAX_WINDOW)
+}
 
 /// How many blocks a gateway signs beyond the final one.
-pub const QUEUE: u64 = 4 * WINDOW;
+pub fn queue(interval_ms: u32) -> u64 {
+    window(interval_ms) + 3 * WINDOW
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a chain's name is 1 to 40 letters, digits, '-' or '_'")]

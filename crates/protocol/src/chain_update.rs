@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 pub const PART_BYTES: usize = 64 << 10;
 
 /// As an upgrade's `from_number`: the next block that the producer signs. Those that it has signed
-/// already keep the old rules, up to [`QUEUE`](crate::QUEUE) beyond the final one.
+/// already keep the old rules, up to [`queue`](crate::queue) beyond the final one.
 pub const FROM_NEXT: u64 = 0;
 
 /// What the registrar allows a chain.

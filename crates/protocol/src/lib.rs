@@ -39,8 +39,8 @@ mod validator_set;
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
-    BadChainName, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
-    QUEUE, Registration, Rules, SignedHeader, Tip, WINDOW,
+    BadChainName, CREDIT_MS, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES,
+    MAX_PRODUCERS, Registration, Rules, SignedHeader, Tip, WINDOW, queue, window,
 };
 pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
 pub use chain_proof::{ChainProof, StateWitness};

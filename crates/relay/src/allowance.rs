@@ -2,7 +2,7 @@
 //! ask for less.
 
 use crate::{Chain, Rejection, State};
-use lattice_protocol::{Allowance, ChainName, Limits, Params, WINDOW};
+use lattice_protocol::{Allowance, ChainName, Limits, Params};
 use std::sync::Arc;
 
 pub const MAX_BURST: u32 = 256;
@@ -66,7 +66,7 @@ impl Chain {
 
     /// Honest backers take no block beyond the window, so none after this one has been saved.
     pub(crate) fn last_saved(&self) -> u64 {
-        self.finalized.number + WINDOW
+        self.finalized.number + self.window()
     }
 
     /// The first block under new limits.

@@ -11,7 +11,7 @@
 use crate::{Chain, Rejection, State};
 use lattice_executor::RUN_OVERHEAD_BYTES;
 use lattice_protocol::{
-    Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW,
+    Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW, window,
 };
 
 /// The work that may be pending for each worker. It is a sixth of the promised minute, since a check
@@ -60,7 +60,7 @@ fn useful_blocks(params: &Params, limits: Limits, interval_ms: u32) -> u64 {
     let spans_ms = 2 * u64::from(params.approval_span_ms);
     let at_its_rate = spans_ms / u64::from(interval_ms.max(1));
     let at_its_rate = at_its_rate.max(least_blocks(params, interval_ms));
-    at_its_rate.max(spans_ms / worst_cost_ms(limits)).clamp(2, WINDOW)
+    at_its_rate.max(spans_ms / worst_cost_ms(limits)).clamp(2, window(interval_ms))
 }
 
 /// For test networks: raises `least_checkers` until these chains fit, and the parts of those that are

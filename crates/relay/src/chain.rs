@@ -8,7 +8,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip, WINDOW,
+    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip, window,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -20,7 +20,7 @@ const REFILL_SPEED: u32 = 2;
 const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;
 /// Enough for four invalid blocks, each with a full window of descendants. Only the chain's own
 /// producers can make more.
-const DROPS_KEPT: usize = 4 * WINDOW as usize;
+const DROPPED_WINDOWS_KEPT: u64 = 4;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
@@ -107,6 +107,12 @@ impl Chain {
         }
     }
 
+    /// How many of its blocks may be accepted but not yet final. It never shrinks, because it also
+    /// bounds which blocks can have been saved under earlier terms.
+    pub fn window(&self) -> u64 {
+        window(self.shortest_interval_ms)
+    }
+
     /// The rules of block `number`. Those of final blocks are not kept: compare the hash.
     pub fn rules_at(&self, number: u64) -> &Arc<Registered> {
         let upgrade = self.upgrades.iter().rfind(|(from, _)| *from <= number);
@@ -144,9 +150,13 @@ impl Chain {
         (is_named || header.number > self.last_forgotten_drop).then_some(is_named)
     }
 
+    fn drops_kept(&self) -> usize {
+        (DROPPED_WINDOWS_KEPT * self.window()) as usize
+    }
+
     pub(crate) fn note_drop(&mut self, number: u64, block: BlockId) {
         self.drops.insert((number, block));
-        if self.drops.len() > DROPS_KEPT
+        if self.drops.len() > self.drops_kept()
             && let Some((lowest, _)) = self.drops.pop_first()
         {
             self.last_forgotten_drop = self.last_forgotten_drop.max(lowest);
@@ -266,11 +276,11 @@ fn no_dropped_block_is_ever_said_to_have_had_no_ruling() {
 
     chain.finalize(loser.tip());
     assert_eq!(answers(&chain), [false, true, true, false].map(Some));
-    (1..DROPS_KEPT).for_each(|nth| chain.note_drop(9, BlockId([nth as u8; 32])));
+    (1..chain.drops_kept()).for_each(|nth| chain.note_drop(9, BlockId([nth as u8; 32])));
     assert_eq!(answers(&chain), [None, None, Some(true), Some(false)]);
     chain.note_drop(10, first.id());
     chain.note_drop(1, BlockId([0; 32]));
-    assert_eq!((answers(&chain), chain.drops.len()), ([None; 4], DROPS_KEPT));
+    assert_eq!((answers(&chain), chain.drops.len()), ([None; 4], chain.drops_kept()));
 }
 
 /// Without an answer, a validator can only say "try again" of the loser.
@@ -282,6 +292,7 @@ fn a_loser_is_told_from_any_number_of_dropped_siblings() {
     let net = Net::new(4, 1);
     let (loser, mut chain) =
         (net.header(&chain(0), 0), net.state.chain(&chain(0)).unwrap().clone());
-    (0..=DROPS_KEPT).for_each(|nth| chain.note_drop(loser.number, BlockId([nth as u8; 32])));
+    (0..=chain.drops_kept())
+        .for_each(|nth| chain.note_drop(loser.number, BlockId([nth as u8; 32])));
     assert_eq!(chain.was_dropped(&loser), Some(false), "the loser may have been dropped");
 }

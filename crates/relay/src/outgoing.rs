@@ -6,7 +6,7 @@
 
 use crate::{Chain, Registered};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Digest, FROM_NEXT, Header, Limits, QUEUE};
+use lattice_protocol::{Digest, FROM_NEXT, Header, Limits, queue};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// So many orders can overtake one queued block.
@@ -59,7 +59,7 @@ impl Chain {
         if !is_default {
             return self.end_outgoing(start, |_| true);
         }
-        let queue_end = self.finalized.number + QUEUE;
+        let queue_end = self.finalized.number + queue(self.shortest_interval_ms);
         let ends = self.upgrades.iter().map(|(from, _)| queue_end.min(from - 1)).chain([queue_end]);
         let spans = self.schedule().zip(ends).map(|((from, rules), last_number)| Outgoing {
             rules: rules.clone(),

@@ -1,6 +1,6 @@
 //! Why an entry cannot go on the relay chain, now or ever.
 
-use lattice_protocol::{BadSignature, ValidatorIndex, WINDOW};
+use lattice_protocol::{BadSignature, ValidatorIndex};
 
 /// Why nobody should work on a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,8 +25,8 @@ pub enum Refusal {
     WrongParent,
     #[error("a dispute found this block invalid")]
     KnownInvalid,
-    #[error("the limit on one chain's blocks that are not final is {WINDOW}")]
-    WindowFull,
+    #[error("the limit on one chain's blocks that are not final is {window}")]
+    WindowFull { window: u64 },
     #[error("the limit is the chain's block number {last}, until an earlier one is approved")]
     AwaitsApproval { last: u64 },
 }
@@ -37,7 +37,7 @@ const RETRY_MS: u64 = 500;
 impl Refusal {
     /// When to ask again, if the same block may be accepted later.
     pub fn retry_after_ms(&self) -> Option<u64> {
-        matches!(self, Self::WindowFull | Self::AwaitsApproval { .. }).then_some(RETRY_MS)
+        matches!(self, Self::WindowFull { .. } | Self::AwaitsApproval { .. }).then_some(RETRY_MS)
     }
 }
 

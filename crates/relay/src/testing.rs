@@ -279,6 +279,18 @@ impl Net {
         Entry::Certificate(self.approvals(serial, &approvers))
     }
 
+    /// The registrar sets the chain's interval.
+    pub fn set_interval(&mut self, name: &ChainName, interval_ms: u32) {
+        let old = self.state.chain(name).expect("the chain is registered");
+        let update = ChainUpdate::SetAllowance {
+            chain: name.clone(),
+            sequence: old.registrar_sequence,
+            allowance: lattice_protocol::Allowance { interval_ms, ..old.allowance() },
+            from_number: None,
+        };
+        self.step(&[self.chain_update(&self.registrar, update)]);
+    }
+
     /// Includes the chain's next block, in a relay block of its own.
     #[track_caller]
     pub fn include(&mut self, chain: &ChainName) -> Serial {

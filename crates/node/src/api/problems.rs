@@ -23,7 +23,7 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::Stale => Code::Stale,
         Refusal::WrongParent => Code::WrongParent,
         Refusal::KnownInvalid => Code::InvalidBlock,
-        Refusal::WindowFull | Refusal::AwaitsApproval { .. } => Code::Busy,
+        Refusal::WindowFull { .. } | Refusal::AwaitsApproval { .. } => Code::Busy,
     };
     timed(code, refusal, refusal.retry_after_ms())
 }

@@ -62,7 +62,7 @@ fn beyond_two_spans_of_work_a_chain_gets_only_what_its_rate_needs() {
         net.step(&[allow(&net, |it| (it.limits.fuel, it.interval_ms) = new, Some(1))]);
         fill(&mut net).len()
     });
-    assert_eq!(counts, [3, 16, 16]);
+    assert_eq!(counts, [3, 19, 16]);
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_shorter_interval_must_fit_the_rules_that_are_still_in_force() {
     assert_beyond_the_checkers(&net, allow(&net, faster, None));
     assert!(crate::blocks_may_lift(&net, &allow(&net, faster, Some(1000))));
     net.step(&[allow(&net, faster, Some(1))]);
-    assert_eq!(fill(&mut net).len(), 16);
+    assert_eq!(fill(&mut net).len(), 27);
 }
 
 /// The default states what the load needs by the same rule as any other genesis, and no more.

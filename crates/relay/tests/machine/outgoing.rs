@@ -72,7 +72,7 @@ fn queued_blocks_keep_their_rules_until_one_names_later_ones() {
 fn a_producer_can_put_an_upgrade_off_only_by_one_queue() {
     let mut net = Net::new(4, 1);
     upgrade(&mut net, rules(1), FROM_NEXT);
-    (0..QUEUE).for_each(|_| finalize(&mut net, 0));
+    (0..queue(6000)).for_each(|_| finalize(&mut net, 0));
     refuses(&net, 0);
     finalize(&mut net, 1);
 }
@@ -99,7 +99,7 @@ fn an_orphaning_does_not_bring_the_old_rules_back_for_later_blocks() {
 
 #[test]
 fn higher_limits_spare_a_whole_queue_and_lower_ones_only_the_window() {
-    for (fuel, spared) in [(Limits::default().fuel + 1, QUEUE), (1000, WINDOW)] {
+    for (fuel, spared) in [(Limits::default().fuel + 1, queue(6000)), (1000, WINDOW)] {
         let mut net = Net::new(4, 1);
         allow(&mut net, |allowance| allowance.limits.fuel = fuel);
         (0..spared).for_each(|_| finalize(&mut net, 0));
@@ -133,7 +133,7 @@ fn higher_limits_do_not_drop_what_an_upgrade_spared() {
 fn limits_that_are_raised_twice_spare_a_whole_queue() {
     let mut net = Net::new(4, 1);
     (0..2).for_each(|_| allow(&mut net, |allowance| allowance.limits.fuel += 1));
-    (0..QUEUE).for_each(|_| finalize(&mut net, 0));
+    (0..queue(6000)).for_each(|_| finalize(&mut net, 0));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use super::assignments::{Assignments, Drawn};
 use crate::{context::Context, disputes::voting::Voter, scheduler::Share};
 use lattice_policy::{assignment, participation};
-use lattice_protocol::{Serial, Verdict};
+use lattice_protocol::{Serial, Verdict, WINDOW};
 use lattice_relay::Pending;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,8 +34,8 @@ pub struct Owed {
 /// The blocks on which this validator owes a verdict that it does not have yet.
 pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed> {
     let queue: BTreeMap<Serial, u64> = ctx.state.dispute_queue().into_iter().zip(0..).collect();
-    // Chains with a disputed block that may yet be found invalid, and make later ones moot.
-    let mut doubted = BTreeSet::new();
+    // How many disputed blocks of each chain may yet be found invalid, and make later ones moot.
+    let mut doubted = BTreeMap::<_, u64>::new();
     // Those with a block that we have found invalid.
     let mut condemned = BTreeSet::new();
     let mut all = Vec::new();
@@ -53,7 +53,13 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
             Some(verdict) => verdict == Verdict::Invalid,
             None => is_called(ctx, pending) || (!pending.approved && pending.looks_invalid()),
         };
-        let is_first_doubt = pending.is_disputed() && is_doubt && doubted.insert(chain);
+        let is_first_doubt = pending.is_disputed() && is_doubt && {
+            // One accusation can dispute a whole window, so a wider one takes no more turns.
+            let at_once = ctx.state.chain(chain).map_or(1, |it| it.window().div_ceil(WINDOW));
+            let count = doubted.entry(chain).or_default();
+            *count += 1;
+            *count <= at_once
+        };
         if verdict == Some(Verdict::Invalid) {
             condemned.insert(chain);
         }

@@ -348,6 +348,19 @@ fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
 }
 
 #[test]
+fn a_chain_with_a_wider_window_has_as_many_more_of_its_disputes_checked_at_once() {
+    let at_once = [6000, 1000].map(|interval_ms| {
+        let mut net = Net::new(10, 1);
+        net.set_interval(&chain(0), interval_ms);
+        let [_, joined @ ..] = [0; 4].map(|_| net.include(&chain(0)));
+        joined.into_iter().for_each(|serial| _ = net.approve(serial));
+        net.step(&[net.votes(0, &[(joined[0], Verdict::Invalid)])]);
+        priority::owed(&Harness::of(net, 1).ctx, &Assignments::default(), &Voter::default()).len()
+    });
+    assert_eq!(at_once, [1, 2]);
+}
+
+#[test]
 fn a_check_that_is_owed_for_longer_than_a_team_waits_means_overload() {
     let ctx = checker(0, bounds(0).0).ctx;
     let mut duties = crate::duties::Duties::new(ctx, 0);

@@ -16,7 +16,7 @@ use crate::{
 use lattice_erasure::ProvenChunk;
 use lattice_net::To;
 use lattice_protocol::{
-    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, ValidatorIndex, WINDOW,
+    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, ValidatorIndex,
 };
 use std::collections::BTreeMap;
 
@@ -180,7 +180,7 @@ impl Holder {
         ctx.state.chain(&header.chain).is_some_and(|chain| {
             chain.producers.contains(&signed.key)
                 && chain.may_include(header.number)
-                && header.number.saturating_add(WINDOW) > chain.finalized.number
+                && header.number.saturating_add(chain.window()) > chain.finalized.number
                 && (1..=chain.rules_of(header).rules.limits.bundle_bytes)
                     .contains(&header.bundle_bytes)
                 && signed.check(&ctx.validator_set).is_ok()

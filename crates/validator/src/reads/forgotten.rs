@@ -13,7 +13,7 @@ use crate::{
     },
     wire::{Query, Series},
 };
-use lattice_protocol::{BlockId, ChainName, Header, WINDOW};
+use lattice_protocol::{BlockId, ChainName, Header};
 
 impl Handle {
     /// The header on this disk. A client needs one to check a bundle, also where it gets no stage.
@@ -48,7 +48,8 @@ impl Handle {
             return false;
         }
         // It cannot have been included before this one was final, whose ruling counts the drops.
-        let earlier = Query::Final(header.chain.clone(), header.number.saturating_sub(WINDOW));
+        let earlier =
+            Query::Final(header.chain.clone(), header.number.saturating_sub(chain.window()));
         let proof = self.0.archive.get(&earlier).await.and_then(|record| record.proof);
         proof.is_none_or(|proof| proof.ruling.dropped < forgotten)
     }

@@ -44,3 +44,15 @@ fn delay_bytes_and_cost_each_lengthen_the_wait_by_at_least_what_they_must() {
     assert!(dear.waits_ms()[0] > 700, "{dear}");
     assert_eq!(thin, run(2, 40, 1_000_000, 1), "the figures repeat exactly");
 }
+
+/// A block is pending for over 3 s here, so a window of 16 would carry under half of them.
+#[test]
+fn ten_blocks_a_second_keep_up_over_long_round_trips() {
+    let text = "name = 'test'\nseed = 1\nduration_s = 15\nvalidators = 13
+                [network]\nround_trip_ms = 250
+                [[chains]]\ncount = 1\ninterval_ms = 100\nphase = 'spread'
+                bundle_bytes = [100, 100]\ncost_ms = [5, 5]";
+    let figures = measure(&Script::parse(text).unwrap().plan(100, 3).unwrap()).unwrap();
+    let waits_ms = figures.waits_ms();
+    assert!(waits_ms.len() == 150 && waits_ms[149] < 6000, "{figures}");
+}

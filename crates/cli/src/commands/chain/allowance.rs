@@ -3,7 +3,7 @@
 use super::{LimitArgs, carry::carry_out, show};
 use crate::{network::Network, secrets};
 use anyhow::ensure;
-use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey, WINDOW};
+use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey, window};
 use std::path::PathBuf;
 
 /// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
@@ -27,7 +27,7 @@ pub struct SetLimits {
     #[arg(long, value_name = "BYTES")]
     module_quota: Option<u32>,
     /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
-    /// made already must be made again [default: 17 after the final one, which cannot be saved yet]
+    /// made already must be made again [default: the first that cannot be saved yet]
     #[arg(long, value_name = "NUMBER")]
     from: Option<u64>,
 }
@@ -56,7 +56,8 @@ impl SetLimits {
                 }
             };
             let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
-            let first = from_number.unwrap_or(chain.finalized.number + WINDOW + 1);
+            let saved = window(now.interval_ms.min(chain.interval_ms));
+            let first = from_number.unwrap_or(chain.finalized.number + saved + 1);
             // The relay chain raises only a limit that was at the old allowance. It also leaves alone
             // a waiting cut to the same limit, unless the order names a block.
             let starts = chain.schedule.iter().map(|rules| rules.from_number);
