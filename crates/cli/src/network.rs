@@ -56,7 +56,7 @@ pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
 }
 
 /// Reads a genesis, and checks its proofs of possession.
-fn of_any_release(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+pub fn of_any_release(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
     let validator_set =
         ValidatorSet::from_json(read_text(path)?.as_bytes()).and_then(|validator_set| {
             validator_set.genesis().check_possession()?;

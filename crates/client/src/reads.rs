@@ -107,9 +107,12 @@ impl Client {
 
     async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
         let validator_set = self.validator_set().clone();
-        blocking(move || proof.verify_ruling(&validator_set).map(|_| proof))
-            .await
-            .map_err(Error::lie)
+        // A liar could leave out the links, which whoever gets the proof from us may need.
+        blocking(move || {
+            proof.verify_in_its_epoch(&validator_set).map(|_| validator_set.linked(proof))
+        })
+        .await
+        .map_err(Error::lie)
     }
 
     /// The verified proof of a block's end, from one validator, which may wait for it.

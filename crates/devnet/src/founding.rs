@@ -113,6 +113,7 @@ impl Founding {
         let json = lattice_files::read_text(&site.genesis())
             .context("cannot read the devnet's genesis")?;
         let mut genesis: Genesis = serde_json::from_str(&json)?;
+        genesis.check_current()?;
         let known = |name: &ChainName| genesis.chains.iter().any(|chain| chain.name == *name);
         ensure!(
             options.validators.is_none_or(|size| usize::from(size) == genesis.validators.len())

@@ -28,7 +28,10 @@ pub enum DiskError {
     Io(PathBuf, io::Error),
     #[error("another gateway is using the data directory {0}")]
     Locked(PathBuf),
-    #[error("the data directory {0} belongs to another chain or genesis")]
+    #[error(
+        "the data directory {0} belongs to another chain or genesis; if its network was carried \
+         over, copy it with `lattice change gateway`"
+    )]
     Foreign(PathBuf),
     #[error(
         "the data directory {0} is no longer the one that the gateway started on, as when a disk \

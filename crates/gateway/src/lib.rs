@@ -8,6 +8,7 @@ mod accept;
 mod carry;
 mod disk;
 mod follow;
+mod founding;
 mod freshness;
 mod health;
 mod ledger;
@@ -22,6 +23,7 @@ mod routes;
 mod rules;
 
 pub use disk::DiskError;
+pub use founding::found;
 
 use disk::Disk;
 use futures::future::BoxFuture;

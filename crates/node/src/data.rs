@@ -32,6 +32,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// An empty file says whose directory this is by its name, so it has no contents to damage.
 const OWNER_PREFIX: &str = "belongs-to.";
 
+const LOST_AND_FOUND: &str = "lost+found";
+
 /// Each start leaves an empty file, named by its number and at random.
 const START_PREFIX: &str = "start.";
 const STARTS_KEPT: usize = 32;
@@ -112,10 +114,34 @@ impl DataDir {
         Ok(Self { path: path.into(), lock })
     }
 
+    /// Locks a directory that is empty, or that has the file `mark` and was never started on.
+    pub fn lock_unused(path: &Path, mark: &str) -> anyhow::Result<Self> {
+        let is_unused = match path.join(mark).exists() {
+            true => !names_in(path).any(|name| name.starts_with(OWNER_PREFIX)),
+            false => names_in(path).all(|name| name == LOST_AND_FOUND),
+        };
+        ensure!(is_unused, "{} is not empty, so give another data directory", path.display());
+        Self::lock(path)
+    }
+
+    /// Leaves nothing in it but the file `mark`.
+    pub fn clear_for(&self, mark: &str) -> std::io::Result<()> {
+        File::create(self.path.join(mark))?;
+        self.clear_but(mark)
+    }
+
+    pub fn clear_but(&self, mark: &str) -> std::io::Result<()> {
+        for name in names_in(&self.path).filter(|name| name != mark && name != LOST_AND_FOUND) {
+            let path = self.path.join(name);
+            if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+        }
+        self.lock.sync_all()
+    }
+
     /// A new file system, mounted here, counts as empty.
     pub fn is_empty(&self) -> anyhow::Result<bool> {
         let mut entries = fs::read_dir(&self.path)?;
-        Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
+        Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == LOST_AND_FOUND)))
     }
 
     /// Refuses what another release wrote. Call it before anything is written.

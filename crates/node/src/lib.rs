@@ -11,9 +11,11 @@ pub mod logs;
 mod process;
 mod replaced;
 mod seams;
+mod successor;
 pub mod tape;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};
 pub use process::{found, run, stop_signal};
 pub use seams::{Parts, Seams};
+pub use successor::found_successor;

@@ -57,6 +57,7 @@ pub fn deal(
         validators: members,
         beacon_key: BlsKey(sharing.public().encode()[..].try_into().expect("a key has 96 bytes")),
         chains,
+        follows: None,
     };
     Founded { genesis, validators, registrar }
 }

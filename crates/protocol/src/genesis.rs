@@ -2,7 +2,7 @@
 
 use crate::{
     BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_VALIDATORS,
-    PublicKey, Registration, bls, format,
+    PublicKey, Registration, Succession, bls, format,
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,13 @@ pub enum GenesisError {
     Param(&'static str),
     #[error("with this registrar's key another genesis could have the same hash; make a new key")]
     Registrar,
+    #[error("a genesis that follows another must {0}")]
+    Successor(&'static str),
+    #[error(
+        "the genesis has format version 1, and this software only verifies such a network's proofs; \
+         keep its data, and carry it over with `lattice change`, as docs/carry-over.md describes"
+    )]
+    FirstRelease,
 }
 
 /// One validator.
@@ -203,11 +210,18 @@ pub struct Genesis {
     /// Verifies beacons.
     pub beacon_key: BlsKey,
     pub chains: Vec<Registration>,
+    /// Absent in a network's first genesis. [`Self::hash`] covers it in its own way.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Succession>,
 }
 
 impl Genesis {
     pub fn hash(&self) -> Digest {
-        Digest::of("genesis", self)
+        match &self.follows {
+            None => Digest::of("genesis", self),
+            Some(follows) => follows.link(self).hash(follows.predecessor, self),
+        }
     }
 
     pub fn to_json(&self) -> String {
@@ -216,12 +230,16 @@ impl Genesis {
 
     /// Whether this software can take part in the network. Verifying its proofs does not need that.
     pub fn check_current(&self) -> Result<(), GenesisError> {
+        if self.version == format::FIRST_GENESIS.version {
+            return Err(GenesisError::FirstRelease);
+        }
         Ok(format::GENESIS.check(self.version)?)
     }
 
     /// The checks that are cheap enough for every start.
     pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
         format::FIRST_GENESIS.check(self.version).or(self.check_current())?;
+        self.follows.iter().try_for_each(|follows| follows.check_shape(self))?;
         if !(4..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }

@@ -2,7 +2,8 @@
 //! genesis.
 
 use crate::{
-    BlockId, Digest, Finalization, Header, RelayHeader, Serial, ValidatorSet, format, merkle::climb,
+    BlockId, Digest, Finalization, Header, Link, RelayHeader, Serial, ValidatorSet, format,
+    merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -144,10 +145,16 @@ pub struct Proof {
     pub path: Vec<Digest>,
     #[serde(rename = "seal")]
     pub finality_certificate: FinalityCertificate,
+    /// They lead from the network's first genesis to `genesis`. They follow from that genesis, so
+    /// validators neither store them nor send them to each other.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<Link>,
 }
 
 impl Proof {
-    /// The ruling that it proves, of whatever kind.
+    /// The ruling that it proves, of whatever kind. It must be of this very epoch, since each numbers
+    /// its serials and drops anew.
     pub fn verify_ruling(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
         format::PROOF.check(self.version)?;
         if self.genesis != validator_set.hash() {
@@ -163,9 +170,15 @@ impl Proof {
         Ok(self.ruling)
     }
 
-    /// The block that it proves final.
+    /// The same, for a proof from any epoch of the network.
+    pub fn verify_in_its_epoch(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
+        format::PROOF.check(self.version)?;
+        validator_set.in_epoch_of(self, |signers| self.verify_ruling(signers))
+    }
+
+    /// The block that it proves final, in any epoch of the network.
     pub fn verify(&self, validator_set: &ValidatorSet) -> Result<BlockId, ProofError> {
-        match self.verify_ruling(validator_set)? {
+        match self.verify_in_its_epoch(validator_set)? {
             Ruling { kind: RulingKind::Final, block, .. } => Ok(block),
             other => Err(ProofError::NotFinal(other.kind)),
         }

@@ -1,7 +1,7 @@
 //! A genesis made ready for use: its hash, its thresholds and its parsed keys.
 
 use crate::{
-    Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
+    Digest, Genesis, GenesisError, Link, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
     Thresholds, ValidatorIndex, bls, lately::Lately, probe::Chore,
 };
 use blst::MultiPoint;
@@ -20,6 +20,7 @@ const HASHED: usize = 512;
 pub struct ValidatorSet {
     genesis: Genesis,
     hash: Digest,
+    links: Vec<Link>,
     needs: Needs,
     identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
     voting: Vec<bls::PublicKey>,
@@ -42,6 +43,7 @@ impl ValidatorSet {
         let beacon_key = bls::PublicKey::key_validate(&genesis.beacon_key.0);
         Ok(Arc::new(Self {
             hash: genesis.hash(),
+            links: genesis.follows.iter().map(|follows| follows.link(&genesis)).collect(),
             needs: Needs::new(Thresholds::new(voting.len()).faulty(), SOUNDNESS_BITS),
             identities: vec![OnceLock::new(); voting.len()],
             voting_sum: voting.add(),
@@ -60,6 +62,7 @@ impl ValidatorSet {
     pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
         Arc::new(Self {
             genesis: self.genesis.clone(),
+            links: self.links.clone(),
             needs: Needs::new(self.thresholds().faulty(), soundness_bits),
             identities: self.identities.clone(),
             voting: self.voting.clone(),
@@ -68,6 +71,36 @@ impl ValidatorSet {
             hashed: Lately::new(),
             ..*self
         })
+    }
+
+    /// The same keys in the epoch with this `hash`, at other URLs if any are given.
+    pub(crate) fn under(&self, hash: Digest, apis: &[String]) -> Self {
+        let Genesis { params, validators, .. } = &self.genesis;
+        let (params, mut validators) = (params.clone(), validators.clone());
+        validators.iter_mut().zip(apis).for_each(|(member, api)| member.api.clone_from(api));
+        Self {
+            genesis: Genesis {
+                params,
+                validators,
+                chains: Vec::new(),
+                follows: None,
+                ..self.genesis
+            },
+            hash,
+            links: Vec::new(),
+            needs: self.needs.clone(),
+            identities: self.identities.clone(),
+            voting: self.voting.clone(),
+            engine_keys: OnceLock::new(),
+            good: Lately::new(),
+            hashed: Lately::new(),
+            ..*self
+        }
+    }
+
+    /// Those that lead here from the network's first genesis.
+    pub(crate) fn links(&self) -> &[Link] {
+        &self.links
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {

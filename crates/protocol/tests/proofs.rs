@@ -51,6 +51,7 @@ fn proof(
         index: 2,
         path: tree.path(2),
         finality_certificate,
+        links: Vec::new(),
     })
 }
 

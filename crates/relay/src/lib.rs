@@ -7,6 +7,7 @@
 //! | stage | module |
 //! |---|---|
 //! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
+//! | what a later epoch starts with | `opening` |
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
@@ -40,6 +41,7 @@ mod limits;
 mod lists;
 mod modules;
 mod offence;
+mod opening;
 mod outgoing;
 mod pending;
 mod pool;
@@ -62,7 +64,7 @@ pub use kind::{KINDS, Kind, Name, entry_bytes};
 pub use leaders::LeaderSeeds;
 pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES};
 pub use modules::{Registered, Upload};
-pub use offence::{Evidence, Offence, OffenceError};
+pub use offence::{Evidence, Offence, OffenceError, ProvenOffence};
 pub use pending::Pending;
 pub use pool::Pool;
 pub use rejection::{Refusal, Rejection, Standing};

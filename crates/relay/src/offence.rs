@@ -38,6 +38,14 @@ pub struct Offence {
 
 commit_whole!(Offence);
 
+/// An entry of `/v1/offences`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenOffence {
+    pub offence: Offence,
+    /// Of the dispute's outcome.
+    pub proof: Proof,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OffenceError {
     #[error(transparent)]
@@ -53,6 +61,10 @@ pub enum OffenceError {
 impl Offence {
     /// Checks it against the genesis alone. `proof` is of the block's invalid or upheld ruling.
     pub fn verify(&self, validator_set: &ValidatorSet, proof: &Proof) -> Result<(), OffenceError> {
+        validator_set.in_epoch_of(proof, |signers| self.verify_in(signers, proof))
+    }
+
+    fn verify_in(&self, validator_set: &ValidatorSet, proof: &Proof) -> Result<(), OffenceError> {
         let ruling = proof.verify_ruling(validator_set)?;
         if (ruling.block, ruling.serial) != (self.block, self.serial) {
             return Err(OffenceError::OtherRuling);

@@ -76,6 +76,40 @@ impl Net {
         }
     }
 
+    /// As [`Self::new`], for a successor whose one chain has `tip` final blocks. It comes with its
+    /// predecessor, whose genesis has this `version`.
+    pub fn carried(version: u8, tip: u64) -> (Self, Arc<ValidatorSet>) {
+        use lattice_protocol::{Genesis, InheritedChain, Opening, Succession};
+        let mut net = Self::at_genesis(4, 1, Params::with_block_time(250));
+        let mut genesis = net.validator_set.genesis().clone();
+        let first = ValidatorSet::new(Genesis { version, ..genesis.clone() }).expect("a version");
+        let own = genesis.chains.remove(0);
+        let chains = vec![InheritedChain {
+            allowance: own.allowance(),
+            name: own.name,
+            owner: own.owner,
+            producers: own.producers,
+            suspects: Vec::new(),
+            sequence: 0,
+            registrar_sequence: 0,
+            suspended: false,
+            tip: Tip { number: tip, id: BlockId([1; 32]), head: Head::ZERO },
+            proof: None,
+            rules: vec![(tip + 1, own.rules)],
+            upload: Vec::new(),
+            invalid: Vec::new(),
+        }];
+        let opening = Opening { height: 1, time_ms: 0, chains, disabled: Vec::new() };
+        let (predecessor, predecessor_apis) = (first.hash(), vec![String::new(); 4]);
+        genesis.follows = Some(Succession { epoch: 2, predecessor, predecessor_apis, opening });
+        net.validator_set = ValidatorSet::new(genesis).expect("a successor");
+        net.state = State::genesis(&net.validator_set).expect("a toy chain");
+        let tickets = |(v, keys)| Tickets::new(net.validator_set.clone(), keys, v);
+        net.tickets = (0..).zip(net.keys.iter()).map(tickets).collect();
+        net.step(&net.commitments_due());
+        (net, first)
+    }
+
     pub fn everyone(&self) -> std::ops::Range<ValidatorIndex> {
         self.validator_set.thresholds().indices()
     }
@@ -218,6 +252,7 @@ impl Net {
             index: index as u32,
             path: Tree::new(leaves.collect()).path(index),
             finality_certificate: self.seal(header),
+            links: Vec::new(),
         }
     }
 

@@ -15,6 +15,19 @@ pub struct Args {
     /// The data directory [default: HOME/data]
     #[arg(long, env = "LATTICE_DATA")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    sockets: Sockets,
+    /// This key has run before, on any disk: found nothing, so that it starts fenced
+    // It keeps a key that has voted before from contradicting those votes. It is off because a
+    // fenced validator waits for the others, so a new network could not start. Turn it on when both
+    // the configuration and the data are lost. There is no gain to measure. See
+    // `journal/operating.md` and `journal/restarts.md`.
+    #[arg(long)]
+    rejoin: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Sockets {
     /// Where to listen for other validators [default: the port on its card]
     #[arg(long)]
     listen: Option<SocketAddr>,
@@ -23,13 +36,6 @@ pub struct Args {
     api: Option<SocketAddr>,
     #[command(flatten)]
     tls: crate::tls::Options,
-    /// This key has run before, on any disk: found nothing, so that it starts fenced
-    // It keeps a key that has voted before from contradicting those votes. It is off because a
-    // fenced validator waits for the others, so a new network could not start. Turn it on when both
-    // the configuration and the data are lost. There is no gain to measure. See
-    // `journal/operating.md` and `journal/restarts.md`.
-    #[arg(long)]
-    rejoin: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -41,41 +47,53 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let validator_set = read_genesis(&args.home.join("genesis.json"))?;
     validator_set.genesis().check_possession()?;
-    let Identity { validator_set, me, .. } =
-        Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
-    let member = &validator_set.genesis().validators[usize::from(me)];
-    let tls = args.tls.files()?;
-    tls.clone().map(TlsFiles::watch).transpose()?;
-    let published = own_port(member.api.trim_end_matches('/'), tls.is_some());
-    let config = Config {
-        genesis: "genesis.json".into(),
-        keys: "validator.key".into(),
-        data: args.data.map_or(Ok("data".into()), std::path::absolute)?,
-        listen: args
-            .listen
-            .or_else(|| bound_for(&member.address))
-            .context("its card has no port; use --listen")?,
-        api: args.api.or(published).unwrap_or_else(Config::default_api),
-        tls,
-        checkers: None,
-        threads: None,
-        peers: Default::default(),
-        reads_per_second: None,
-        tape: None,
-    };
+    ensure!(
+        args.rejoin || validator_set.opening().is_none(),
+        "this genesis follows another, so found its validator with `lattice change accept`. If that \
+         was done before, use --rejoin"
+    );
+    let identity = Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
+    let (me, config) = (identity.me, args.sockets.config(&identity, args.data)?);
     if !args.rejoin {
         lattice_node::found(&args.home.join(&config.data))
             .context("if this validator was founded before, use --rejoin")?;
     }
     config.save(&path)?;
-    if Some(config.api) != published && config.api.ip().is_loopback() {
-        eprintln!(
-            "clients will call {}, so a proxy must lead from there to {}",
-            member.api, config.api
-        );
-    }
     println!("validator {me} is ready: lattice validator --config {}", path.display());
     Ok(())
+}
+
+impl Sockets {
+    /// A new validator's configuration, with its files in its home.
+    pub fn config(self, identity: &Identity, data: Option<PathBuf>) -> anyhow::Result<Config> {
+        let member = &identity.validator_set.genesis().validators[usize::from(identity.me)];
+        let tls = self.tls.files()?;
+        tls.clone().map(TlsFiles::watch).transpose()?;
+        let published = own_port(member.api.trim_end_matches('/'), tls.is_some());
+        let config = Config {
+            genesis: "genesis.json".into(),
+            keys: "validator.key".into(),
+            data: data.map_or(Ok("data".into()), std::path::absolute)?,
+            listen: self
+                .listen
+                .or_else(|| bound_for(&member.address))
+                .context("its card has no port; use --listen")?,
+            api: self.api.or(published).unwrap_or_else(Config::default_api),
+            tls,
+            reads_per_second: None,
+            checkers: None,
+            threads: None,
+            peers: Default::default(),
+            tape: None,
+        };
+        if Some(config.api) != published && config.api.ip().is_loopback() {
+            eprintln!(
+                "clients will call {}, so a proxy must lead from there to {}",
+                member.api, config.api
+            );
+        }
+        Ok(config)
+    }
 }
 
 /// Where to listen for a card's URL, unless that is a proxy's: it has a path, or a scheme that the

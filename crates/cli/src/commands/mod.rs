@@ -22,6 +22,7 @@ mod audit;
 mod caps;
 mod ceremony;
 mod chain;
+mod change;
 mod devnet;
 mod doctor;
 mod drill;
@@ -56,4 +57,5 @@ commands! {
     Init => init,
     Validator => validator,
     Doctor => doctor,
+    Change => change,
 }

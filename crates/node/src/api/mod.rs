@@ -8,6 +8,7 @@ mod explorer;
 mod hand_in;
 mod padded;
 mod places;
+mod predecessor;
 mod problems;
 mod reads;
 mod records;
@@ -39,6 +40,7 @@ pub type Metrics = Arc<dyn Fn() -> String + Send + Sync>;
 
 struct Api {
     validator: Handle,
+    predecessor: predecessor::Predecessor,
     metrics: Metrics,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
@@ -81,7 +83,9 @@ struct Document;
 
 /// Every route. Call it on a tokio runtime, and give the result to [`serve`].
 pub fn router(validator: Handle, metrics: Metrics) -> Router {
+    let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let api = Arc::new(Api {
+        predecessor: predecessor::Predecessor::new(validator_set, move || own.state().time_ms()),
         validator,
         metrics,
         limits: Default::default(),

@@ -164,7 +164,7 @@ pub async fn disputes(
 }
 
 /// Why a validator is disabled (R9). `lattice verify --offences` checks it.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct ProvenOffence {
     #[schema(value_type = Object)]
     offence: Offence,
@@ -189,8 +189,12 @@ pub async fn offences(
                 .await?
                 .map_err(problems::missing)?,
         };
-        all.push(ProvenOffence { offence, proof });
+        all.push(ProvenOffence { offence, proof: api.validator.validator_set().linked(proof) });
     }
+    let inherited = api.validator.validator_set().opening().into_iter().flat_map(|it| &it.disabled);
+    let inherited: Result<Vec<_>, _> =
+        inherited.map(|it| serde_json::from_str(&it.evidence)).collect();
+    all.splice(..0, inherited.map_err(|error| Code::Internal.because(error))?);
     large(&api, json(&all))
 }
 

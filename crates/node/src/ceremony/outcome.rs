@@ -54,6 +54,7 @@ impl Outcome {
             validators: (0..).zip(plan.cards()).map(member).collect::<Option<_>>()?,
             beacon_key: key(sharing.public()),
             chains: Vec::new(),
+            follows: None,
         };
         let (dealers, revealed) = (among(plan, output.dealers()), among(plan, output.revealed()));
         Some(Self { genesis, dealers, revealed, logs })

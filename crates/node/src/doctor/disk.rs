@@ -69,9 +69,11 @@ pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<Chain
         Err(error) => return Finding::new("space", Grade::Warn, error.to_string(), advice),
     };
     let founding = validator_set.genesis().chains.iter().map(|c| (c.rules.limits, c.interval_ms));
+    let inherited = validator_set.opening().into_iter().flat_map(|opening| &opening.chains);
+    let inherited = inherited.map(|it| (it.allowance.limits, it.allowance.interval_ms));
     let loads: Vec<_> = match chains {
         Some(chains) => chains.iter().map(|chain| (chain.limits, chain.interval_ms)).collect(),
-        None => founding.collect(),
+        None => founding.chain(inherited).collect(),
     };
     let (retention_ms, parts) =
         (validator_set.params().retention_ms, validator_set.thresholds().data_chunks());

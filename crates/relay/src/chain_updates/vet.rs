@@ -163,7 +163,7 @@ impl State {
         self.vet_allowance(params, &chain.name, allowance, from_number)
     }
 
-    pub(super) fn vet_registration(
+    pub(crate) fn vet_registration(
         &self,
         validator_set: &ValidatorSet,
         new: &Registration,

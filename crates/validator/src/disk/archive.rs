@@ -159,6 +159,7 @@ impl Archive {
                 index,
                 path: tree.path(index as usize),
                 finality_certificate: finalized.finality_certificate.clone(),
+                links: Vec::new(),
             };
             let (header, timeline) = (ruled.header.clone(), Some(ruled.timeline.clone()));
             let record = BlockRecord { header, proof: Some(proof), timeline };

@@ -127,6 +127,9 @@ impl Handle {
         let query = series.query(number);
         let record = match self.0.archive.get_or_header(&query, &self.0.chunks).await {
             Some(record) => record,
+            None if self.0.archive.coverage.is_inherited(&chain.finalized.id) => {
+                return Err(Missing::Expired);
+            }
             None if number < chain.finalized.number
                 && self.0.archive.coverage.is_over(&series, number) =>
             {

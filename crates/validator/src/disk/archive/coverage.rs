@@ -9,7 +9,7 @@ use crate::{
     wire::{Query, Series},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Proof, Serial};
+use lattice_protocol::{BlockId, Opening, Proof, Serial};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{
@@ -52,6 +52,8 @@ struct Inner {
     is_unsaved: bool,
     /// Its rulings have been filed, unless a snapshot skipped them.
     state: Option<Arc<State>>,
+    /// The tips that an earlier epoch has proven.
+    inherited: BTreeSet<BlockId>,
 }
 
 #[derive(Clone)]
@@ -116,6 +118,7 @@ impl Coverage {
             let is_here = || {
                 let has = |key| self.index.kept_until(key).is_some();
                 has(tip_key(&tip.id))
+                    || self.is_inherited(&tip.id)
                     || self.seems_here(&series, tip.number) && has(key(&Query::Block(tip.id)))
             };
             (tip.number > 0 && self.is_over(&series, tip.number) && !is_here())
@@ -170,6 +173,18 @@ impl Coverage {
         let inner = self.inner.lock();
         let spans = inner.marks.spans.iter().filter(|(_, span)| span.over > 0);
         spans.map(|(series, span)| (series.clone(), span.over)).collect()
+    }
+
+    /// Each chain's proofs begin after its tip in `opening`. No validator of this epoch has earlier ones.
+    pub fn begin_after(&self, opening: &Opening) {
+        for chain in &opening.chains {
+            self.note_over(&Series::Final(chain.name.clone()), chain.tip.number);
+            self.inner.lock().inherited.insert(chain.tip.id);
+        }
+    }
+
+    pub fn is_inherited(&self, tip: &BlockId) -> bool {
+        self.inner.lock().inherited.contains(tip)
     }
 
     pub fn follow(&self, state: Arc<State>) {

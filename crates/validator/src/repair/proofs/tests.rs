@@ -54,3 +54,16 @@ fn proofs_are_over_only_on_the_word_of_a_third_and_one() {
     assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (1, Recall::Recent));
     assert_eq!(numbers(&h.ctx.disk.proofs.lacking_for_good()), [5], "only the tip is still wanted");
 }
+
+#[test]
+fn no_proof_of_an_earlier_epoch_is_missed() {
+    let (mut h, mut proofs) = wiped(4, 0);
+    let (mut net, _) = lattice_relay::testing::Net::carried(1, 1000);
+    h.ctx.disk.proofs.begin_after(net.validator_set.opening().unwrap());
+    h.ctx.disk.proofs.follow(net.state.clone().into());
+    assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (0, Recall::Recent));
+    let serial = net.include(&chain(0));
+    net.approve(serial);
+    h.ctx.disk.proofs.follow(net.state.into());
+    assert_eq!(numbers(&proofs.on_tick(&mut h.ctx)), [1001]);
+}

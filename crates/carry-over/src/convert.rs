@@ -1,0 +1,85 @@
+//! From the first release's formats to today's.
+
+use crate::{
+    Plan,
+    release_1::{self as old, Queued, Snapshot, Terms},
+};
+use anyhow::Context;
+use lattice_client::Draft;
+use lattice_protocol::{
+    Allowance, CARRIED_EPOCH, Genesis, InheritedChain, Limits, Member, Opening, Part, Proof, Rules,
+    SignedHeader, SigningKey, Succession, Tip, ValidatorSet, format,
+};
+
+const OLD_PART_BYTES: usize = 64 << 10;
+
+fn limits(old::Limits { fuel, memory_bytes, bundle_bytes }: old::Limits) -> Limits {
+    Limits { fuel, memory_bytes, bundle_bytes }
+}
+
+/// A sealed chain, with what the seal took from its `former` terms put back.
+pub fn chain(
+    snapshot: &Snapshot,
+    sealed: &old::Chain,
+    former: &Terms,
+    proof: Option<Proof>,
+) -> anyhow::Result<InheritedChain> {
+    let refuelled = |sealed| old::Limits { fuel: former.allowance.limits.fuel, ..sealed };
+    let rules = sealed.schedule().map(|(from, (hash, sealed))| {
+        let module = snapshot.modules.get(&hash).context("the snapshot lacks a module")?.clone();
+        let limits = limits(former.limits_of(from, hash).unwrap_or(refuelled(sealed)));
+        Ok((from, Rules { module, limits }))
+    });
+    let upload = sealed.upload.iter().flat_map(|&(module, module_bytes, ref parts)| {
+        let placed = (0..).step_by(OLD_PART_BYTES).zip(parts.iter().cloned());
+        placed.map(move |(offset, bytes)| Part { module, module_bytes, offset, bytes })
+    });
+    let old::Chain { interval_ms, burst, module_quota, .. } = *sealed;
+    let old::Tip { number, id, head } = sealed.finalized;
+    let limits = limits(refuelled(sealed.limits));
+    Ok(InheritedChain {
+        name: sealed.name.clone(),
+        owner: sealed.owner,
+        producers: sealed.producers.clone(),
+        suspects: sealed.suspects.clone(),
+        allowance: Allowance { limits, interval_ms, burst, module_quota },
+        sequence: sealed.sequence,
+        registrar_sequence: sealed.registrar_sequence,
+        suspended: former.suspended,
+        tip: Tip { number, id, head },
+        proof,
+        rules: rules.collect::<anyhow::Result<_>>()?,
+        upload: upload.collect(),
+        invalid: sealed.invalid.clone(),
+    })
+}
+
+/// The successor of `old`: the same keys, with the plan's settings and addresses.
+pub fn genesis(old: &ValidatorSet, plan: &Plan, opening: Opening) -> Genesis {
+    let members = &old.genesis().validators;
+    let moved = members.iter().zip(&plan.validators).map(|(member, place)| Member {
+        address: place.address.clone(),
+        api: place.api.clone(),
+        ..member.clone()
+    });
+    let follows = Succession {
+        epoch: CARRIED_EPOCH,
+        predecessor: old.hash(),
+        predecessor_apis: members.iter().map(|member| member.api.clone()).collect(),
+        opening,
+    };
+    Genesis {
+        version: format::GENESIS.version,
+        params: plan.params.clone(),
+        validators: moved.collect(),
+        chains: Vec::new(),
+        follows: Some(follows),
+        ..old.genesis().clone()
+    }
+}
+
+/// A queued block, signed for the new epoch. Its header is the same, and so is its id.
+pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queued: Queued) -> Draft {
+    let Queued { header, bundle, chain_updates, .. } = queued;
+    Draft { header: SignedHeader::new(new, key, header), bundle, chain_updates, key: None }
+}

@@ -1,0 +1,43 @@
+//! A carry-over of a network that keeps everything only for seconds.
+
+use crate::{
+    NEW, OLD, REGISTRAR, SNAPSHOTS,
+    common::eventually,
+    history::{register, start_network},
+    site::Site,
+    start_successor, use_free_ports, verify,
+};
+
+#[test]
+#[ignore = "long"]
+fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_old_validators_may_leave() {
+    let site = &Site::new();
+    let old = start_network(site, "--validators 4 --retention-ms 10000", &[(3, "false-dispute")]);
+    register(site);
+    let api = &site.apis("old/genesis.json")[0];
+    site.run(&format!("old submit {OLD} --key team.key busy bundle"));
+    // An accusation counts only if it comes before its block is final.
+    eventually("the accuser is disabled", || {
+        site.run(&format!("old submit {OLD} --key team.key idle bundle"));
+        site.json(&format!("{api}/v1/offences"))[0]["offence"]["evidence"].get("votes").cloned()
+    });
+    eventually("the proof has expired", || {
+        (site.answer(&format!("{api}/v1/chains/busy/final/1")).0 == 410).then_some(())
+    });
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    use_free_ports(site);
+    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
+    // One operator never comes.
+    let _validators = start_successor(site, 3);
+    drop(old);
+
+    let (_gateway, url) = site.gateway("new", NEW);
+    let id = site.post(&url, "wait=final", "the second");
+    assert_eq!(verify(site, &format!("{url}/v1/chains/busy/final/2?wait_ms=25000")), id);
+    assert_eq!(site.answer(&format!("{url}/v1/chains/busy/final/1")).0, 410);
+    let api = &site.apis("change/genesis.json")[0];
+    site.write("offences.json", site.json(&format!("{api}/v1/offences")));
+    assert!(
+        site.run(&format!("new verify {NEW} --offences offences.json")).contains("validator 3")
+    );
+}

@@ -1,0 +1,130 @@
+//! Reads of blocks from the epoch before this one.
+//!
+//! No chunk or proof moves between epochs, but for each tip's proof, which is in the genesis. So where
+//! this epoch has no record, the old validators are asked, and their answers are verified as a client
+//! would. Their silence means "try again" until all that they kept has had its life.
+
+use bytes::Bytes;
+use lattice_client::{Client, Error};
+use lattice_http::{
+    Code, Problem,
+    server::Permits,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{BlockId, ChainName, Proof, ValidatorSet};
+use lattice_validator::proof_life_ms;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// Under a client's patience.
+const ANSWER_TIME: Duration = Duration::from_secs(4);
+const BUNDLE_TIME: Duration = Duration::from_secs(30);
+
+pub struct Predecessor {
+    validator_set: Arc<ValidatorSet>,
+    /// A first epoch has none.
+    client: Option<Client>,
+    relay_ms: Box<dyn Fn() -> u64 + Send + Sync>,
+    questions: Permits,
+    bundles: Permits,
+}
+
+fn is_absent(problem: &Problem) -> bool {
+    matches!(problem.code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
+}
+
+/// Each read takes this epoch's `own` answer, and replaces it only if that finds nothing.
+impl Predecessor {
+    pub fn new(
+        validator_set: Arc<ValidatorSet>,
+        relay_ms: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            client: validator_set.predecessor().map(Client::new),
+            validator_set,
+            relay_ms: Box::new(relay_ms),
+            questions: Permits::new("forwarded_reads", 64, Duration::from_secs(1)),
+            bundles: Permits::new("forwarded_bundles", 8, Duration::from_secs(5)),
+        }
+    }
+
+    pub async fn block(&self, id: BlockId, own: Problem) -> Result<BlockStatus, Problem> {
+        if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
+            return Ok(BlockStatus::ruled(&proof));
+        }
+        let status = self.ask(own.clone(), |old| old.block(id)).await?;
+        match own.code {
+            _ if status.stage.is_end() => Ok(status),
+            Code::Expired => Err(own),
+            // How far it had come in the old epoch counts for nothing in this one.
+            _ => Ok(BlockStatus::new(&status.header, Stage::Received)),
+        }
+    }
+
+    pub async fn ruling(&self, id: BlockId, own: Problem) -> Result<Proof, Problem> {
+        if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
+            return Ok(proof);
+        }
+        self.ask(own, |old| old.ruling(id)).await
+    }
+
+    pub async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        own: Problem,
+    ) -> Result<Proof, Problem> {
+        let is_it = |it: &Proof| (&it.header.chain, it.header.number) == (name, number);
+        if let Some(proof) = self.tip_proof(is_it) {
+            return Ok(proof);
+        }
+        let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
+        if chain.is_none_or(|chain| number > chain.tip.number) {
+            return Err(own);
+        }
+        self.ask(own, |old| old.final_block(name, number)).await
+    }
+
+    pub async fn bundle(&self, id: BlockId, own: Problem) -> Result<Bytes, Problem> {
+        self.ask_within((&self.bundles, BUNDLE_TIME), own, |old| old.bundle(id)).await
+    }
+
+    fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
+        let chains = self.validator_set.opening()?.chains.iter();
+        chains.filter_map(|chain| chain.proof.as_ref()).find(|proof| is_it(proof)).cloned()
+    }
+
+    async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        own: Problem,
+        read: impl FnOnce(&'a Client) -> F,
+    ) -> Result<T, Problem> {
+        self.ask_within((&self.questions, ANSWER_TIME), own, read).await
+    }
+
+    async fn ask_within<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        (permits, time): (&Permits, Duration),
+        own: Problem,
+        read: impl FnOnce(&'a Client) -> F,
+    ) -> Result<T, Problem> {
+        let old = self.client.as_ref().zip(self.validator_set.opening());
+        let Some((client, opening)) = old.filter(|_| is_absent(&own)) else { return Err(own) };
+        let age_ms = (self.relay_ms)().saturating_sub(opening.time_ms);
+        if age_ms > proof_life_ms(self.validator_set.params()) {
+            return Err(own);
+        }
+        // Boxed, or every read of every network would carry the room for a client's survey.
+        let answer = permits.take(1)?.hold(timeout(time, Box::pin(read(client)))).await?;
+        match answer.map(|answer| answer.map_err(Problem::from)) {
+            Ok(Ok(found)) => Ok(found),
+            Ok(Err(no)) if is_absent(&no) || no.code == Code::NotFinal => {
+                let says_more = matches!(no.code, Code::Expired | Code::NotFinal);
+                Err(if says_more && own.code != Code::Expired { no } else { own })
+            }
+            _ => Err(Code::Unavailable.because(
+                "the block may be from before the carry-over, and too few of the old validators answer",
+            )),
+        }
+    }
+}
