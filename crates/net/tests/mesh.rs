@@ -351,3 +351,34 @@ fn a_port_in_use_is_named() {
         assert!(error.contains(&addresses[0].to_string()) && error.contains("in use"), "{error}");
     });
 }
+
+/// Bug 315. Nobody asks to reconnect, so only the regular probes can tell the two connections apart.
+#[test]
+#[ignore = "long"]
+fn a_connection_whose_bytes_vanish_is_replaced_and_an_idle_one_is_kept() {
+    test(|context| async move {
+        let (mut ports, addresses) = ports(4);
+        let (path, far) = (ports.remove(3), addresses[1]);
+        let advertised = [addresses[0], addresses[3], addresses[2]];
+        let start = |(index, port)| {
+            let context = context.child(["low", "middle", "high"][index]);
+            let known = if index == 0 { &advertised } else { &addresses[..3] };
+            mesh::start(&context, port, config(index, known)).unwrap()
+        };
+        let networks: Vec<_> = ports.into_iter().enumerate().map(start).collect();
+        let call =
+            async || (path.accept().await.unwrap().0, TcpStream::connect(far).await.unwrap());
+        let mut first = call().await;
+        let copy = tokio::io::copy_bidirectional(&mut first.0, &mut first.1);
+        // Lets the reconnect requests of the start go by.
+        assert!(timeout(Duration::from_secs(6), copy).await.is_err());
+        all_connected(&networks).await;
+        let second = async {
+            let (mut near, mut far) = call().await;
+            tokio::io::copy_bidirectional(&mut near, &mut far).await
+        };
+        assert!(timeout(Duration::from_secs(70), second).await.is_err());
+        assert_eq!(metric(&context, "middle_mesh_connections"), 3);
+        assert_eq!(metric(&context, "high_mesh_connections"), 2);
+    });
+}
