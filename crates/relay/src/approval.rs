@@ -11,10 +11,12 @@ use lattice_protocol::{
 impl State {
     /// The heights that included a pending block, and whose beacon is not on the relay chain.
     pub fn awaited_beacons(&self) -> Vec<u64> {
-        let undrawn = self.pending().filter(|block| block.beacon.is_none());
-        let mut heights: Vec<_> = undrawn.map(|block| block.height).collect();
-        heights.dedup();
-        heights
+        self.pending.undrawn().keys().copied().collect()
+    }
+
+    /// The blocks that await the beacon of this height.
+    pub fn undrawn(&self, height: u64) -> impl Iterator<Item = Serial> {
+        self.pending.undrawn().get(&height).into_iter().flatten().copied()
     }
 
     /// How long ago this block's beacon reached the relay chain, without the chain's stalls. It is
@@ -40,8 +42,7 @@ impl State {
         if beacon.height > self.height() {
             return Err(Rejection::Awaits("its height"));
         }
-        let awaits = |block: &Pending| block.height == beacon.height && block.beacon.is_none();
-        self.pending().any(|block| awaits(block)).then_some(()).ok_or(Rejection::Obsolete)
+        self.undrawn(beacon.height).next().map(drop).ok_or(Rejection::Obsolete)
     }
 
     /// The block that these approvals are for, if it still lacks its approval.
@@ -111,7 +112,7 @@ impl Draft<'_> {
         beacon.check(self.validator_set)?;
         self.state.groups.observe(beacon);
         let (now, time_ms) = (self.state.now, self.state.time_ms);
-        for serial in self.state.serials(|block| block.height == beacon.height) {
+        for serial in self.state.pending.take_undrawn(beacon.height) {
             let block = self.state.edit_pending(serial);
             block.beacon = Some(*beacon);
             block.drawn_at = Some(now);
@@ -138,6 +139,7 @@ impl Draft<'_> {
         let block = self.state.edit_pending(draw.serial);
         block.certificate = Some((level, signers));
         block.keep(certificate);
+        self.certified.insert(draw.serial);
         Ok(())
     }
 
@@ -160,8 +162,11 @@ impl Draft<'_> {
     /// Approves the blocks whose certificates came in this relay block, unless it has also disabled
     /// one of their signers.
     pub fn approve(&mut self) {
-        for serial in self.state.serials(|block| !block.approved && block.certificate.is_some()) {
-            let signers = self.state.pending[&serial].certificate.iter().flat_map(|c| c.1.iter());
+        for serial in std::mem::take(&mut self.certified) {
+            let Some(block) = self.state.pending_at(serial).filter(|block| !block.approved) else {
+                continue;
+            };
+            let signers = block.certificate.iter().flat_map(|c| c.1.iter());
             if signers.into_iter().any(|signer| self.state.is_disabled(signer)) {
                 self.state.edit_pending(serial).certificate = None;
             } else {

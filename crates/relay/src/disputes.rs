@@ -13,6 +13,7 @@ use lattice_protocol::{
     ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Ended disputes that are remembered: more than a third of the validators can lose at once.
 const HISTORY: usize = 512;
@@ -42,25 +43,29 @@ pub struct EndedDispute {
 commit_whole!(EndedDispute);
 
 impl State {
+    /// The blocks whose dispute is open, by serial.
+    pub fn disputed(&self) -> impl Iterator<Item = &Arc<Pending>> {
+        self.pending.accused().filter(|block| block.is_disputed())
+    }
+
     /// Whether this validator is in good standing and has no unfinished dispute of its own.
     pub fn may_accuse(&self, validator: ValidatorIndex) -> bool {
-        let open = self.pending().filter(|block| block.is_disputed());
-        let mut accusers = open.filter_map(|block| Some(block.dispute.as_ref()?.accuser));
+        let mut accusers =
+            self.disputed().filter_map(|block| Some(block.dispute.as_ref()?.accuser));
         !self.is_disabled(validator) && !accusers.any(|accuser| accuser == validator)
     }
 
     /// The disputes to work on, in the order that all validators share. A valid block soon has its
     /// certificate and an invalid one never does, so real disputes come to the front.
     pub fn dispute_queue(&self) -> Vec<Serial> {
-        let mut queue = Vec::new();
-        for chain in self.chains() {
-            let disputed = || self.pending_of(chain).filter(|block| block.is_disputed());
-            queue.extend(disputed().next());
-            queue.extend(disputed().find(|block| !block.approved));
-        }
+        let (mut chains, mut with_unapproved) = (BTreeSet::new(), BTreeSet::new());
+        let mut queue = Vec::from_iter(self.disputed().filter(|&block| {
+            let chain = &block.header.body.chain;
+            let is_lowest = chains.insert(chain);
+            !block.approved && with_unapproved.insert(chain) || is_lowest
+        }));
         let opened_ms = |block: &Pending| block.dispute.as_ref().map(|dispute| dispute.opened_ms);
         queue.sort_by_key(|block| (block.approved, opened_ms(block), block.serial));
-        queue.dedup_by_key(|block| block.serial);
         queue.iter().map(|block| block.serial).collect()
     }
 
@@ -166,9 +171,9 @@ impl Draft<'_> {
         let disputed = own.filter(|other| other.serial == accused || joins(other));
         let opened_ms = self.state.time_ms;
         for serial in Vec::from_iter(disputed.map(|block| block.serial)) {
-            let block = self.state.edit_pending(serial);
             let (valid, invalid) = Default::default();
-            block.dispute = Some(Dispute { accuser, opened_ms, valid, invalid, outcome: None });
+            let dispute = Dispute { accuser, opened_ms, valid, invalid, outcome: None };
+            let block = self.state.pending.open_dispute(serial, dispute);
             self.events.push(about!(block, Disputed, accuser));
         }
     }

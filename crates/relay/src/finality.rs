@@ -1,12 +1,13 @@
 //! The ways in which a block stops being pending: final (R8), invalid or orphaned.
 
-use crate::{Pending, Ruled, draft::Draft, event::about};
-use lattice_protocol::{Ruling, RulingKind, Timeline, Tip};
+use crate::{Event, Pending, Ruled, draft::Draft, event::about};
+use lattice_protocol::{Ruling, RulingKind, Serial, Timeline, Tip};
+use std::collections::BTreeSet;
 
 impl Draft<'_> {
     /// R8. Parents have lower serials, so one pass finalizes a whole run of blocks.
     pub fn finalize(&mut self) {
-        for serial in self.state.serials(|block| block.approved && !block.is_disputed()) {
+        for serial in self.on_moved_chains(|block| block.approved && !block.is_disputed()) {
             let block = self.state.pending[&serial].arc().clone();
             let header = &block.header.body;
             if !header.extends(&self.state.chains[&header.chain].finalized) {
@@ -16,9 +17,20 @@ impl Draft<'_> {
             chain.finalize(header.tip());
             chain.serials.retain(|&other| other != serial);
 
-            self.state.pending.edit().remove(&serial);
+            self.state.pending.remove(serial);
             self.rule(&block, RulingKind::Final);
         }
+    }
+
+    /// The blocks that pass `test`, on the chains that had one approved or upheld at this height.
+    fn on_moved_chains(&self, test: impl Fn(&Pending) -> bool) -> BTreeSet<Serial> {
+        let moved = BTreeSet::from_iter(self.events.iter().filter_map(|event| match event {
+            Event::Approved { chain, .. } | Event::Upheld { chain, .. } => Some(chain),
+            _ => None,
+        }));
+        let blocks =
+            moved.into_iter().flat_map(|name| self.state.pending_of(&self.state.chains[name]));
+        blocks.filter(|block| test(block)).map(|block| block.serial).collect()
     }
 
     /// Drops an invalid block and its descendants. The chain carries on from the block's parent.
@@ -33,7 +45,7 @@ impl Draft<'_> {
         }
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
         for serial in chain.serials.split_off(kept) {
-            let Some(dropped) = self.state.pending.edit().remove(&serial) else { continue };
+            let Some(dropped) = self.state.pending.remove(serial) else { continue };
             if dropped.is_disputed() {
                 self.state.remember_dispute(&dropped);
             }

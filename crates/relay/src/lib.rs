@@ -44,6 +44,7 @@ mod offence;
 mod opening;
 mod outgoing;
 mod pending;
+mod pending_blocks;
 mod pool;
 mod rejection;
 mod shared;

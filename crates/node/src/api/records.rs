@@ -152,7 +152,7 @@ pub async fn disputes(
         let block = (ended.id, &ended.chain, ended.number);
         DisputeInfo::new(block, &ended.dispute, Some(ended.ended_ms))
     });
-    let open = state.pending().filter(|block| block.is_disputed()).filter_map(|block| {
+    let open = state.disputed().filter_map(|block| {
         let header = &block.header.body;
         Some(DisputeInfo::new(
             (block.id, &header.chain, header.number),

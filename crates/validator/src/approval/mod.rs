@@ -8,6 +8,8 @@ pub mod priority;
 mod room;
 
 #[cfg(test)]
+mod scaling;
+#[cfg(test)]
 mod tests;
 
 use crate::{context::Context, disputes::voting::Voter, wire::Message};
@@ -15,7 +17,8 @@ use assignments::Assignments;
 use checking::Checker;
 use collecting::{Collecting, Revealed};
 use draw::Beacons;
-use lattice_protocol::{Beacon, BlockId, Sifted, ValidatorIndex};
+use lattice_protocol::{Beacon, BlockId, Serial, Sifted, ValidatorIndex};
+use std::{collections::BTreeSet, mem::take};
 
 /// Nearly everything that is owed comes from an event. This is for repeats and broken connections.
 const RECONCILE_MS: u64 = 1000;
@@ -28,8 +31,13 @@ pub struct Approver {
     assignments: Assignments,
     collecting: Collecting,
     voter: Voter,
-    /// When to work out again what is owed. Events bring it forward to now.
+    /// When to look at all pending blocks again. A new state brings it forward to now.
     reconcile_at: u64,
+    /// The blocks that have a new beacon or verdict. Other events than a state look only at these.
+    touched: BTreeSet<Serial>,
+    has_new_beacon: bool,
+    /// When to work out again which votes and checks are owed.
+    owed_at: u64,
 }
 
 impl Approver {
@@ -39,10 +47,22 @@ impl Approver {
     }
 
     pub fn settle(&mut self, ctx: &mut Context) {
+        let (state, touched) = (ctx.state.clone(), take(&mut self.touched));
         if ctx.now >= self.reconcile_at {
             self.assignments.reconcile(ctx, &self.beacons);
             self.collecting.reconcile(ctx, &self.beacons);
-            self.reconcile_at = self.voter.reconcile(ctx).min(ctx.now + RECONCILE_MS);
+            (self.reconcile_at, self.owed_at) = (ctx.now + RECONCILE_MS, 0);
+        } else if !touched.is_empty() {
+            let blocks = || touched.iter().filter_map(|&serial| state.pending_at(serial));
+            self.assignments.look_at(ctx, &self.beacons, blocks());
+            self.collecting.look_at(ctx, &self.beacons, blocks());
+            self.owed_at = 0;
+        }
+        if take(&mut self.has_new_beacon) {
+            self.collecting.take_early(ctx);
+        }
+        if ctx.now >= self.owed_at {
+            self.owed_at = self.voter.reconcile(ctx);
             let owed = priority::owed(ctx, &self.assignments, &self.voter);
             self.checker.reconcile(ctx, owed);
         }
@@ -63,7 +83,7 @@ impl Approver {
             Message::Share(share) => self.beacons.on_share(ctx, from, share),
             Message::Beacon(beacon) => {
                 if self.beacons.on_beacon(ctx, from, beacon) {
-                    self.reconcile_at = 0;
+                    self.on_drawn(ctx, beacon.height);
                 }
             }
             Message::Assignments(all) => {
@@ -76,7 +96,7 @@ impl Approver {
             }
             Message::Calls(serials) => {
                 if self.assignments.on_calls(ctx, from, &serials) {
-                    self.reconcile_at = 0;
+                    self.owed_at = 0;
                 }
             }
             Message::Whole { block, bundle } => self.checker.on_whole(ctx, from, block, bundle),
@@ -84,14 +104,23 @@ impl Approver {
         }
     }
 
-    pub fn on_recorded(&mut self, block: &BlockId) {
+    pub fn on_recorded(&mut self, ctx: &Context, block: &BlockId) {
         self.checker.on_recorded(block);
-        self.reconcile_at = 0;
+        self.owed_at = 0;
+        if let Some(pending) = ctx.state.pending_block(block) {
+            self.voter.on_verdict(ctx, pending);
+            self.touched.insert(pending.serial);
+        }
     }
 
     pub fn on_recovered(&mut self, ctx: &mut Context, height: u64, result: Result<Beacon, Sifted>) {
         if self.beacons.on_recovered(ctx, height, result) {
-            self.reconcile_at = 0;
+            self.on_drawn(ctx, height);
         }
+    }
+
+    fn on_drawn(&mut self, ctx: &Context, height: u64) {
+        self.touched.extend(ctx.state.undrawn(height));
+        self.has_new_beacon = true;
     }
 }

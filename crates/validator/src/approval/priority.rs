@@ -39,11 +39,11 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
     // Those with a block that we have found invalid.
     let mut condemned = BTreeSet::new();
     let mut all = Vec::new();
-    for pending in ctx.state.pending().filter(|_| ctx.may_sign()) {
+    let disputed = ctx.state.disputed().map(|pending| pending.serial);
+    let serials =
+        BTreeSet::from_iter(assignments.unmet().chain(disputed).filter(|_| ctx.may_sign()));
+    for pending in serials.into_iter().filter_map(|serial| ctx.state.pending_at(serial)) {
         let drawn = assignments.drawn(pending.serial);
-        if drawn.is_none() && !pending.is_disputed() {
-            continue;
-        }
         let chain = &pending.header.body.chain;
         let verdict = ctx.signer.recall(pending.id).map(|recorded| recorded.verdict());
         // Each block has its own rounds, so few validators are called for all of a chain's disputed

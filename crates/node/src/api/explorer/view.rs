@@ -139,7 +139,7 @@ fn chains(state: &State, history: &History) -> Vec<Chain> {
 
 /// The open ones, most votes first, and then the newest that have ended.
 fn disputes(state: &State) -> Vec<Dispute> {
-    let open = state.pending().filter(|block| block.is_disputed()).filter_map(|block| {
+    let open = state.disputed().filter_map(|block| {
         let about = (block.id, &block.header.body.chain, block.header.body.number);
         Some(Dispute::new(about, block.dispute.as_ref()?, "open"))
     });
