@@ -129,12 +129,16 @@ struct Pair<B> {
     blobs: [Arc<B>; 2],
     /// Where the blank part begins.
     end: usize,
-    len: usize,
+    /// What the files should hold. To compare them is far cheaper than to judge them.
+    written: [Vec<u8>; 2],
 }
 
 impl<B: Blob> Pair<B> {
-    async fn append(&self, bytes: Vec<u8>) -> Result<(), DiskError> {
+    async fn append(&mut self, bytes: Vec<u8>) -> Result<(), DiskError> {
         let ([first, copy], twin) = (&self.blobs, twins::scramble(self.end, &bytes));
+        for (written, new) in self.written.iter_mut().zip([&bytes, &twin]) {
+            written[self.end..][..new.len()].copy_from_slice(new);
+        }
         let (at, options) = (self.end as u64, WriteOptions::SYNC);
         try_join(first.write_at(at, bytes, options), copy.write_at(at, twin, options)).await?;
         Ok(())
@@ -179,7 +183,7 @@ impl<E: Storage + Clock> Writer<E> {
                 let (Some(value), Some(pair)) = (newest.lock().clone(), &self.open) else {
                     return Ok(());
                 };
-                if is_replaced || self.is_out_of_place(pair, &value).await {
+                if is_replaced || self.is_out_of_place(pair).await {
                     let name = &self.folders[0].partition;
                     tracing::warn!(
                         name,
@@ -192,19 +196,18 @@ impl<E: Storage + Clock> Writer<E> {
         Ok(())
     }
 
-    /// Whether an opening might not find `value`. Or if it would find only one copy.
-    async fn is_out_of_place(&self, pair: &Pair<E::Blob>, value: &Bytes) -> bool {
-        let mut copies = [Bytes::new(), Bytes::new()];
-        for ((folder, blob), copy) in self.folders.iter().zip(&pair.blobs).zip(&mut copies) {
+    /// Whether either file is not what was written.
+    async fn is_out_of_place(&self, pair: &Pair<E::Blob>) -> bool {
+        for ((folder, blob), written) in self.folders.iter().zip(&pair.blobs).zip(&pair.written) {
             if folder.list().await.is_ok_and(|list| list != [File::Segment(self.generation)]) {
                 return true;
             }
-            *copy = blob.read_if_sound(0, pair.len as u32).await.ok().flatten().unwrap_or_default();
+            let found = blob.read_if_sound(0, written.len() as u32).await.ok().flatten();
+            if found.is_none_or(|found| found != *written) {
+                return true;
+            }
         }
-        let found = twins::read(self.generation, &copies[0], &copies[1]);
-        found.is_damaged
-            || found.value.as_ref() != Some(value)
-            || twins::scramble(0, &copies[0]) != copies[1]
+        false
     }
 
     /// The newest value, and whether a newer one may be lost.
@@ -289,9 +292,9 @@ impl<E: Storage + Clock> Writer<E> {
 
     async fn write(&mut self, value: &[u8]) -> Result<(), DiskError> {
         if let Some(pair) = &mut self.open {
-            let record = twins::record(self.generation, pair.end, pair.len, value);
+            let record = twins::record(self.generation, pair.end, pair.written[0].len(), value);
             let end = pair.end + record.len();
-            if end <= pair.len {
+            if end <= pair.written[0].len() {
                 pair.append(record).await?;
                 pair.end = end;
                 return Ok(());
@@ -309,7 +312,7 @@ impl<E: Storage + Clock> Writer<E> {
         let (bytes, end) = twins::file(self.generation, value);
         let (len, file) = (bytes.len(), File::Segment(self.generation));
         let blobs = [self.folders[0].open(file).await?.0, self.folders[1].open(file).await?.0];
-        let pair = Pair { blobs, end: 0, len };
+        let mut pair = Pair { blobs, end: 0, written: [vec![0; len], vec![0; len]] };
         pair.append(bytes).await?;
         self.open = Some(Pair { end, ..pair });
         self.keep_only(self.generation..=self.generation).await

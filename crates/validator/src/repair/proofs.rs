@@ -34,6 +34,8 @@ const BURST_MS: u64 = 200;
 const MOST_OPEN: usize = 32;
 /// Looks into the index, for all series together in one tick.
 const MOST_STEPS: u64 = 2048;
+/// A look passes over all chains, so it is rare while nothing is missing.
+const IDLE_MS: u64 = 1000;
 
 /// One pass down a series' unchecked numbers.
 struct Walk {
@@ -51,6 +53,7 @@ pub struct Proofs {
     open: usize,
     budget: Bucket,
     is_checking: bool,
+    look_at: u64,
     ask_at: u64,
     /// The peers that have yet to say which proofs are over, and what the others have said.
     awaited: Signers,
@@ -74,6 +77,12 @@ impl Proofs {
 
     /// Gives the lookups to begin.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
+        let is_idle =
+            self.walks.is_empty() && self.lasting.is_empty() && !ctx.disk.proofs.is_unsaved();
+        if is_idle && ctx.synced() && ctx.now < self.look_at {
+            return Vec::new();
+        }
+        self.look_at = if ctx.synced() { ctx.now + IDLE_MS } else { 0 };
         let mut queries = self.want_lasting(ctx);
         queries.extend(self.want_series(ctx));
         queries
