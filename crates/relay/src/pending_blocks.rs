@@ -107,9 +107,12 @@ impl BorshSerialize for PendingBlocks {
 impl BorshDeserialize for PendingBlocks {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut all = Self::default();
-        BTreeMap::<Serial, Pending>::deserialize_reader(reader)?
-            .into_values()
-            .for_each(|block| all.insert(block));
+        for (serial, block) in BTreeMap::<Serial, Pending>::deserialize_reader(reader)? {
+            if serial != block.serial {
+                return Err(io::Error::other("a pending block is filed under another serial"));
+            }
+            all.insert(block);
+        }
         Ok(all)
     }
 }
