@@ -1,6 +1,7 @@
 //! What a message would weigh if its bundle were not scaled down.
 
 use crate::{FastMap, Packet};
+use bytes::Bytes;
 use lattice_erasure::Code;
 use lattice_net::Lane;
 use lattice_protocol::{BlockId, Thresholds};
@@ -23,6 +24,10 @@ impl FullSize {
         if self.scale == 1 || *lane != Lane::Bulk {
             return bytes.len();
         }
+        self.of_bulk(bytes)
+    }
+
+    fn of_bulk(&mut self, bytes: &Bytes) -> usize {
         let (block, chunk) = match Message::parse(bytes) {
             Ok(Message::ChunkDelivery(delivery)) => {
                 let (header, block) = (&delivery.header.body, delivery.header.body.id());
@@ -31,6 +36,10 @@ impl FullSize {
                 (block, delivery.chunk)
             }
             Ok(Message::Chunk { block, chunk }) => (block, chunk),
+            Ok(Message::Chunks(all)) => {
+                let frame = bytes.len() - all.iter().map(Vec::len).sum::<usize>();
+                return frame + all.into_iter().map(|one| self.of_bulk(&one.into())).sum::<usize>();
+            }
             // Counting all of it means that a new kind of message cannot look cheaper than it is.
             _ => return bytes.len() * self.scale,
         };

@@ -4,6 +4,7 @@ pub mod assignments;
 pub mod checking;
 pub mod collecting;
 pub mod draw;
+mod party;
 pub mod priority;
 mod room;
 

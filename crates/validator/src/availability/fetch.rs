@@ -251,32 +251,64 @@ impl Fetch {
         self.source = self.sources.pop();
         if let Some(source) = self.source {
             self.asked_whole.insert(source, ctx.now);
-            self.send(ctx, vec![source], true);
+            self.asked_at = ctx.now;
+            ctx.meters.chunks_asked.inc();
+            let want = Message::Want { block: self.block, purpose: self.purpose, whole: true };
+            ctx.send(To::Some(vec![source]), &want);
         }
     }
 
     /// Asks as many more holders as are needed, until `room` bytes are used. Gives the bytes used.
     pub fn ask(&mut self, ctx: &mut Context, room: usize) -> usize {
+        Self::ask_together(ctx, &mut [self], room)
+    }
+
+    /// The same for fetches that keep in step. All rank the holders alike, so each holder gets one request.
+    pub fn ask_together(ctx: &mut Context, fetches: &mut [&mut Self], room: usize) -> usize {
+        let wanting = fetches.iter().filter(|fetch| fetch.hedge.wanted(&ctx.policy) > 0);
+        let most = room.div_ceil(wanting.map(|fetch| fetch.chunk_bytes).sum::<usize>().max(1));
+        let (mut wants, mut asked_bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let is_alone = fetches.len() == 1;
+        for fetch in fetches {
+            let (block, purpose, chosen) = (fetch.block, fetch.purpose, fetch.choose(ctx, most));
+            asked_bytes += chosen.len() * fetch.chunk_bytes;
+            if !is_alone {
+                chosen
+                    .into_iter()
+                    .for_each(|holder| wants.entry((holder, purpose)).or_default().push(block));
+            } else if !chosen.is_empty() {
+                ctx.send(To::Some(chosen), &Message::Want { block, purpose, whole: false });
+            }
+        }
+        for ((holder, purpose), blocks) in wants {
+            ctx.send(To::One(holder), &Message::Wants { blocks, purpose });
+        }
+        asked_bytes
+    }
+
+    /// Takes the next holders that are needed, and counts on them from now.
+    fn choose(&mut self, ctx: &mut Context, most: usize) -> Vec<ValidatorIndex> {
         let lacked = if self.source.is_some() { 0 } else { self.hedge.wanted(&ctx.policy) };
-        let wanted = lacked.min(room.div_ceil(self.chunk_bytes));
+        let wanted = lacked.min(most);
         // A rebuild that is kept to a small part says nothing about the whole window.
         if wanted < lacked && (self.is_for_a_check() || !ctx.link.is_needed_by_checks) {
             ctx.link.window.on_full();
         }
         if wanted == 0 {
-            return 0;
+            return Vec::new();
         }
         let mut unasked = self.unasked.take().unwrap_or_else(|| self.rank(ctx));
         let mut chosen = unasked.split_off(unasked.len().saturating_sub(wanted));
         self.unasked = Some(unasked);
         chosen.retain(|&holder| !self.given.contains(holder));
         if chosen.is_empty() {
-            return 0;
+            return Vec::new();
         }
         chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
-        let asked_bytes = chosen.len() * self.chunk_bytes;
-        self.send(ctx, chosen, false);
-        asked_bytes
+        self.asked.extend(chosen.iter().map(|&holder| (holder, ctx.now)));
+        self.asked_at = ctx.now;
+        ctx.meters.chunks_asked.inc_by(chosen.len() as u64);
+        chosen
     }
 
     /// The holders who are still to be asked, best last.
@@ -284,16 +316,6 @@ impl Fetch {
         let is_fresh =
             |&holder: &_| !self.given.contains(holder) && !self.asked.contains_key(&holder);
         ctx.peers.holders().into_iter().rev().filter(is_fresh).collect()
-    }
-
-    fn send(&mut self, ctx: &mut Context, peers: Vec<ValidatorIndex>, whole: bool) {
-        self.asked_at = ctx.now;
-        ctx.meters.chunks_asked.inc_by(peers.len() as u64);
-        if !whole {
-            self.asked.extend(peers.iter().map(|&peer| (peer, ctx.now)));
-        }
-        let want = Message::Want { block: self.block, purpose: self.purpose, whole };
-        ctx.send(To::Some(peers), &want);
     }
 }
 

@@ -8,10 +8,14 @@ pub mod link;
 pub mod serving;
 pub mod whole;
 
-use crate::{backing::Backer, context::Context, wire::Message};
+use crate::{
+    backing::Backer,
+    context::Context,
+    wire::{MOST_TOGETHER, Message},
+};
 use holding::Holder;
 use jobs::AvailabilityDone;
-use lattice_protocol::ValidatorIndex;
+use lattice_protocol::{BlockId, ValidatorIndex};
 use serving::ChunkServer;
 
 #[derive(Default)]
@@ -32,13 +36,22 @@ impl Availability {
                 self.holder.on_ask(ctx, from, block, period)
             }
             Message::Want { block, purpose, whole } => {
-                // In an idle network, nothing else would push out a chunk that has been pruned.
-                if !ctx.disk.chunks.contains(&block) && !self.holder.is_writing(block) {
-                    self.server.uncache(&block);
-                }
+                self.forget_if_pruned(ctx, block);
                 self.server.on_want(ctx, from, block, purpose, whole);
             }
+            Message::Wants { mut blocks, purpose } => {
+                blocks.truncate(MOST_TOGETHER);
+                blocks.iter().for_each(|&block| self.forget_if_pruned(ctx, block));
+                self.server.on_wants(ctx, from, &blocks, purpose);
+            }
             other => other.misrouted(),
+        }
+    }
+
+    /// In an idle network, nothing else would push out a chunk that has been pruned.
+    fn forget_if_pruned(&mut self, ctx: &Context, block: BlockId) {
+        if !ctx.disk.chunks.contains(&block) && !self.holder.is_writing(block) {
+            self.server.uncache(&block);
         }
     }
 
