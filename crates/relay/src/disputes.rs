@@ -201,7 +201,7 @@ impl Draft<'_> {
             dispute if dispute.invalid.len() >= two_thirds => Some(Verdict::Invalid),
             dispute => (dispute.valid.len() >= two_thirds).then_some(Verdict::Valid),
         };
-        let decided = self.state.pending().filter_map(|b| Some((b.serial, outcome(b)?)));
+        let decided = self.state.disputed().filter_map(|b| Some((b.serial, outcome(b)?)));
         let decided: Vec<_> = decided.collect();
         for &(serial, verdict) in &decided {
             if self.state.pending.contains_key(&serial) {
