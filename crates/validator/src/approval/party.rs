@@ -9,7 +9,7 @@ const LEAST_HOLDERS: usize = 32;
 
 /// `first`, and those that it takes along from `waiting`. Each must be `admitted`.
 ///
-/// A party's bundles all arrive at its end, so it has only what the link brings in a few round trips.
+/// A party's bundles all arrive at its end, so it has only what the link brings in about one round trip.
 /// Disputes keep their order, since the end of one makes others moot.
 pub fn gather(
     ctx: &Context,
@@ -27,8 +27,10 @@ pub fn gather(
     if !suits(&first) || ctx.thresholds().data_chunks() < LEAST_HOLDERS {
         return vec![first];
     }
-    let mut room =
-        (ctx.link.window.bytes() * ctx.policy.together_windows).saturating_sub(bytes(&first));
+    let answer_bytes = ctx.policy.together_flights * ctx.policy.first_flight_bytes;
+    let most_bytes = answer_bytes * ctx.thresholds().data_chunks();
+    let most_bytes = most_bytes.min(ctx.policy.together_flights * ctx.link.window.bytes());
+    let mut room = most_bytes.saturating_sub(bytes(&first));
     let mut party = vec![first];
     for owed in std::mem::take(waiting) {
         if party.len() < MOST_TOGETHER && suits(&owed) && bytes(&owed) <= room && admitted(&owed) {
