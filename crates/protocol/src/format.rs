@@ -15,7 +15,7 @@ pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Cards and plans. Every letter is signed for a plan, and so for its version.
 pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// The handshake, and every message between validators.
-pub const MESH: Format = Format::new("peer protocol", 2);
+pub const MESH: Format = Format::new("peer protocol", 3);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
