@@ -73,7 +73,13 @@ class Site:
     def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self.lattice, self.seconds, self.stack = os.path.abspath(options.lattice), options.seconds, stack
         self.folder = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cores = sorted(os.sched_getaffinity(0))
+        if options.apart:
+            (self.folder / "net").symlink_to(stack.enter_context(tempfile.TemporaryDirectory(dir=options.apart)))
+            os.sched_setaffinity(0, cores[:-2])
         self.start("devnet", "--validators", options.validators, "--toy-chains", 0, "--dir", "net")
+        if options.apart:
+            os.sched_setaffinity(0, cores[-2:])
         deadline = time.monotonic() + 300
         while not (notice := self.folder / "net/devnet.json").exists():
             assert time.monotonic() < deadline, "the devnet did not start"
@@ -164,6 +170,7 @@ def main() -> None:
     parser.add_argument("--lattice", default="target/release/lattice")
     parser.add_argument("--validators", type=int, default=16)
     parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--apart", metavar="DIR", help="keep the validators' data there, and them off two cores")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         site = Site(options, stack)
