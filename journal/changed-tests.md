@@ -506,3 +506,11 @@ A tester who wrote none of them read each against its old form.
 | `cli/tests/workers.rs`, for `a_run_that_panics_ends_without_a_verdict` | Stricter, since it ends real workers. It kills them, and does not make one panic. |
 | Check 42's taps, and the two tests of `deliveries/uploads.rs` | As strict. Each `send` needs its own invitation. |
 | The drill's promise "no validator stops by itself" | Only its name changed. |
+
+## With bug 180
+
+| old test | why | now |
+|---|---|---|
+| `it_signs_no_sibling_of_a_final_block`, `four_validators_cannot_make_it_sign_a_sibling_of_a_final_block`, `an_old_tip_takes_no_post`, `it_is_not_ready_while_the_chains_terms_refuse_every_post` | They demanded a quorum's word for every post, which is bug 180. | They demand the same of a post with `current=true`. **A plain post is held to less:** 503 once the gateway is not ready, `after_a_gap_one_proof_does_not_make_it_take_posts_again`, `a_post_gets_no_sibling_of_a_block_that_a_reader_was_told_is_included` and `a_forged_proof_of_the_chain_changes_nothing`. |
+| `a_third_sets_neither_the_status_nor_the_readiness` | Readiness now rests on proofs. | The honest who are not synced refuse the proof too, as real ones do. |
+| `a_look_that_was_overtaken_does_not_take_the_included_tip_back` | Looks are ordered by height, and not by time. | The same three steps. |
