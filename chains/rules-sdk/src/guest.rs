@@ -1,7 +1,10 @@
 //! What `export_rules!` needs inside the module.
 
+extern crate alloc;
+
 use core::alloc::{GlobalAlloc, Layout};
 use core::arch::wasm32::{memory_grow, memory_size, unreachable};
+use core::fmt::{Arguments, Write};
 use core::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::Head;
@@ -40,11 +43,57 @@ pub fn take(len: usize, align: usize) -> *mut u8 {
     core::ptr::with_exposed_provenance_mut(start)
 }
 
-/// Leaves the new head where the validator can read it, or traps if there is none.
-pub fn answer(head: Option<Head>) -> *const Head {
-    let head = head.unwrap_or_else(|| unreachable());
+/// Leaves the new head where the validator can read it.
+pub fn answer(head: Head) -> *const Head {
     let place = take(size_of::<Head>(), 1).cast::<Head>();
     // SAFETY: the place is fresh, and large enough.
     unsafe { place.write(head) };
     place
+}
+
+#[link(wasm_import_module = "lattice")]
+unsafe extern "C" {
+    #[link_name = "reject"]
+    fn host_reject(reason: *const u8, len: usize) -> !;
+}
+
+/// Makes the block invalid, and tells its producer why.
+pub fn reject(reason: Arguments<'_>) -> ! {
+    let mut text = alloc::string::String::new();
+    _ = text.write_fmt(reason);
+    // SAFETY: the host only reads those bytes.
+    unsafe { host_reject(text.as_ptr(), text.len()) }
+}
+
+/// An error of any type. `(&&&Reason(error)).give()` finds the first of these traits that fits it.
+pub struct Reason<E>(pub E);
+
+pub trait ByDisplay {
+    fn give(self) -> !;
+}
+
+impl<E: core::fmt::Display> ByDisplay for &&&Reason<E> {
+    fn give(self) -> ! {
+        reject(format_args!("{}", self.0))
+    }
+}
+
+pub trait ByDebug {
+    fn give(self) -> !;
+}
+
+impl<E: core::fmt::Debug> ByDebug for &&Reason<E> {
+    fn give(self) -> ! {
+        reject(format_args!("{:?}", self.0))
+    }
+}
+
+pub trait ByTrap {
+    fn give(self) -> !;
+}
+
+impl<E> ByTrap for &Reason<E> {
+    fn give(self) -> ! {
+        unreachable()
+    }
 }

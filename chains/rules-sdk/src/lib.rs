@@ -17,11 +17,11 @@
 //! ```
 //!
 //! `cargo rustc --release --target wasm32-unknown-unknown --crate-type cdylib` then makes the
-//! module. An error or a panic makes the block invalid, and the `alloc` crate is available. On any
-//! other target the macro adds nothing, so a producer and its tests can call the same function.
+//! module. An error or a panic makes the block invalid, and the producer sees its text. The `alloc`
+//! crate is available. On any other target the macro adds nothing, so a producer and its tests can
+//! call the same function.
 //!
-//! Rules are interpreted, so take hashes and signatures from [`crypto`], which validators compute
-//! natively.
+//! Take hashes and signatures from [`crypto`], which validators compute natively, for less fuel.
 
 #![no_std]
 #![warn(missing_docs)]
@@ -51,8 +51,8 @@ macro_rules! export_rules {
             static ALLOCATOR: $crate::guest::Bump = $crate::guest::Bump;
 
             #[panic_handler]
-            fn trap(_: &::core::panic::PanicInfo<'_>) -> ! {
-                ::core::arch::wasm32::unreachable()
+            fn reject(panic: &::core::panic::PanicInfo<'_>) -> ! {
+                $crate::guest::reject(format_args!("{panic}"))
             }
 
             #[unsafe(export_name = "alloc")]
@@ -68,7 +68,12 @@ macro_rules! export_rules {
             ) -> *const $crate::Head {
                 // SAFETY: the validator has written that many bytes to a place from `alloc`.
                 let bundle = unsafe { ::core::slice::from_raw_parts(bundle, bundle_len) };
-                $crate::guest::answer($validate(parent_head, bundle).ok())
+                #[allow(unused_imports)]
+                use $crate::guest::{ByDebug as _, ByDisplay as _, ByTrap as _};
+                match $validate(parent_head, bundle) {
+                    Ok(head) => $crate::guest::answer(head),
+                    Err(error) => (&&&$crate::guest::Reason(error)).give(),
+                }
             }
         };
     };

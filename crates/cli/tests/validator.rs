@@ -117,16 +117,15 @@ fn a_panic_in_any_task_ends_the_process() {
     assert_eq!(status.code(), Some(70), "{said}");
 }
 
-/// No module is known that makes the interpreter panic, so this panics in its place, on a worker.
-struct BadModule(&'static str);
+/// No module is known that makes admission panic, so this panics in its place, on a worker.
+struct BadModule;
 
 const SURVIVED: i32 = 42;
 
 impl Seams for BadModule {
     fn workers(&mut self, workers: Arc<dyn Workers>) -> Arc<dyn Workers> {
-        let complaint = self.0;
         let admit = move || {
-            assert!(lattice_executor::guarded(|| panic!("{complaint}")).is_none());
+            assert!(lattice_executor::guarded(|| panic!("failed to pin label")).is_none());
             assert!(!lattice_executor::is_guarded());
             process::exit(SURVIVED)
         };
@@ -137,15 +136,8 @@ impl Seams for BadModule {
 
 #[test]
 fn a_panic_over_a_module_does_not_end_the_process() {
-    let (status, said) = end_of("a_panic_over_a_module", BadModule("failed to pin label"));
+    let (status, said) = end_of("a_panic_over_a_module", BadModule);
     assert!(status.code() == Some(SURVIVED) && said.contains("failed to pin label"), "{said}");
-}
-
-#[test]
-fn a_module_is_never_refused_for_want_of_memory() {
-    let complaint = "failed to alloc func type: ran out of system memory";
-    let (status, said) = end_of("a_module_is_never_refused", BadModule(complaint));
-    assert!(status.code().is_none() && said.contains("memory allocation"), "{status}: {said}");
 }
 
 /// Bug 190. The runtime locks this file, and panics if it cannot.

@@ -1,104 +1,119 @@
 //! The functions that a module may import. Each is paid for before it does any work.
 
-use wasmi::errors::LinkerError;
-use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
-
-use crate::crypto;
-use crate::growth::Growth;
 use crate::prices::{self, HostPrice};
+use crate::{Invalid, Trap, crypto};
 
-const MODULE: &str = "lattice";
-/// A host function cannot pause, so a longer input traps. The largest bundle fits.
+/// The module that they are imported from.
+pub const HOST_MODULE: &str = "lattice";
+/// A longer input traps. The largest bundle fits.
 const MAX_INPUT_BYTES: u32 = 8 << 20;
+/// A reason goes into logs and answers, so the rest is cut off.
+const MAX_REASON_BYTES: u32 = 200;
+const OUTSIDE: Invalid = Invalid::Trap(Trap::Memory);
 
-/// What a run keeps beside its instance.
-pub(crate) struct Host {
-    pub growth: Growth,
-    /// The fuel that is left beyond this slice's, which the interpreter holds.
-    pub reserve: u64,
-    /// `None` only until there is an instance, and so before any of the module's code runs.
-    pub memory: Option<Memory>,
+/// A function whose parameters and results are all `i32`.
+pub struct HostFunction {
+    /// The name that it is imported by.
+    pub name: &'static str,
+    /// How many parameters and results it has.
+    pub arity: (usize, usize),
+    work: fn(&mut Call<'_>, [u32; 4]) -> Result<u32, Invalid>,
 }
 
-type Call<'a> = Caller<'a, Host>;
+/// All of them. `chains/README.md` describes each.
+pub static HOST_FUNCTIONS: [HostFunction; 6] = [
+    HostFunction {
+        name: "blake3",
+        arity: (3, 0),
+        work: |call, arguments| hash(call, arguments, crypto::blake3, prices::BLAKE3),
+    },
+    HostFunction {
+        name: "sha256",
+        arity: (3, 0),
+        work: |call, arguments| hash(call, arguments, crypto::sha256, prices::SHA256),
+    },
+    HostFunction {
+        name: "keccak256",
+        arity: (3, 0),
+        work: |call, arguments| hash(call, arguments, crypto::keccak256, prices::KECCAK256),
+    },
+    HostFunction { name: "ed25519_verify", arity: (4, 1), work: ed25519_verify },
+    HostFunction { name: "secp256k1_recover", arity: (3, 1), work: secp256k1_recover },
+    HostFunction { name: "reject", arity: (2, 0), work: reject },
+];
 
-/// How many parameters and results a host function has. All are `i32`.
-pub(crate) fn arity(module: &str, name: &str) -> Option<(usize, usize)> {
-    match (module, name) {
-        (MODULE, "blake3" | "sha256" | "keccak256") => Some((3, 0)),
-        (MODULE, "ed25519_verify") => Some((4, 1)),
-        (MODULE, "secp256k1_recover") => Some((3, 1)),
-        _ => None,
+impl HostFunction {
+    /// Takes its price from `fuel`, and works on the module's memory. Spare arguments are ignored.
+    ///
+    /// # Errors
+    /// If the call makes the block invalid.
+    pub fn call(
+        &self,
+        memory: &mut [u8],
+        fuel: &mut i64,
+        arguments: [u32; 4],
+    ) -> Result<u32, Invalid> {
+        (self.work)(&mut Call { memory, fuel }, arguments)
     }
 }
 
-pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, LinkerError> {
-    let mut linker = Linker::new(engine);
-    linker
-        .func_wrap(MODULE, "blake3", hashing(crypto::blake3, prices::BLAKE3))?
-        .func_wrap(MODULE, "sha256", hashing(crypto::sha256, prices::SHA256))?
-        .func_wrap(MODULE, "keccak256", hashing(crypto::keccak256, prices::KECCAK256))?
-        .func_wrap(MODULE, "ed25519_verify", ed25519_verify)?
-        .func_wrap(MODULE, "secp256k1_recover", secp256k1_recover)?;
-    Ok(linker)
+struct Call<'a> {
+    memory: &'a mut [u8],
+    fuel: &'a mut i64,
 }
 
-fn hashing(
+impl Call<'_> {
+    /// Takes the fuel for an input of `len` bytes, and only then gives the memory to work on.
+    fn pay(&mut self, price: HostPrice, len: u32) -> Result<&mut [u8], Invalid> {
+        if len > MAX_INPUT_BYTES {
+            return Err(OUTSIDE);
+        }
+        *self.fuel -= price.call + price.byte * i64::from(len);
+        if *self.fuel < 0 { Err(Invalid::OutOfFuel) } else { Ok(self.memory) }
+    }
+}
+
+fn hash(
+    call: &mut Call<'_>,
+    [input, len, output, _]: [u32; 4],
     hash: fn(&[u8]) -> [u8; 32],
     price: HostPrice,
-) -> impl Fn(Call<'_>, u32, u32, u32) -> Result<(), Error> {
-    move |mut call, input, len, output| {
-        let memory = pay(&mut call, price, len)?;
-        *array(memory, output)? = hash(bytes(memory, input, len)?);
-        Ok(())
-    }
+) -> Result<u32, Invalid> {
+    let memory = call.pay(price, len)?;
+    *array(memory, output)? = hash(bytes(memory, input, len)?);
+    Ok(0)
 }
 
 fn ed25519_verify(
-    mut call: Call<'_>,
-    key: u32,
-    signature: u32,
-    message: u32,
-    len: u32,
-) -> Result<u32, Error> {
-    let memory = pay(&mut call, prices::ED25519_VERIFY, len)?;
+    call: &mut Call<'_>,
+    [key, signature, message, len]: [u32; 4],
+) -> Result<u32, Invalid> {
+    let memory = call.pay(prices::ED25519_VERIFY, len)?;
     let (key, signature) = (*array(memory, key)?, *array(memory, signature)?);
     Ok(crypto::ed25519_verify(&key, &signature, bytes(memory, message, len)?).into())
 }
 
 fn secp256k1_recover(
-    mut call: Call<'_>,
-    hash: u32,
-    signature: u32,
-    output: u32,
-) -> Result<u32, Error> {
-    let memory = pay(&mut call, prices::SECP256K1_RECOVER, 0)?;
+    call: &mut Call<'_>,
+    [hash, signature, output, _]: [u32; 4],
+) -> Result<u32, Invalid> {
+    let memory = call.pay(prices::SECP256K1_RECOVER, 0)?;
     let (hash, signature) = (*array(memory, hash)?, *array(memory, signature)?);
     let key = crypto::secp256k1_recover(&hash, &signature);
     *array(memory, output)? = key.unwrap_or([0; 64]);
     Ok(key.is_some().into())
 }
 
-/// Takes the fuel for an input of `len` bytes, and only then gives the memory to work on. What the
-/// slice lacks comes from the reserve, and the run then pauses right after this call.
-fn pay<'a>(call: &'a mut Call<'_>, price: HostPrice, len: u32) -> Result<&'a mut [u8], Error> {
-    if len > MAX_INPUT_BYTES {
-        return Err(TrapCode::MemoryOutOfBounds.into());
-    }
-    let (fuel, slice) = (price.call + price.byte * u64::from(len), call.get_fuel()?);
-    let reserve = call.data().reserve.checked_sub(fuel.saturating_sub(slice));
-    call.data_mut().reserve = reserve.ok_or(TrapCode::OutOfFuel)?;
-    call.set_fuel(slice.saturating_sub(fuel))?;
-    let memory = call.data().memory.ok_or_else(|| Error::new("there is no instance yet"))?;
-    Ok(memory.data_mut(call))
+/// It ends the run, so it needs no price. The reason must not steer a terminal, or forge a log's line.
+fn reject(call: &mut Call<'_>, [reason, len, ..]: [u32; 4]) -> Result<u32, Invalid> {
+    let reason = String::from_utf8_lossy(bytes(call.memory, reason, len.min(MAX_REASON_BYTES))?);
+    Err(Invalid::Rejected(reason.replace(char::is_control, " ")))
 }
 
-fn bytes(memory: &[u8], at: u32, len: u32) -> Result<&[u8], TrapCode> {
-    let from_there = memory.get(at as usize..);
-    from_there.and_then(|rest| rest.get(..len as usize)).ok_or(TrapCode::MemoryOutOfBounds)
+fn bytes(memory: &[u8], at: u32, len: u32) -> Result<&[u8], Invalid> {
+    memory.get(at as usize..).and_then(|rest| rest.get(..len as usize)).ok_or(OUTSIDE)
 }
 
-fn array<const N: usize>(memory: &mut [u8], at: u32) -> Result<&mut [u8; N], TrapCode> {
-    let from_there = memory.get_mut(at as usize..);
-    from_there.and_then(<[u8]>::first_chunk_mut).ok_or(TrapCode::MemoryOutOfBounds)
+fn array<const N: usize>(memory: &mut [u8], at: u32) -> Result<&mut [u8; N], Invalid> {
+    memory.get_mut(at as usize..).and_then(<[u8]>::first_chunk_mut).ok_or(OUTSIDE)
 }

@@ -4,8 +4,8 @@
 //! wrong because of the module is an [`Invalid`] outcome. Whatever goes wrong because of this
 //! machine is a [`Fault`], and is no verdict.
 //!
-//! Rules run in an interpreter, so preparing a module takes time in proportion to its size, and
-//! admitting a module is preparing it: whatever is admitted can run.
+//! A module is rewritten to count its own fuel and stack, so any [`engine`] can run it. This crate
+//! has the reference, an interpreter, whose time and memory are bounded for all that is admitted.
 //!
 //! A module may import the functions of [`crypto`], and exports:
 //!
@@ -33,22 +33,23 @@ mod admit;
 mod caps;
 mod chase;
 pub mod crypto;
+pub mod engine;
 mod growth;
 mod guard;
 mod host;
+mod interpreter;
+mod meter;
 mod outcome;
 mod prices;
 mod program;
 mod rewrite;
-mod run;
 pub mod toy;
 
 pub use admit::{Refused, admit, fits, initial_memory, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use guard::{guarded, is_guarded};
-pub use outcome::{Fault, Invalid, Outcome};
-pub use program::Program;
-pub use run::{RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
+pub use outcome::{Fault, Invalid, Outcome, Trap};
+pub use program::{Program, RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]

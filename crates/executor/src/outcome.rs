@@ -19,9 +19,12 @@ pub enum Outcome {
 /// Why the rules gave no head.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Invalid {
-    /// The module trapped, which is how rules refuse a block.
+    /// The module called `reject`, with this reason.
+    #[error("the rules say: {0}")]
+    Rejected(String),
+    /// The module trapped.
     #[error("the rules trapped: {0}")]
-    Trap(String),
+    Trap(Trap),
     /// The module used more fuel than its limit.
     #[error("the rules ran out of fuel")]
     OutOfFuel,
@@ -34,6 +37,20 @@ pub enum Invalid {
     /// `alloc` or `validate` answered with a place outside the module's memory.
     #[error("the rules returned a pointer outside their memory")]
     BadPointer,
+}
+
+/// The kinds of trap that all engines tell apart alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Trap {
+    #[error("wasm `unreachable` instruction executed")]
+    Unreachable,
+    #[error("out of bounds memory access")]
+    Memory,
+    #[error("a table has no such element, or not a function of that type")]
+    Table,
+    #[error("a division by zero, or a result that fits no integer")]
+    Number,
 }
 
 /// This machine could not run the rules, for want of memory, say. It is never a verdict (R1).

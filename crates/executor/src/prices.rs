@@ -1,20 +1,18 @@
 //! What work costs in fuel. These prices decide verdicts, so they are part of the protocol.
 //!
-//! An instruction costs 1 unless it is named here; `drop`, `block`, `loop`, `else`, `end`, `return`
-//! and `unreachable` are free. A function, a turn of a loop and an arm of an `if` each cost 1 more,
-//! and pay as they begin for all of their instructions that are in no inner loop or arm, even for
-//! those that a branch then skips. A call also costs 1 for each eight locals that it clears.
+//! An instruction costs 1 unless it is named here. A function and a turn of a loop each cost 1 more,
+//! and a function also 1 for each eight locals that it clears.
 //!
 //! The prices aim at the worst that the work can take, as the two examples measure it.
 
-use wasmi::{CustomFuelCosts, OperatorCost};
+use wasmparser::Operator;
 
 /// The price of a host function.
 #[derive(Clone, Copy)]
 pub(crate) struct HostPrice {
-    pub call: u64,
+    pub call: i64,
     /// For each byte of input.
-    pub byte: u64,
+    pub byte: i64,
 }
 
 pub(crate) const BLAKE3: HostPrice = HostPrice { call: 200, byte: 1 };
@@ -24,56 +22,64 @@ pub(crate) const KECCAK256: HostPrice = HostPrice { call: 400, byte: 2 };
 pub(crate) const ED25519_VERIFY: HostPrice = HostPrice { call: 30_000, byte: 2 };
 pub(crate) const SECP256K1_RECOVER: HostPrice = HostPrice { call: 30_000, byte: 0 };
 
-/// For filling, copying and growing memories and tables. Translating is done before any run.
-pub(crate) const BULK: CustomFuelCosts = CustomFuelCosts {
-    bytes_copied_per_fuel: 8,
-    fuel_per_bytes_translated: 0,
-    fuel_per_bytes_validated: 0,
-};
+/// What a load that [can hold up another](crate::chase) costs beyond an ordinary one.
+pub(crate) const CHASED_LOAD: u64 = 44;
+/// Compilers write none, so it serves tests as a way to spend fuel in no time.
+pub(crate) const NOP: u8 = 44;
 
-pub(crate) fn instructions() -> OperatorCost {
-    let mut table = OperatorCost::default();
-    macro_rules! price {
-        ($fuel:literal: $($instruction:ident)*) => { $(table.$instruction = $fuel;)* };
+/// How many bytes or table elements a bulk instruction moves for one fuel. Growing has no such
+/// price, since the limit on memory bounds it.
+pub(crate) fn items_per_fuel(operator: &Operator<'_>) -> Option<u32> {
+    use Operator::*;
+    match operator {
+        MemoryCopy { .. } | MemoryFill { .. } | MemoryInit { .. } => Some(8),
+        TableCopy { .. } | TableFill { .. } | TableInit { .. } => Some(2),
+        _ => None,
     }
-    // `rewrite` puts one before each load that can hold up another, which so costs 48.
-    price!(44: nop);
-    price!(4: i32_load i64_load f32_load f64_load i32_load8_s i32_load8_u i32_load16_s i32_load16_u
-        i64_load8_s i64_load8_u i64_load16_s i64_load16_u i64_load32_s i64_load32_u
-        i32_store i64_store f32_store f64_store i32_store8 i32_store16 i64_store8 i64_store16
-        i64_store32 v128_load v128_load8x8_s v128_load8x8_u v128_load16x4_s v128_load16x4_u
-        v128_load32x2_s v128_load32x2_u v128_load8_splat v128_load16_splat v128_load32_splat
-        v128_load64_splat v128_load32_zero v128_load64_zero v128_load8_lane v128_load16_lane
-        v128_load32_lane v128_load64_lane v128_store v128_store8_lane v128_store16_lane
-        v128_store32_lane v128_store64_lane);
-    price!(8: call br_table);
-    price!(16: call_indirect table_get table_set
-        i32_div_s i32_div_u i32_rem_s i32_rem_u i64_div_s i64_div_u i64_rem_s i64_rem_u);
+}
+
+pub(crate) fn of(operator: &Operator<'_>) -> u64 {
+    macro_rules! price {
+        ($fuel:tt: $($instruction:ident)*) => {
+            if matches!(operator, $(Operator::$instruction { .. })|*) {
+                return $fuel as u64;
+            }
+        };
+    }
+    price!(0: Drop Block Loop Else End Return Unreachable);
+    price!(NOP: Nop);
+    price!(4: I32Load I64Load F32Load F64Load I32Load8S I32Load8U I32Load16S I32Load16U I64Load8S
+        I64Load8U I64Load16S I64Load16U I64Load32S I64Load32U I32Store I64Store F32Store F64Store
+        I32Store8 I32Store16 I64Store8 I64Store16 I64Store32 V128Load V128Load8x8S V128Load8x8U
+        V128Load16x4S V128Load16x4U V128Load32x2S V128Load32x2U V128Load8Splat V128Load16Splat
+        V128Load32Splat V128Load64Splat V128Load32Zero V128Load64Zero V128Load8Lane V128Load16Lane
+        V128Load32Lane V128Load64Lane V128Store V128Store8Lane V128Store16Lane V128Store32Lane
+        V128Store64Lane);
+    price!(8: Call BrTable);
+    price!(16: CallIndirect TableGet TableSet I32DivS I32DivU I32RemS I32RemU I64DivS I64DivU
+        I64RemS I64RemU);
     // The interpreter takes many steps for these, and for vectors goes lane by lane.
-    price!(4: f32_ceil f32_floor f32_trunc f32_nearest f64_ceil f64_floor f64_trunc f64_nearest
-        i64_trunc_f32_u i64_trunc_f64_u);
-    price!(8: i8x16_shuffle i8x16_replace_lane i16x8_replace_lane i32x4_replace_lane
-        i64x2_replace_lane f32x4_replace_lane f64x2_replace_lane i8x16_swizzle i8x16_eq i8x16_ne
-        i8x16_lt_s i8x16_lt_u i8x16_gt_s i8x16_gt_u i8x16_le_s i8x16_le_u i8x16_ge_s i8x16_ge_u
-        i16x8_eq i16x8_ne i16x8_lt_s i16x8_lt_u i16x8_gt_s i16x8_gt_u i16x8_le_s i16x8_le_u
-        i16x8_ge_s i16x8_ge_u i32x4_gt_u i8x16_abs i8x16_neg i8x16_popcnt i8x16_all_true
-        i8x16_bitmask i8x16_narrow_i16x8_s i8x16_narrow_i16x8_u i8x16_shl i8x16_shr_s i8x16_shr_u
-        i8x16_add_sat_s i8x16_add_sat_u i8x16_sub_sat_s i8x16_sub_sat_u i8x16_min_s i8x16_min_u
-        i8x16_max_s i8x16_max_u i8x16_avgr_u i16x8_ext_add_pairwise_i8x16_s
-        i16x8_ext_add_pairwise_i8x16_u i16x8_abs i16x8_q15_mulr_sat_s i16x8_narrow_i32x4_s
-        i16x8_narrow_i32x4_u i16x8_extend_low_i8x16_s i16x8_extend_high_i8x16_s
-        i16x8_extend_low_i8x16_u i16x8_extend_high_i8x16_u i16x8_shl i16x8_shr_s i16x8_shr_u
-        i16x8_add_sat_s i16x8_add_sat_u i16x8_sub_sat_s i16x8_sub_sat_u i16x8_mul i16x8_min_s
-        i16x8_min_u i16x8_max_s i16x8_max_u i16x8_avgr_u i16x8_ext_mul_low_i8x16_s
-        i16x8_ext_mul_high_i8x16_s i16x8_ext_mul_low_i8x16_u i16x8_ext_mul_high_i8x16_u
-        i32x4_dot_i16x8_s f32x4_ceil f32x4_floor f32x4_trunc f32x4_nearest f32x4_min f32x4_max
-        f64x2_ceil f64x2_floor f64x2_trunc f64x2_nearest i32x4_trunc_sat_f32x4_s
-        i32x4_trunc_sat_f32x4_u i32x4_trunc_sat_f64x2_szero i32x4_trunc_sat_f64x2_uzero);
+    price!(4: F32Ceil F32Floor F32Trunc F32Nearest F64Ceil F64Floor F64Trunc F64Nearest I64TruncF32U
+        I64TruncF64U);
+    price!(8: I8x16Shuffle I8x16ReplaceLane I16x8ReplaceLane I32x4ReplaceLane I64x2ReplaceLane
+        F32x4ReplaceLane F64x2ReplaceLane I8x16Swizzle I8x16Eq I8x16Ne I8x16LtS I8x16LtU I8x16GtS
+        I8x16GtU I8x16LeS I8x16LeU I8x16GeS I8x16GeU I16x8Eq I16x8Ne I16x8LtS I16x8LtU I16x8GtS
+        I16x8GtU I16x8LeS I16x8LeU I16x8GeS I16x8GeU I32x4GtU I8x16Abs I8x16Neg I8x16Popcnt
+        I8x16AllTrue I8x16Bitmask I8x16NarrowI16x8S I8x16NarrowI16x8U I8x16Shl I8x16ShrS I8x16ShrU
+        I8x16AddSatS I8x16AddSatU I8x16SubSatS I8x16SubSatU I8x16MinS I8x16MinU I8x16MaxS I8x16MaxU
+        I8x16AvgrU I16x8ExtAddPairwiseI8x16S I16x8ExtAddPairwiseI8x16U I16x8Abs I16x8Q15MulrSatS
+        I16x8NarrowI32x4S I16x8NarrowI32x4U I16x8ExtendLowI8x16S I16x8ExtendHighI8x16S
+        I16x8ExtendLowI8x16U I16x8ExtendHighI8x16U I16x8Shl I16x8ShrS I16x8ShrU I16x8AddSatS
+        I16x8AddSatU I16x8SubSatS I16x8SubSatU I16x8Mul I16x8MinS I16x8MinU I16x8MaxS I16x8MaxU
+        I16x8AvgrU I16x8ExtMulLowI8x16S I16x8ExtMulHighI8x16S I16x8ExtMulLowI8x16U
+        I16x8ExtMulHighI8x16U I32x4DotI16x8S F32x4Ceil F32x4Floor F32x4Trunc F32x4Nearest F32x4Min
+        F32x4Max F64x2Ceil F64x2Floor F64x2Trunc F64x2Nearest I32x4TruncSatF32x4S
+        I32x4TruncSatF32x4U I32x4TruncSatF64x2SZero I32x4TruncSatF64x2UZero);
     // Some processors take over a hundred cycles for these when a number is subnormal.
-    price!(32: f32_demote_f64 f64_promote_f32 f32_mul f64_mul f32_div f64_div f32_sqrt f64_sqrt);
-    price!(64: f32x4_demote_f64x2_zero f64x2_promote_low_f32x4 f32x4_mul f64x2_mul
-        f32x4_div f64x2_div f32x4_sqrt f64x2_sqrt);
-    price!(32: memory_copy memory_fill memory_init memory_grow data_drop
-        table_copy table_fill table_init table_grow elem_drop);
-    table
+    price!(32: F32DemoteF64 F64PromoteF32 F32Mul F64Mul F32Div F64Div F32Sqrt F64Sqrt);
+    price!(64: F32x4DemoteF64x2Zero F64x2PromoteLowF32x4 F32x4Mul F64x2Mul F32x4Div F64x2Div
+        F32x4Sqrt F64x2Sqrt);
+    price!(32: MemoryCopy MemoryFill MemoryInit MemoryGrow DataDrop TableCopy TableFill TableInit
+        TableGrow ElemDrop);
+    1
 }

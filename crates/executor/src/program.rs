@@ -1,61 +1,107 @@
-//! Prepared rules, and the interpreter's settings.
+//! Rules that are prepared for the interpreter, and their runs in this process.
 
-use std::alloc::{Layout, handle_alloc_error};
+use std::io::Read;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
 
-use wasmi::{CompilationMode, Config, Engine, Module};
+use bytes::{Buf, Bytes};
 
-use crate::{Limits, Refused, admit, guarded, prices, rewrite};
+use crate::engine::{self, Block};
+use crate::interpreter::{self, Interpreted};
+use crate::{Fault, Limits, Outcome, Refused, admit};
 
-/// The interpreter counts its own stack, which is on the heap, so it overflows at the same call on
-/// every machine. A local or an operand takes 8 bytes, and a vector 16.
-const STACK_BYTES: usize = 2 << 20;
-const MAX_CALL_DEPTH: usize = 16_384;
+/// The interpreter's steps in one [`Run::step`]. A step is about one fuel.
+pub const SLICE_FUEL: u64 = 10_000_000;
 
-/// The interpreter does not export this error's type. Its version is pinned, and so is this text.
-const OUT_OF_MEMORY: &str = "ran out of system memory during translation";
+/// The most that a run holds beside its linear memory: the largest program, and a full stack.
+pub const RUN_OVERHEAD_BYTES: u64 = 48 << 20;
+
+type Ending = Result<Outcome, Fault>;
 
 /// Prepared rules with their limits. Clones share the code.
 #[derive(Clone)]
 pub struct Program {
-    pub(crate) module: Module,
-    pub(crate) limits: Limits,
+    module: wasmi::Module,
+    limits: Limits,
 }
 
 impl Program {
-    /// Checks a binary module against the caps, and translates all of it for the interpreter.
-    ///
-    /// A machine that has no memory for this aborts, as it does when any other allocation fails.
-    /// To refuse the module would be to disagree with the other machines.
+    /// Checks a binary module as [`admit`](crate::admit()) does, and translates all of it.
     ///
     /// # Errors
-    /// Gives the reason why the module cannot be a chain's rules.
+    /// Gives the reason why the module cannot be run.
     pub fn prepare(wasm: &[u8], limits: Limits) -> Result<Self, Refused> {
-        let prepared = guarded(|| Self::translate(wasm, limits));
-        prepared.unwrap_or_else(|| Err(Refused::Interpreter("preparing it panics".into())))
+        let rewritten = engine::rewrite(wasm)?;
+        admit::fits(wasm, limits)?;
+        let module = interpreter::translate(&rewritten);
+        Ok(Self { module: module.map_err(|why| Refused::Interpreter(why.to_string()))?, limits })
     }
 
-    fn translate(wasm: &[u8], limits: Limits) -> Result<Self, Refused> {
-        let chased = admit::survey(wasm)?;
-        admit::fits(wasm, limits)?;
-        let wasm = rewrite::rewrite(wasm, &chased)?;
-        match Module::new(&engine(), &wasm).map_err(|error| error.to_string()) {
-            Ok(module) => Ok(Self { module, limits }),
-            Err(why) if why == OUT_OF_MEMORY => handle_alloc_error(Layout::for_value(&*wasm)),
-            Err(why) => Err(Refused::Interpreter(why)),
-        }
+    /// Begins a run. Nothing is allocated or executed before its first step.
+    pub fn start(&self, parent_head: [u8; 32], bundle: Bytes) -> Run {
+        self.start_sliced(parent_head, bundle, SLICE_FUEL)
+    }
+
+    /// As [`Program::start`], with slices of another size. The outcome does not depend on it.
+    pub fn start_sliced(&self, parent_head: [u8; 32], bundle: Bytes, slice: u64) -> Run {
+        let Self { module, limits } = self.clone();
+        let block = Block { parent_head, bundle_bytes: bundle.len(), bundle: bundle.reader() };
+        Run(State::Running(Box::pin(async move {
+            engine::judge(Interpreted::new(&module, limits, slice), limits, block).await
+        })))
+    }
+
+    /// Runs a block to its end.
+    ///
+    /// # Errors
+    /// On a fault of this machine.
+    pub fn run(&self, parent_head: [u8; 32], bundle: Bytes) -> Ending {
+        self.start(parent_head, bundle).finish()
+    }
+
+    /// As [`Program::run`], for a bundle that has yet to be read.
+    ///
+    /// # Errors
+    /// On a fault of this machine, or of the reader.
+    pub fn run_from(&self, block: Block<impl Read>) -> Ending {
+        engine::run(Interpreted::new(&self.module, self.limits, u64::MAX), self.limits, block)
     }
 }
 
-/// An engine never frees code, so each program has its own.
-fn engine() -> Engine {
-    let mut config = Config::default();
-    config
-        .compilation_mode(CompilationMode::Eager)
-        .consume_fuel(true)
-        .operator_cost(prices::instructions())
-        .fuel_cost(prices::BULK)
-        .set_max_stack_height(STACK_BYTES)
-        .set_max_recursion_depth(MAX_CALL_DEPTH)
-        .set_max_cached_stacks(0);
-    Engine::new(&config)
+/// A run under way. It may move between threads, and dropping it cancels it.
+pub struct Run(State);
+
+enum State {
+    Running(Pin<Box<dyn Future<Output = Ending> + Send>>),
+    Ended(Ending),
+}
+
+impl Run {
+    /// Runs one slice. `None` means that there is more to do; an ending is repeated if asked for.
+    pub fn step(&mut self) -> Option<Result<Outcome, Fault>> {
+        let ending = match &mut self.0 {
+            State::Ended(ending) => return Some(ending.clone()),
+            // The future waits for nothing: it is pending only when its slice is used up.
+            State::Running(run) => {
+                match run.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                    Poll::Pending => return None,
+                    Poll::Ready(ending) => ending,
+                }
+            }
+        };
+        self.0 = State::Ended(ending.clone());
+        Some(ending)
+    }
+
+    /// Runs all remaining slices.
+    ///
+    /// # Errors
+    /// On a fault of this machine.
+    pub fn finish(mut self) -> Result<Outcome, Fault> {
+        loop {
+            if let Some(ending) = self.step() {
+                return ending;
+            }
+        }
+    }
 }

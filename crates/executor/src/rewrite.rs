@@ -1,40 +1,37 @@
-//! The few changes that a module gets before the interpreter translates it.
-//!
-//! - A load that can hold up another gets a `nop` before it, which has a price and takes no time.
-//! - The interpreter pauses only where it charges fuel, and it charges for a whole function, loop
-//!   or arm as that begins. So a call that may reach the host is followed by an empty loop, at
-//!   which the run can pause.
-//! - For the same reason, what follows a call is paid for before the call. A deep recursion could
-//!   pay for seconds of work on its way down, and then do it all without a pause on its way up. So
-//!   a function that calls gets unused locals in proportion to its length, and the limit on the
-//!   stack bounds the work that is paid for and not yet done.
-//! - The start function becomes an export, so that it too can pause.
+//! The module that every engine gets: its functions are [metered](crate::meter), and it exports
+//! their two counters. Its start function becomes an export too, to be called once there is fuel.
 
 use wasm_encoder::{
-    BlockType, CodeSection, Encode, ExportKind, InstructionSink, Module, RawSection, ValType,
+    CodeSection, ConstExpr, Encode, ExportKind, GlobalType, Module, RawSection, SectionId, ValType,
 };
-use wasmparser::{BinaryReader, BinaryReaderError, FunctionBody, Operator, Parser, Payload};
+use wasmparser::{BinaryReader, Parser, Payload};
 
-pub(crate) const RESERVED_PREFIX: &str = "lattice:";
-pub(crate) const START_EXPORT: &str = "lattice:start";
+use crate::engine::{FUEL, STACK, START};
+use crate::meter::{Counters, EMPTY_STACK, metered};
+use crate::{Refused, admit};
 
-const BYTES_PER_UNUSED_LOCAL: usize = 64;
-/// A cache miss takes as long as this many bytes of the slowest other code.
-const BYTES_PER_CHASED_LOAD: usize = 16;
-
-type Result<T> = std::result::Result<T, BinaryReaderError>;
-
-/// Takes a valid module, and the offsets of its chased loads in ascending order. Custom sections
-/// are dropped.
-pub(crate) fn rewrite(wasm: &[u8], mut chased: &[usize]) -> Result<Vec<u8>> {
+/// Checks a binary module against the caps, and rewrites it for an engine.
+///
+/// # Errors
+/// Gives the reason why the module cannot be a chain's rules.
+pub fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, Refused> {
+    let survey = admit::survey(wasm)?;
+    let counters = Counters { fuel: survey.globals, stack: survey.globals + 1 };
+    let chased = survey.flows.chased_loads();
     let payloads = || Parser::new(0).parse_all(wasm);
-    let (mut imports, mut start, mut code) = (0, None, CodeSection::new());
+    let mut exports = vec![
+        (FUEL, ExportKind::Global, counters.fuel),
+        (STACK, ExportKind::Global, counters.stack),
+    ];
+    let (mut globals, mut code) = (&[0][..], CodeSection::new());
     for payload in payloads() {
         match payload? {
-            Payload::ImportSection(section) => imports = section.count(),
-            Payload::StartSection { func, .. } => start = Some(func),
+            Payload::GlobalSection(section) => globals = &wasm[section.range()],
+            Payload::StartSection { func, .. } => exports.push((START, ExportKind::Func, func)),
             Payload::CodeSectionEntry(body) => {
-                code.raw(&rewritten(wasm, &body, imports, &mut chased)?);
+                let before = |offset| chased.partition_point(|&load| load < offset);
+                let chased = &chased[before(body.range().start)..before(body.range().end)];
+                code.raw(&metered(&body, &survey.frames[code.len() as usize], chased, counters)?);
             }
             _ => {}
         }
@@ -43,61 +40,46 @@ pub(crate) fn rewrite(wasm: &[u8], mut chased: &[usize]) -> Result<Vec<u8>> {
     for payload in payloads() {
         let payload = payload?;
         let Some((id, range)) = payload.as_section() else { continue };
-        match (payload, start) {
-            (Payload::StartSection { .. } | Payload::CustomSection(_), _) => &mut module,
-            (Payload::CodeSectionStart { .. }, _) => module.section(&code),
-            (Payload::ExportSection(_), Some(start)) => {
-                let mut export = Vec::new();
-                START_EXPORT.encode(&mut export);
-                ExportKind::Func.encode(&mut export);
-                start.encode(&mut export);
-                module.section(&RawSection { id, data: &appended(&wasm[range], &export)? })
+        match payload {
+            Payload::StartSection { .. }
+            | Payload::CustomSection(_)
+            | Payload::GlobalSection(_) => {}
+            Payload::CodeSectionStart { .. } => _ = module.section(&code),
+            // Rules may lack globals, but not exports, which come right after those.
+            Payload::ExportSection(_) => {
+                let (globals, exports) =
+                    (with_counters(globals)?, with_exports(&wasm[range], &exports)?);
+                module.section(&RawSection { id: SectionId::Global.into(), data: &globals });
+                module.section(&RawSection { id, data: &exports });
             }
-            _ => module.section(&RawSection { id, data: &wasm[range] }),
-        };
+            _ => _ = module.section(&RawSection { id, data: &wasm[range] }),
+        }
     }
     Ok(module.finish())
 }
 
-fn rewritten(
-    wasm: &[u8],
-    body: &FunctionBody<'_>,
-    imports: u32,
-    chased: &mut &[usize],
-) -> Result<Vec<u8>> {
-    let mut reader = body.get_operators_reader()?;
-    let mut locals = wasm[body.range().start..reader.original_position()].to_vec();
-    let (mut code, mut calls, mut chased_loads) = (Vec::new(), false, 0);
-    while !reader.eof() {
-        let (operator, offset) = reader.read_with_offset()?;
-        if chased.first() == Some(&offset) {
-            (*chased, chased_loads) = (&chased[1..], chased_loads + 1);
-            InstructionSink::new(&mut code).nop();
-        }
-        code.extend_from_slice(&wasm[offset..reader.original_position()]);
-        let may_reach_host = match operator {
-            Operator::Call { function_index } => function_index < imports,
-            Operator::CallIndirect { .. } => imports > 0,
-            _ => continue,
-        };
-        calls = true;
-        if may_reach_host {
-            InstructionSink::new(&mut code).loop_(BlockType::Empty).end();
-        }
+fn with_counters(globals: &[u8]) -> wasmparser::Result<Vec<u8>> {
+    let mut more = Vec::new();
+    for value in [0, EMPTY_STACK] {
+        GlobalType { val_type: ValType::I64, mutable: true, shared: false }.encode(&mut more);
+        ConstExpr::i64_const(value).encode(&mut more);
     }
-    let unused = (code.len() + chased_loads * BYTES_PER_CHASED_LOAD) / BYTES_PER_UNUSED_LOCAL;
-    if calls && unused > 0 {
-        let mut group = Vec::new();
-        unused.encode(&mut group);
-        ValType::I64.encode(&mut group);
-        locals = appended(&locals, &group)?;
-    }
-    Ok([locals, code].concat())
+    appended(globals, 2, &more)
 }
 
-/// An encoded vector with one more encoded item at its end.
-fn appended(vector: &[u8], item: &[u8]) -> Result<Vec<u8>> {
+fn with_exports(exports: &[u8], new: &[(&str, ExportKind, u32)]) -> wasmparser::Result<Vec<u8>> {
+    let mut more = Vec::new();
+    for (name, kind, index) in new {
+        name.encode(&mut more);
+        kind.encode(&mut more);
+        index.encode(&mut more);
+    }
+    appended(exports, new.len() as u32, &more)
+}
+
+/// An encoded vector with so many more encoded items at its end.
+pub(crate) fn appended(vector: &[u8], more: u32, items: &[u8]) -> wasmparser::Result<Vec<u8>> {
     let (mut reader, mut count) = (BinaryReader::new(vector, 0), Vec::new());
-    (reader.read_var_u32()? + 1).encode(&mut count);
-    Ok([&count, &vector[reader.current_position()..], item].concat())
+    (reader.read_var_u32()? + more).encode(&mut count);
+    Ok([&count, &vector[reader.current_position()..], items].concat())
 }

@@ -1,4 +1,4 @@
-//! Host functions give the standard answers, are paid for before they work, and let a run pause.
+//! Host functions give the standard answers, and are paid for before they work.
 
 use lattice_executor::{Invalid, Limits, Outcome, Program, to_binary};
 
@@ -14,6 +14,7 @@ fn prepare(body: &str, limits: Limits) -> Program {
             (import "lattice" "keccak256" (func $keccak256 (param i32 i32 i32)))
             (import "lattice" "ed25519_verify" (func $verify (param i32 i32 i32 i32) (result i32)))
             (import "lattice" "secp256k1_recover" (func $recover (param i32 i32 i32) (result i32)))
+            (import "lattice" "reject" (func $reject (param i32 i32)))
             (memory (export "memory") 200) (table funcref (elem $keccak256))
             (func (export "alloc") (param i32) (result i32) (i32.const {AT}))
             (func (export "validate") (param i32) (param $at i32) (param $len i32) (result i32)
@@ -142,13 +143,21 @@ fn the_fuel_is_taken_before_the_work_and_its_limit_is_exact() {
 }
 
 #[test]
-fn a_run_pauses_between_calls_even_where_there_is_no_loop() {
-    let indirect = "(call_indirect (param i32 i32 i32)
-        (local.get $at) (local.get $len) (i32.const 0) (i32.const 0))";
-    for call in [&hashing("keccak256"), indirect] {
-        let program = prepare(&call.repeat(20), LIMITS);
-        let mut run = program.start_sliced([0; 32], vec![0; 100_000].into(), 10_000);
-        let pauses = std::iter::repeat_with(|| run.step()).take_while(Option::is_none).count();
-        assert_eq!(pauses, 20);
-    }
+fn rules_give_a_short_and_harmless_reason() {
+    let reject =
+        |reason: &[u8]| run("(call $reject (local.get $at) (local.get $len))", reason, LIMITS);
+    let said = |reason: &str| Outcome::Invalid(Invalid::Rejected(reason.into()));
+    assert_eq!(reject("zu spät".as_bytes()), said("zu spät"));
+    assert_eq!(reject(b"a\nb\x1b[2J\xff"), said("a b [2J\u{fffd}"));
+    assert_eq!(reject(&[b'x'; 5000]), said(&"x".repeat(200)));
+}
+
+#[test]
+fn a_host_function_may_itself_be_the_rules() {
+    let text = r#"(module
+        (func (export "validate") (import "lattice" "secp256k1_recover") (param i32 i32 i32) (result i32))
+        (memory (export "memory") 1) (func (export "alloc") (param i32) (result i32) i32.const 0))"#;
+    let program = Program::prepare(&to_binary(text.as_bytes()).unwrap(), LIMITS).unwrap();
+    let outcome = program.run([1; 32], "".into());
+    assert_eq!(outcome, Ok(Outcome::Head { head: [0; 32], fuel_used: 30_004 }));
 }

@@ -92,6 +92,21 @@ fn the_fuel_limit_is_exact() {
 }
 
 #[test]
+fn what_a_branch_skips_is_not_paid_for() {
+    let skipping =
+        |code: &str| fuel(run("", &format!("(block (br_if 0 (local.get $bundle)) {code})")));
+    assert_eq!(skipping(&"(local.set $i (i32.const 1))".repeat(100)), skipping(""));
+}
+
+/// No loop checks the fuel here, and without any check it would take hours.
+#[test]
+fn calls_alone_run_out_of_fuel() {
+    let level = |at: usize| format!("(func {})", format!("(call {})", at + 1).repeat(100));
+    let items = String::from_iter((0..7).map(level)) + "(func)";
+    assert_eq!(run(&items, "(call 0)"), Outcome::Invalid(Invalid::OutOfFuel));
+}
+
+#[test]
 fn bulk_memory_costs_by_its_length() {
     let copy = "(memory.copy (i32.const 0) (i32.const 9) (i32.load (local.get $bundle)))";
     let program = prepare(&rules("", copy), LIMITS);
@@ -101,7 +116,14 @@ fn bulk_memory_costs_by_its_length() {
 #[test]
 fn endless_recursion_overflows_the_counted_stack() {
     let wide = format!("(func $f (local {}) (call $f))", "v128 ".repeat(5_000));
+    let tall = |locals, operands| {
+        let (locals, operands) =
+            ("i64 ".repeat(locals), "(v128.load (i32.const 0))".repeat(operands));
+        format!("(func $f (local {locals}) {operands} (call $f) return)")
+    };
     for (items, body) in [
+        (&*tall(16, 8), "(call $f)"),
+        (&tall(0, 999), "(call $f)"),
         ("(func $f (call $f))", "(call $f)"),
         ("(func $f (call $g)) (func $g (call $f)) (start $f)", ""),
         ("(table funcref (elem $f)) (func $f (call_indirect (i32.const 0)))", "(call $f)"),
@@ -111,7 +133,7 @@ fn endless_recursion_overflows_the_counted_stack() {
     }
 }
 
-/// All that follows a call is paid for before it, and so is done without a pause.
+/// What follows a call is done without a look at the fuel.
 #[test]
 fn the_stack_holds_only_a_few_long_functions() {
     let down = format!(
@@ -190,12 +212,12 @@ fn every_block_gets_a_fresh_instance_and_its_start_function_runs_once() {
 
 #[test]
 fn a_run_moves_between_threads_and_can_be_dropped_half_way() {
-    let program = prepare(&rules("", "(loop (br 0))"), LIMITS);
+    let program = prepare(&rules("", &format!("(loop {} (br 0))", "nop ".repeat(100))), LIMITS);
     let mut abandoned = start(&program, 0, 1_000);
     assert_eq!(abandoned.step(), None);
     drop(abandoned);
 
-    let (mut run, mut steps) = (start(&program, 0, LIMITS.fuel / 10), 0);
+    let (mut run, mut steps) = (start(&program, 0, LIMITS.fuel * 2 / 19), 0);
     let ending = loop {
         steps += 1;
         if let Some(ending) = std::thread::scope(|s| s.spawn(|| run.step()).join().unwrap()) {

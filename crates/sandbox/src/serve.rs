@@ -5,7 +5,7 @@ use crate::{
     wire::{Answer, Order},
 };
 use borsh::BorshDeserialize;
-use lattice_executor::{Fault, Outcome, Program};
+use lattice_executor::{Fault, Outcome, Program, engine::Block};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use std::{
     io::{self, Read, Write},
@@ -38,7 +38,8 @@ fn run(order: &Order, kept: &mut Option<Program>) -> Result<Outcome, Fault> {
     }
     let program = kept.as_ref().expect("the first order brings its rules");
     let mut bundle = io::stdin().take(order.bundle_bytes as u64);
-    let outcome = program.run_from(order.parent_head, &mut bundle, order.bundle_bytes)?;
+    let Order { parent_head, bundle_bytes, .. } = *order;
+    let outcome = program.run_from(Block { parent_head, bundle: &mut bundle, bundle_bytes })?;
     // Rules that fail early have not taken it.
     let mut rest = [0; 1 << 16];
     while bundle.read(&mut rest).map_err(Fault::new)? > 0 {}

@@ -9,7 +9,8 @@ const SPARE_BYTES: usize = 3_100;
 const OPERANDS: usize = 997;
 
 /// What the shapes refer to, beside a memory.
-pub const PRELUDE: &str = r#"(table 4096 funcref) (func $none)"#;
+pub const PRELUDE: &str =
+    r#"(table 4096 funcref) (func $none) (func $zero (result i32) i32.const 0)"#;
 
 /// One way to make a module costly.
 pub struct Shape {
@@ -92,6 +93,13 @@ pub const SHAPES: &[Shape] = &[
         let (above, step) = ("i32.const 0 ".repeat(OPERANDS), "local.get 0 block end drop ");
         function(&format!("local.get 0 {above} {} return", step.repeat(bytes / 6)), 0, "i32")
     }),
+    // Against the meter, which adds most to these.
+    shape("calls that branch", |bytes| tall(0, "call $zero br_if 0 ", bytes / 4)),
+    shape("loops that call", |bytes| tall(0, "loop call $zero br_if 0 end ", bytes / 7)),
+    shape("arms that call", |bytes| {
+        tall(0, "call $zero if call $none else call $none end ", bytes / 10)
+    }),
+    shape("short arms", |bytes| tall(0, "call $zero if nop else nop end ", bytes / 8)),
     shape("block parameters", |bytes| {
         tall(OPERANDS, "block (param i32) drop end local.get 0 ", bytes / 6)
     }),

@@ -31,7 +31,9 @@ fn ledger() -> Ledger {
 fn agree(program: &Program, native: Verdict, ledger: &Ledger, bundle: &[u8]) -> Verdict {
     match (program.run(ledger.head(), bundle.to_vec().into()).unwrap(), native) {
         (Outcome::Head { head, .. }, Ok(expected)) if head == expected => native,
-        (Outcome::Invalid(Invalid::Trap(_)), Err(_)) => native,
+        (Outcome::Invalid(Invalid::Rejected(why)), Err(error)) if why == error.to_string() => {
+            native
+        }
         other => panic!("the module and its source disagree (run chains/build.sh): {other:?}"),
     }
 }
