@@ -75,7 +75,7 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     async move { result.await.ok() }
 }
 
-/// Real threads. Checks run at a low priority, so that they never starve the relay chain.
+/// Real threads.
 pub struct Threads {
     prompt: mpsc::Sender<WorkerJob>,
     check: mpsc::Sender<WorkerJob>,
@@ -96,9 +96,19 @@ impl Threads {
     const CHECK_NICENESS: i32 = 10;
 
     pub fn start(checkers: usize) -> io::Result<Self> {
+        Self::with_niceness(checkers, 0)
+    }
+
+    /// Its checks have a low priority, so they cannot starve the relay chain. But any busy
+    /// program starves them.
+    pub fn start_yielding(checkers: usize) -> io::Result<Self> {
+        Self::with_niceness(checkers, Self::CHECK_NICENESS)
+    }
+
+    fn with_niceness(checkers: usize, niceness: i32) -> io::Result<Self> {
         let checkers = checkers.max(1);
         let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
-        let check = pool("check", checkers, Self::CHECK_NICENESS)?;
+        let check = pool("check", checkers, niceness)?;
         let mut readers = runtime::Builder::new_multi_thread();
         readers.thread_name("read").worker_threads(1).max_blocking_threads(Self::READ_THREADS);
         Ok(Self { prompt, check, checkers, readers: Some(readers.enable_time().build()?) })

@@ -158,6 +158,6 @@ fn variable_of(setting: &str) -> String {
     format!("LATTICE_{}", setting.to_uppercase())
 }
 
-fn cores() -> usize {
+pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

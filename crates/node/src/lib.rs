@@ -8,6 +8,7 @@ pub mod doctor;
 mod identity;
 pub mod keyfile;
 pub mod logs;
+mod priority;
 mod process;
 mod replaced;
 mod seams;

@@ -1,6 +1,6 @@
 //! How much of a core the workers get.
 //!
-//! Checks run at a low priority, so on a machine that is short of CPU a slice of 25 ms can take
+//! On a machine that is short of CPU, where checks may have a low priority, a slice of 25 ms can take
 //! seconds. Charged by the clock, every chain would count as slow, and every check would lose its
 //! turn after one slice. All would then be begun, and hardly any would end. So the scheduler counts
 //! in *work*: the time that a slice would have taken if it had not waited for a core.
