@@ -18,7 +18,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    lattice_sandbox::enter();
+    lattice_sandbox::enter(Some(lattice_compiler::CRANELIFT));
     match Cli::parse().command.run() {
         Ok(()) => {
             lattice_node::logs::flush();

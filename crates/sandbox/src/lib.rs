@@ -4,10 +4,13 @@
 //! an owner stop them all, or read their keys. Here it costs a worker, and that run has no verdict.
 //!
 //! A worker is the same program under another name, so `main` must begin with [`enter`]. Workers
-//! start when they are needed, serve one run at a time, and end after a minute without one.
+//! start when they are needed, serve one run at a time, and end when they have long been idle.
+//!
+//! Rules are interpreted at first, and compiled once they have run for long enough to be worth it.
 
 #![warn(missing_docs)]
 
+mod compiled;
 #[cfg_attr(target_os = "linux", path = "os/linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "os/other.rs")]
 mod os;
@@ -20,7 +23,8 @@ mod worker;
 pub use run::Run;
 
 use bytes::Bytes;
-use lattice_executor::Limits;
+use compiled::Compiled;
+use lattice_executor::{Fault, Limits, engine::Compiler};
 use pool::Pool;
 use std::{
     env,
@@ -34,9 +38,10 @@ pub const WORKER_NAME: &str = "lattice-worker";
 static OWN: OnceLock<Sandbox> = OnceLock::new();
 
 /// In a worker, this serves runs and never returns. Anywhere else it makes [`Sandbox::own`] exist.
-pub fn enter() {
+/// Without a compiler, rules are only interpreted.
+pub fn enter(compiler: Option<Compiler>) {
     if env::args_os().next().is_some_and(|name| name == WORKER_NAME) {
-        serve::serve();
+        serve::serve(compiler);
     }
     OWN.get_or_init(|| Sandbox::new(os::own_program()));
 }
@@ -56,17 +61,27 @@ pub struct Rules {
 #[derive(Clone)]
 pub struct Sandbox {
     pool: Arc<Pool>,
+    compiled: Compiled,
 }
 
 impl Sandbox {
     /// Its workers are processes of `program`, whose `main` begins with [`enter`].
     pub fn new(program: PathBuf) -> Self {
-        Self { pool: Arc::new(Pool::new(program)) }
+        let pool = Arc::new(Pool::new(program));
+        Self { compiled: Compiled::new(pool.clone()), pool }
     }
 
     /// The sandbox of this program, if that has called [`enter`].
     pub fn own() -> Option<Self> {
         OWN.get().cloned()
+    }
+
+    /// Compiles rules now, and waits for that. Runs never need it.
+    ///
+    /// # Errors
+    /// Says why they stay interpreted.
+    pub fn compile(&self, rules: &Rules) -> Result<(), Fault> {
+        self.compiled.compile(rules.hash, &rules.module, compiled::MOST_TIME)
     }
 
     /// Begins a run. It takes a worker from its first step until it ends or is dropped, so the caller

@@ -2,8 +2,14 @@
 //!
 //! The kernel kills a worker when the thread that started it ends, so that must be one that stays.
 //! Ending a worker takes a wait, which is no work for an event loop that drops a run.
+//!
+//! A worker that has run one chain's native code serves no other, so that a flaw in the compiler
+//! does not let an owner forge other chains' verdicts.
 
-use crate::worker::Worker;
+use crate::{
+    wire::Form,
+    worker::{Held, Worker},
+};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -17,6 +23,9 @@ use std::{
 };
 
 const IDLE_LIFE: Duration = Duration::from_secs(60);
+/// Workers with native code are one for each chain, so fewer of them wait, and not as long.
+const NATIVE_IDLE_LIFE: Duration = Duration::from_secs(8);
+const MOST_NATIVE_IDLE: usize = 8;
 
 /// Each with the time of its last run, the latest last.
 type Idle = Mutex<Vec<(Instant, Worker)>>;
@@ -38,26 +47,38 @@ impl Pool {
         Self { program, idle: Arc::default(), keeper: Mutex::default() }
     }
 
-    /// An idle worker that has prepared these rules, or else the one that ran last, or a new one.
-    pub fn take(&self, rules: [u8; 32]) -> io::Result<Worker> {
+    /// An idle worker that holds this program, or for a module the last that interpreted, or a new one.
+    pub fn take(&self, wanted: Held) -> io::Result<Worker> {
+        let find = |idle: &[(_, Worker)]| {
+            let shared = idle.iter().rposition(|it| wanted.1 == Form::Module && !is_native(&it.1));
+            idle.iter().rposition(|it| it.1.holds == Some(wanted)).or(shared)
+        };
         let mut idle = self.idle.lock();
-        while let Some(last) = idle.len().checked_sub(1) {
-            let prepared = idle.iter().rposition(|(_, worker)| worker.holds == Some(rules));
-            let (_, mut worker) = idle.remove(prepared.unwrap_or(last));
+        while let Some(at) = find(&idle) {
+            let (_, mut worker) = idle.remove(at);
             if worker.is_alive() {
                 return Ok(worker);
             }
         }
         drop(idle);
+        self.start()
+    }
+
+    pub fn start(&self) -> io::Result<Worker> {
         let (reply, started) = mpsc::channel();
         self.order(Chore::Start(reply))?;
         started.recv().map_err(io::Error::other)?
     }
 
     pub fn give_back(&self, mut worker: Worker) {
-        match worker.settle() {
-            true => self.idle.lock().push((Instant::now(), worker)),
-            false => self.end(worker),
+        if !worker.settle() {
+            return self.end(worker);
+        }
+        let mut idle = self.idle.lock();
+        idle.push((Instant::now(), worker));
+        let mut native = (0..idle.len()).filter(|&at| is_native(&idle[at].1));
+        if let Some(oldest) = native.nth_back(MOST_NATIVE_IDLE) {
+            self.end(idle.remove(oldest).1);
         }
     }
 
@@ -81,16 +102,23 @@ impl Pool {
     }
 }
 
+fn is_native(worker: &Worker) -> bool {
+    matches!(worker.holds, Some((_, Form::Native)))
+}
+
 fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
     loop {
-        match chores.recv_timeout(IDLE_LIFE / 8) {
+        match chores.recv_timeout(NATIVE_IDLE_LIFE / 4) {
             Ok(Chore::Start(reply)) => _ = reply.send(Worker::spawn(program)),
             Ok(Chore::End(worker)) => drop(worker),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
+        let is_old = |(since, worker): &mut (Instant, Worker)| {
+            since.elapsed() > if is_native(worker) { NATIVE_IDLE_LIFE } else { IDLE_LIFE }
+        };
         // They end only once the lock is free again.
-        let old = Vec::from_iter(idle.lock().extract_if(.., |it| it.0.elapsed() > IDLE_LIFE));
+        let old = Vec::from_iter(idle.lock().extract_if(.., is_old));
         drop(old);
     }
 }

@@ -1,21 +1,30 @@
 //! One block's run in a worker, a slice of time at a time.
+//!
+//! Fuel bounds the interpreter's time, but not that of compiled code: an optimiser can move work out
+//! of an arm that is never paid for. So native code gets a limit by the clock. If it overruns that,
+//! or fails in any other way, the block is interpreted, and the verdict is the same.
 
 use crate::{
     Rules, Sandbox,
-    wire::{Answer, Order},
+    wire::{Answer, Form, Order, RunOrder},
     worker::{Signal, Worker},
 };
 use bytes::Bytes;
-use lattice_executor::{Fault, Outcome};
-use std::{
-    io,
-    sync::Once,
-    time::{Duration, Instant},
-};
+use lattice_executor::{Fault, Limits, Outcome};
+use std::{io, sync::Once, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(25);
 /// What a worker may map beside linear memory. It touches far less.
 const SPARE_BYTES: u64 = 256 << 20;
+const MOST_ANSWER_BYTES: usize = 1 << 12;
+/// Native code may need a worker of its own to be started, so it gains nothing on a shorter run.
+const SHORT_RUN: Duration = Duration::from_millis(5);
+
+/// Ordinary rules take under 1 ns for each fuel, and as long to first touch each byte of memory.
+fn native_time(Limits { fuel, memory_bytes }: Limits) -> Duration {
+    let for_fuel = Duration::from_nanos(fuel) * 3 / 2;
+    Duration::from_millis(100) + for_fuel + Duration::from_nanos(memory_bytes)
+}
 
 /// A run under way. Its worker stands still between steps, and dropping it ends that worker.
 pub struct Run {
@@ -24,8 +33,8 @@ pub struct Run {
     parent_head: [u8; 32],
     bundle: Bytes,
     worker: Option<Worker>,
-    /// The worker's CPU clock when it was last read.
-    clock: Duration,
+    form: Form,
+    has_tried_native: bool,
     cpu_time: Duration,
 }
 
@@ -36,25 +45,40 @@ impl Run {
         parent_head: [u8; 32],
         bundle: Bytes,
     ) -> Self {
-        let (clock, cpu_time) = Default::default();
-        Self { sandbox, rules, parent_head, bundle, worker: None, clock, cpu_time }
+        let (worker, has_tried_native, cpu_time) = Default::default();
+        let form = Form::Module;
+        Self { sandbox, rules, parent_head, bundle, worker, form, has_tried_native, cpu_time }
     }
 
     /// Runs one slice. `None` means that there is more to do. A step after the end begins again.
     pub fn step(&mut self) -> Option<Result<Outcome, Fault>> {
-        let ending = self.slice().unwrap_or_else(|error| Some(Err(Fault::new(error))))?;
-        match (self.worker.take(), &ending) {
-            (Some(worker), Ok(_)) => self.sandbox.pool.give_back(worker),
-            (Some(worker), Err(_)) => self.sandbox.pool.end(worker),
-            (None, _) => {}
+        let before = self.cpu_time.max(SHORT_RUN);
+        let ending = self.slice().unwrap_or_else(|error| Some(Err(Fault::new(error))));
+        let Sandbox { pool, compiled } = &self.sandbox;
+        if self.form == Form::Module {
+            compiled.on_interpreted(&self.rules, self.cpu_time.saturating_sub(before));
         }
-        Some(ending)
+        match ending? {
+            Ok(outcome) => {
+                self.worker.take().into_iter().for_each(|worker| pool.give_back(worker));
+                Some(Ok(outcome))
+            }
+            Err(fault) if self.is_native() => {
+                compiled.on_failure(self.rules.hash, &self.rules.module, &fault);
+                self.end_worker();
+                None
+            }
+            Err(fault) => {
+                self.end_worker();
+                Some(Err(fault))
+            }
+        }
     }
 
     /// Runs all remaining slices.
     ///
     /// # Errors
-    /// On a fault of this machine, such as the worker's death.
+    /// On a fault of this machine, such as the death of a worker that was interpreting.
     pub fn finish(&mut self) -> Result<Outcome, Fault> {
         loop {
             if let Some(ending) = self.step() {
@@ -68,49 +92,67 @@ impl Run {
         self.cpu_time
     }
 
+    /// Whether its last step ran compiled code.
+    pub fn is_native(&self) -> bool {
+        self.form == Form::Native
+    }
+
     fn slice(&mut self) -> io::Result<Option<Result<Outcome, Fault>>> {
-        let worker = match &mut self.worker {
-            Some(worker) => worker.signal(Signal::CONT).map(|()| worker)?,
-            None => {
-                let worker = self.begin()?;
-                self.worker.insert(worker)
-            }
-        };
-        let answer = worker.listen(Instant::now() + SLICE)?;
-        if answer.is_none() {
-            worker.signal(Signal::STOP)?;
+        let time = native_time(self.rules.limits);
+        // Code that comes while the run is young is worth beginning again for.
+        let wants_code = !self.has_tried_native && self.cpu_time < time / 3;
+        if let Some(code) = self.sandbox.compiled.code(&self.rules).filter(|_| wants_code) {
+            self.has_tried_native = true;
+            self.begin(Form::Native, code)?;
+        } else if let Some(worker) = &self.worker {
+            worker.signal(Signal::CONT)?;
+        } else {
+            self.begin(Form::Module, self.rules.module.clone())?;
         }
-        let before = std::mem::replace(&mut self.clock, worker.cpu_time());
-        self.cpu_time += self.clock.saturating_sub(before);
-        let Some(Answer { ending, unconfined }) = answer else { return Ok(None) };
+        let worker = self.worker.as_mut().expect("it has begun");
+        let (before, answer) = (worker.used(), worker.listen(SLICE));
+        self.cpu_time += worker.used() - before;
+        let Some(Answer { ending, unconfined }) = answer? else {
+            if self.form == Form::Native && worker.has_outrun(time) {
+                return Err(io::Error::other(format!("their native code takes over {time:.1?}")));
+            }
+            return worker.signal(Signal::STOP).map(|()| None);
+        };
         if let Some(why) = unconfined {
             static WARNING: Once = Once::new();
-            WARNING.call_once(|| tracing::warn!(why, "chains' rules are not confined"));
+            WARNING.call_once(|| {
+                tracing::warn!(why, "workers cannot be confined, so rules are only interpreted")
+            });
         }
         Ok(Some(ending))
     }
 
-    fn begin(&mut self) -> io::Result<Worker> {
-        let Rules { hash, module, limits } = self.rules.clone();
-        let mut worker = self.sandbox.pool.take(hash)?;
-        let module = (worker.holds.replace(hash) != Some(hash)).then_some(module);
-        let order = borsh::to_vec(&Order {
+    fn begin(&mut self, form: Form, program: Bytes) -> io::Result<()> {
+        self.end_worker();
+        self.form = form;
+        let (limits, wanted) = (self.rules.limits, (self.rules.hash, form));
+        let worker = self.worker.insert(self.sandbox.pool.take(wanted)?);
+        let program = (worker.holds.replace(wanted) != Some(wanted)).then_some(program);
+        let order = borsh::to_vec(&Order::Run(RunOrder {
             limits,
             parent_head: self.parent_head,
-            module_bytes: module.as_ref().map(Bytes::len),
+            program: program.as_ref().map(|program| (form, program.len())),
             bundle_bytes: self.bundle.len(),
-        })?;
+        }))?;
         // The interpreter doubles its room for a memory that grows.
         let memory_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(SPARE_BYTES);
-        let pieces = vec![order.into(), module.unwrap_or_default(), self.bundle.clone()];
-        worker.ask(pieces, memory_bytes);
-        self.clock = worker.cpu_time();
-        Ok(worker)
+        let pieces = vec![order.into(), program.unwrap_or_default(), self.bundle.clone()];
+        worker.ask(pieces, memory_bytes, MOST_ANSWER_BYTES);
+        Ok(())
+    }
+
+    fn end_worker(&mut self) {
+        self.worker.take().into_iter().for_each(|worker| self.sandbox.pool.end(worker));
     }
 }
 
 impl Drop for Run {
     fn drop(&mut self) {
-        self.worker.take().into_iter().for_each(|worker| self.sandbox.pool.end(worker));
+        self.end_worker();
     }
 }

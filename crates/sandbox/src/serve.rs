@@ -2,51 +2,93 @@
 
 use crate::{
     os,
-    wire::{Answer, Order},
+    wire::{Answer, Form, Order, RunOrder},
 };
-use borsh::BorshDeserialize;
-use lattice_executor::{Fault, Outcome, Program, engine::Block};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_executor::{
+    Fault, Limits, Outcome, Program,
+    engine::{Block, Compiler, Prepared},
+};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use std::{
     io::{self, Read, Write},
-    panic, process,
+    panic, process, thread,
 };
 
 /// Carries out orders until the parent goes away.
-pub(crate) fn serve() -> ! {
+pub(crate) fn serve(compiler: Option<Compiler>) -> ! {
     panic::set_hook(Box::new(|panic| {
-        _ = send(&Answer { ending: Err(Fault::new(panic)), unconfined: None });
+        _ = send::<()>(Err(Fault::new(panic)), None);
         process::exit(1);
     }));
     _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
     os::become_worker();
-    let unconfined = os::confine().err();
-    let mut kept = None;
-    while let Ok(order) = Order::deserialize_reader(&mut io::stdin()) {
-        let ending = run(&order, &mut kept);
-        _ = send(&Answer { ending, unconfined: unconfined.clone() });
-    }
+    let serve = move || Server { compiler, unconfined: os::confine().err(), kept: None }.serve();
+    let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES).spawn(serve);
+    _ = thread.expect("the worker cannot start its thread").join();
     process::exit(0)
 }
 
-fn run(order: &Order, kept: &mut Option<Program>) -> Result<Outcome, Fault> {
-    if let Some(module_bytes) = order.module_bytes {
-        *kept = None;
-        let mut module = vec![0; module_bytes];
-        io::stdin().read_exact(&mut module).map_err(Fault::new)?;
-        *kept = Some(Program::prepare(&module, order.limits).map_err(Fault::new)?);
-    }
-    let program = kept.as_ref().expect("the first order brings its rules");
-    let mut bundle = io::stdin().take(order.bundle_bytes as u64);
-    let Order { parent_head, bundle_bytes, .. } = *order;
-    let outcome = program.run_from(Block { parent_head, bundle: &mut bundle, bundle_bytes })?;
-    // Rules that fail early have not taken it.
-    let mut rest = [0; 1 << 16];
-    while bundle.read(&mut rest).map_err(Fault::new)? > 0 {}
-    Ok(outcome)
+struct Server {
+    compiler: Option<Compiler>,
+    unconfined: Option<String>,
+    kept: Option<Prepared>,
 }
 
-fn send(answer: &Answer) -> io::Result<()> {
-    io::stdout().write_all(&borsh::to_vec(&borsh::to_vec(answer)?)?)?;
+impl Server {
+    fn serve(mut self) -> io::Result<()> {
+        loop {
+            match Order::deserialize_reader(&mut io::stdin())? {
+                Order::Compile { module_bytes } => send(self.compile(module_bytes), None)?,
+                Order::Run(order) => send(self.run(&order), self.unconfined.clone())?,
+            }
+        }
+    }
+
+    /// A flaw in a compiler runs an owner's own machine code, so that is for confined workers only.
+    fn compiler(&self) -> Result<Compiler, Fault> {
+        match &self.unconfined {
+            Some(why) => Err(Fault::new(format_args!("workers cannot be confined: {why}"))),
+            None => self.compiler.ok_or_else(|| Fault::new("this program has no compiler")),
+        }
+    }
+
+    fn compile(&self, module_bytes: usize) -> Result<Vec<u8>, Fault> {
+        (self.compiler()?.compile)(&receive(module_bytes)?)
+    }
+
+    #[allow(unsafe_code)]
+    fn prepare(&self, form: Form, bytes: &[u8], limits: Limits) -> Result<Prepared, Fault> {
+        if form == Form::Native {
+            // SAFETY: another worker compiled it. If that one was taken over, this one is as confined.
+            return unsafe { (self.compiler()?.load)(bytes, limits) };
+        }
+        let program = Program::prepare(bytes, limits).map_err(Fault::new)?;
+        Ok(Box::new(move |block| program.run_from(block)))
+    }
+
+    fn run(&mut self, order: &RunOrder) -> Result<Outcome, Fault> {
+        let RunOrder { limits, parent_head, program, bundle_bytes } = *order;
+        if let Some((form, bytes)) = program {
+            self.kept = None;
+            self.kept = Some(self.prepare(form, &receive(bytes)?, limits)?);
+        }
+        let program = self.kept.as_ref().expect("the first order brings its program");
+        let mut bundle = io::stdin().take(bundle_bytes as u64);
+        let outcome = program(Block { parent_head, bundle: &mut bundle, bundle_bytes })?;
+        // Rules that fail early have not taken it.
+        let mut rest = [0; 1 << 14];
+        while bundle.read(&mut rest).map_err(Fault::new)? > 0 {}
+        Ok(outcome)
+    }
+}
+
+fn receive(count: usize) -> Result<Vec<u8>, Fault> {
+    let mut bytes = vec![0; count];
+    io::stdin().read_exact(&mut bytes).map(|()| bytes).map_err(Fault::new)
+}
+
+fn send<T: BorshSerialize>(ending: Result<T, Fault>, unconfined: Option<String>) -> io::Result<()> {
+    io::stdout().write_all(&borsh::to_vec(&borsh::to_vec(&Answer { ending, unconfined })?)?)?;
     io::stdout().flush()
 }

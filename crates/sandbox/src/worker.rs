@@ -1,6 +1,6 @@
 //! A worker, from the outside. Nothing that it does or omits can hold up the caller.
 
-use crate::{WORKER_NAME, os};
+use crate::{WORKER_NAME, os, wire::Form};
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use rustix::{
@@ -18,7 +18,11 @@ use std::{
 
 pub(crate) use rustix::process::Signal;
 
-const MOST_ANSWER_BYTES: usize = 1 << 16;
+/// A worker that was taken over could sleep for ever, so waiting for it counts as this part of its time.
+const LEAST_SHARE: u32 = 50;
+
+/// The hash of some rules, and the form that a worker has them in.
+pub(crate) type Held = ([u8; 32], Form);
 
 /// Dropping it kills the process, and waits for its end.
 pub(crate) struct Worker {
@@ -30,8 +34,12 @@ pub(crate) struct Worker {
     lent: Vec<Bytes>,
     unsent: VecDeque<Bytes>,
     received: Vec<u8>,
-    /// The hash of the rules that it has prepared.
-    pub holds: Option<[u8; 32]>,
+    most_answer_bytes: usize,
+    /// Its CPU clock at the last order, and when that was last read.
+    clock: (Duration, Duration),
+    /// How long its answer has been listened for.
+    awaited: Duration,
+    pub holds: Option<Held>,
 }
 
 impl Worker {
@@ -43,8 +51,19 @@ impl Worker {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut child = command.spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-        let (lent, unsent, received) = Default::default();
-        let worker = Self { child, input, output, lent, unsent, received, holds: None };
+        let (lent, unsent, received, most_answer_bytes, clock, awaited, holds) = Default::default();
+        let worker = Self {
+            child,
+            input,
+            output,
+            lent,
+            unsent,
+            received,
+            most_answer_bytes,
+            clock,
+            awaited,
+            holds,
+        };
         ioctl_fionbio(&worker.input, true)?;
         ioctl_fionbio(&worker.output, true)?;
         Ok(worker)
@@ -58,19 +77,33 @@ impl Worker {
         Ok(rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal)?)
     }
 
-    pub fn cpu_time(&self) -> Duration {
-        os::cpu_time(&self.child).unwrap_or_default()
+    /// The CPU time that its order has taken, with its own start if that is its first.
+    pub fn used(&self) -> Duration {
+        self.clock.1 - self.clock.0
+    }
+
+    pub fn has_outrun(&self, time: Duration) -> bool {
+        self.used().max(self.awaited / LEAST_SHARE) > time
     }
 
     /// Gives it an order, for which it may use so much memory. [`Self::listen`] does the sending.
-    pub fn ask(&mut self, pieces: Vec<Bytes>, memory_bytes: u64) {
+    pub fn ask(&mut self, pieces: Vec<Bytes>, memory_bytes: u64, most_answer_bytes: usize) {
+        (self.clock.0, self.awaited) = (self.clock.1, Duration::ZERO);
+        self.most_answer_bytes = most_answer_bytes;
         os::limit_memory(&self.child, memory_bytes);
         self.unsent = pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
         self.lent = pieces;
     }
 
-    /// Waits for the answer, but not past `deadline`. After an error the worker is of no more use.
-    pub fn listen<T: BorshDeserialize>(&mut self, deadline: Instant) -> io::Result<Option<T>> {
+    /// Waits for the answer, but only so long. After an error the worker is of no more use.
+    pub fn listen<T: BorshDeserialize>(&mut self, time: Duration) -> io::Result<Option<T>> {
+        let answer = self.exchange(Instant::now() + time);
+        self.awaited += time;
+        self.clock.1 = os::cpu_time(&self.child).unwrap_or_default().max(self.clock.1);
+        answer
+    }
+
+    fn exchange<T: BorshDeserialize>(&mut self, deadline: Instant) -> io::Result<Option<T>> {
         loop {
             self.send()?;
             let left = deadline.saturating_duration_since(Instant::now());
@@ -113,7 +146,7 @@ impl Worker {
     }
 
     fn receive<T: BorshDeserialize>(&mut self) -> io::Result<Option<T>> {
-        let room = (MOST_ANSWER_BYTES - self.received.len()) as u64;
+        let room = (self.most_answer_bytes - self.received.len()) as u64;
         let read = (&mut self.output).take(room).read_to_end(&mut self.received);
         if let Some((length, answer)) = self.received.split_first_chunk()
             && u32::from_le_bytes(*length) as usize <= answer.len()
@@ -123,6 +156,9 @@ impl Worker {
         match read {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
             Err(error) => Err(error),
+            Ok(read) if read as u64 == room => {
+                Err(io::Error::other("its worker's answer is too long"))
+            }
             Ok(_) => Err(io::Error::other(format!("its worker ended with {}", self.end()?))),
         }
     }

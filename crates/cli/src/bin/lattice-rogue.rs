@@ -24,7 +24,7 @@ struct Cli {
 }
 
 fn main() -> anyhow::Result<()> {
-    lattice_sandbox::enter();
+    lattice_sandbox::enter(Some(lattice_compiler::CRANELIFT));
     let result = run(Cli::parse());
     lattice_node::logs::flush();
     result
