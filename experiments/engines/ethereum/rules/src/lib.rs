@@ -110,6 +110,7 @@ pub fn state_root(known: &impl Preimages, parent_hash: B256, block: &Block) -> R
     }
     let (evm, result) = apart(|| executor.finish()).map_err(|_| "system call")?;
     let bloom = result.receipts.iter().fold(Bloom::ZERO, |all, receipt| all | receipt.bloom());
+    known.executed(result.gas_used, bloom, || calculate_receipt_root(&result.receipts));
     require! {
         "gas used": header.gas_used == result.gas_used;
         "blob gas": header.blob_gas_used == Some(result.blob_gas_used);

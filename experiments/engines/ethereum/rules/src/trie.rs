@@ -8,6 +8,9 @@ use alloy_trie::EMPTY_ROOT_HASH;
 
 /// Trie nodes, code and headers, by their Keccak hash.
 pub trait Preimages {
+    /// Tells a producer the gas, the bloom and the receipts' root that its header must have.
+    fn executed(&self, _: u64, _: alloy_primitives::Bloom, _: impl FnOnce() -> B256) {}
+
     fn get(&self, hash: &B256) -> &[u8];
     /// A producer keeps what a block makes. A validator has no use for it.
     fn put(&self, _hash: B256, _bytes: &[u8]) {}
