@@ -4,8 +4,9 @@
 //!     cargo run --release -p lattice-compiler --example against_polkadot FOLDER
 
 use lattice_executor::{
-    Limits, Outcome,
+    Limits, Outcome, Program,
     engine::{HOST_FUNCTIONS, HOST_MODULE},
+    toy,
 };
 use lattice_sandbox::{Rules, Sandbox};
 use std::{convert::Infallible, env, fs, path::Path, time::Instant};
@@ -135,7 +136,7 @@ fn compare(sandbox: &Sandbox, folder: &Path, (name, program): (&str, &str)) -> R
     };
     let rules = Rules { hash: lattice_executor::crypto::blake3(name.as_bytes()), ..rules };
     let compiling = ms(|| sandbox.compile(&rules).expect("they compile"));
-    let program = lattice_executor::Program::prepare(&rules.module, LIMITS)?;
+    let program = Program::prepare(&rules.module, LIMITS)?;
     let interpreted = median([(); 3].map(|()| ms(|| drop(program.run(parent, bundle.into())))));
     let turns = [(); RUNS]
         .map(|()| [ms(|| drop(run_anchor(&anchor, &parent, bundle))), ms(|| run(sandbox, &rules))]);
@@ -146,6 +147,35 @@ fn compare(sandbox: &Sandbox, folder: &Path, (name, program): (&str, &str)) -> R
         compiled / anchor
     );
     Ok([interpreted / anchor, compiled / anchor])
+}
+
+/// Blocks of the toy with no work, of many chains in turn, as a validator gets them.
+fn small_blocks(sandbox: &Sandbox) {
+    for bytes in [100, 100 << 10, 5 << 20] {
+        let toy = |variant: u8| Rules {
+            hash: [variant; 32],
+            module: toy::module(variant.into()).into(),
+            limits: LIMITS,
+        };
+        let (toys, bundle) = (Vec::from_iter((0..32).map(toy)), &*vec![0; bytes].leak());
+        let time = |toys: &[Rules], run: &dyn Fn(&Rules)| {
+            median::<201>(std::array::from_fn(|at| ms(|| run(&toys[at % toys.len()]))))
+        };
+        let here = |it: &Rules| {
+            _ = Program::prepare(&it.module, LIMITS).unwrap().run([0; 32], bundle.into()).unwrap()
+        };
+        let apart =
+            |it: &Rules| _ = sandbox.start(it.clone(), [0; 32], bundle.into()).finish().unwrap();
+        let (plain, compiled) = toys.split_at(16);
+        compiled.iter().for_each(|toy| sandbox.compile(toy).expect("it compiles"));
+        println!(
+            "{bytes:7} bytes, ms: {:.3} in this process, {:.3} in a worker, {:.3} compiled, {:.3} in a new worker",
+            time(plain, &here),
+            time(plain, &apart),
+            time(&compiled[..1], &apart),
+            time(compiled, &apart)
+        );
+    }
 }
 
 /// By the clock, so that the way to the worker and back counts.
@@ -169,5 +199,6 @@ fn main() -> Result<()> {
         ratios.map(|it: [f64; 2]| -> f64 { it[engine] }).iter().product::<f64>().powf(1.0 / 8.0)
     };
     println!("geometric mean {:20.2} {:9.2}", mean(0usize), mean(1));
+    small_blocks(&sandbox);
     Ok(())
 }

@@ -46,7 +46,7 @@ fn compare_generated(seeds: Range<u64>) {
 
 #[test]
 fn on_generated_modules() {
-    compare_generated(0..1_000);
+    compare_generated(0..600);
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub enum Trap {
 
 /// This machine could not run the rules, for want of memory, say. It is never a verdict (R1).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-#[error("the rules could not be run here: {0}")]
+#[error("{0}")]
 pub struct Fault(String);
 
 impl Fault {

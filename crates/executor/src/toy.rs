@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use crate::{Limits, Program};
-
 const SOURCE: &str = include_str!("../../../chains/toy/toy.wat");
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -60,23 +58,6 @@ fn words(bytes: &[u8]) -> [u64; 4] {
     let mut block = [[0; 8]; 4];
     block.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
     block.map(u64::from_le_bytes)
-}
-
-/// How many rounds this machine runs in a millisecond of CPU time. Measuring takes about 80 ms.
-///
-/// # Panics
-/// If this machine cannot run rules at all.
-pub fn rounds_per_ms() -> u32 {
-    const ROUNDS: u32 = 1_000_000;
-    let limits = Limits { fuel: fuel_for(ROUNDS, 4), memory_bytes: 1 << 20 };
-    let program = Program::prepare(&module(0), limits).expect("the toy is admitted");
-    let mut times = [(); 5].map(|()| {
-        let before = thread_cpu_time();
-        program.run([0; 32], ROUNDS.to_le_bytes().to_vec().into()).expect("the toy runs");
-        thread_cpu_time() - before
-    });
-    times.sort();
-    (u128::from(ROUNDS) * 1_000 / times[2].as_micros().max(1)).max(1) as u32
 }
 
 /// How long the calling thread has run.

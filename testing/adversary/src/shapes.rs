@@ -27,6 +27,18 @@ impl Shape {
         functions.replacen("(func", "(func $shape", 1)
     }
 
+    /// Rules that consist of these items, and call the first.
+    pub fn module(&self, code_bytes: usize) -> Vec<u8> {
+        let text = format!(
+            r#"(module (memory (export "memory") 1) {PRELUDE} {}
+                 (func (export "alloc") (param i32) (result i32) i32.const 0)
+                 (func (export "validate") (param i32 i32 i32) (result i32)
+                   (call $shape (i32.const 5000)) i32.const 0))"#,
+            self.items(code_bytes)
+        );
+        wat::parse_str(text).expect("the text is well formed")
+    }
+
     /// # Panics
     /// If there is none of that name.
     pub fn named(name: &str) -> &'static Self {

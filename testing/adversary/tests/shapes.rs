@@ -3,7 +3,7 @@
 //!
 //! With `-- --nocapture` it prints the figures of `journal/interpreter.md`.
 
-use lattice_adversary::shapes::{PRELUDE, SHAPES, Shape};
+use lattice_adversary::shapes::SHAPES;
 use lattice_executor::{
     Limits, MAX_CODE_BYTES, Program, RUN_OVERHEAD_BYTES, Refused, toy::thread_cpu_time,
 };
@@ -38,23 +38,12 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-fn module(shape: &Shape, code_bytes: usize) -> Vec<u8> {
-    let text = format!(
-        r#"(module (memory (export "memory") 1) {PRELUDE} {}
-             (func (export "alloc") (param i32) (result i32) i32.const 0)
-             (func (export "validate") (param i32 i32 i32) (result i32)
-               (call $shape (i32.const 5000)) i32.const 0))"#,
-        shape.items(code_bytes)
-    );
-    wat::parse_str(text).unwrap()
-}
-
 #[test]
 #[ignore = "slow"]
 fn every_shape_is_refused_with_a_cap_or_prepared_and_judged() {
     let (mut refused, mut most_peak, mut most_kept) = (Vec::new(), 0, 0);
     for shape in SHAPES {
-        let (name, wasm) = (shape.name, module(shape, MAX_CODE_BYTES));
+        let (name, wasm) = (shape.name, shape.module(MAX_CODE_BYTES));
         let (before, began) = (HELD.load(Relaxed), thread_cpu_time());
         PEAK.store(before, Relaxed);
         let prepared = Program::prepare(&wasm, LIMITS);

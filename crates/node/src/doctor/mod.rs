@@ -7,6 +7,7 @@ mod metrics;
 mod peers;
 mod tcp;
 mod votes;
+mod workers;
 
 pub use metrics::Metrics;
 pub use votes::SYMPTOMS;
@@ -92,6 +93,7 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     findings.push(runtime.block_on(peers::clock(&validator_set, &http)));
     findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &local)));
     findings.extend(tcp::examine());
+    findings.extend(lattice_sandbox::Sandbox::own().map(workers::examine));
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));

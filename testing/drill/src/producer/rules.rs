@@ -16,9 +16,21 @@ const MOST_ROUNDS_PER_MS: u32 = 400_000;
 /// The shapes that take longest to prepare, and most memory once prepared.
 const WORST_SHAPES: [&str; 2] = ["long conversions", "tall growth"];
 
-/// How many rounds of work take a millisecond on this machine.
+/// How many rounds of work take a millisecond on this machine, compiled if validators can do
+/// that. Blocks that they interpret take longer than the scenario says, and never less.
 pub fn calibrate() -> u32 {
-    toy::rounds_per_ms().min(MOST_ROUNDS_PER_MS)
+    const ROUNDS: u32 = 3_000_000;
+    let Some(sandbox) = lattice_sandbox::Sandbox::own() else { return MOST_ROUNDS_PER_MS };
+    let limits = lattice_executor::Limits { fuel: toy::fuel_for(ROUNDS, 4), memory_bytes: 1 << 20 };
+    let rules = lattice_sandbox::Rules { hash: [0; 32], module: toy::module(0).into(), limits };
+    _ = sandbox.compile(&rules);
+    let mut times = [(); 5].map(|()| {
+        let mut run = sandbox.start(rules.clone(), [0; 32], ROUNDS.to_le_bytes().to_vec().into());
+        run.finish().expect("this machine can run rules");
+        run.cpu_time()
+    });
+    times.sort();
+    ((f64::from(ROUNDS) / times[2].as_secs_f64() / 1e3) as u32).clamp(1, MOST_ROUNDS_PER_MS)
 }
 
 /// The rounds of a block that is to take `cost_ms`. On a machine so fast that they would not fit the

@@ -2,7 +2,9 @@
 
 #![cfg(target_os = "linux")]
 
+#[path = "../common/mod.rs"]
 mod common;
+mod compiled;
 
 use common::{Network, Running, eventually, free_address, lattice};
 use lattice_executor::{Invalid, Limits, Outcome, to_binary, toy};

@@ -1,0 +1,116 @@
+//! Rules are compiled once that pays, and whatever goes wrong with that changes no verdict.
+
+use crate::{LIMITS, assert_runs_the_toy, kill, own_workers, rules, with_a_sandbox};
+use lattice_adversary::shapes::{SHAPES, Shape};
+use lattice_executor::{Invalid, Limits, MAX_CODE_BYTES, Outcome, Program, to_binary, toy};
+use lattice_sandbox::{Rules, Run, Sandbox};
+
+const SMALL: Limits = Limits { fuel: 20_000_000, memory_bytes: 1 << 20 };
+
+fn start(sandbox: &Sandbox, rules: &Rules, rounds: u32) -> Run {
+    sandbox.start(rules.clone(), [0; 32], rounds.to_le_bytes().to_vec().into())
+}
+
+/// Gives the outcome, which must be the interpreter's, and whether native code found it.
+fn checked(mut run: Run, rules: &Rules, rounds: u32) -> (Outcome, bool) {
+    let reference = Program::prepare(&rules.module, rules.limits).unwrap();
+    let outcome = reference.run([0; 32], rounds.to_le_bytes().to_vec().into()).unwrap();
+    assert_eq!(run.finish().as_ref(), Ok(&outcome));
+    (outcome, run.is_native())
+}
+
+fn run(sandbox: &Sandbox, rules: &Rules, rounds: u32) -> (Outcome, bool) {
+    checked(start(sandbox, rules, rounds), rules, rounds)
+}
+
+#[test]
+fn a_long_run_has_its_rules_compiled_and_changes_over() {
+    with_a_sandbox(|sandbox| {
+        let toy = rules(toy::module(0), LIMITS);
+        let mut long = start(sandbox, &toy, u32::MAX);
+        assert!(long.step().is_none() && !long.is_native());
+        while !long.is_native() {
+            assert_eq!(long.step(), None);
+        }
+        assert!(run(sandbox, &toy, 9).1);
+        assert_runs_the_toy(sandbox, (0, &toy), 5 << 20);
+    });
+}
+
+#[test]
+fn a_worker_that_ran_native_code_serves_no_other_chain() {
+    with_a_sandbox(|sandbox| {
+        let toys = [0, 1, 2].map(|variant| rules(toy::module(variant), LIMITS));
+        toys[..2].iter().for_each(|toy| sandbox.compile(toy).unwrap());
+        let mut seen = std::collections::BTreeSet::new();
+        for (chain, toy) in toys.iter().enumerate() {
+            assert_eq!(run(sandbox, toy, 9).1, chain < 2);
+            seen.extend(own_workers());
+            assert_eq!(seen.len(), chain + 1);
+        }
+    });
+}
+
+#[test]
+fn a_native_run_whose_worker_dies_is_interpreted() {
+    with_a_sandbox(|sandbox| {
+        let (toy, rounds) = (rules(toy::module(0), LIMITS), 40_000_000);
+        sandbox.compile(&toy).unwrap();
+        let mut run = start(sandbox, &toy, rounds);
+        while own_workers().is_empty() {
+            assert!(run.step().is_none() && run.is_native());
+        }
+        own_workers().into_iter().for_each(kill);
+        assert!(matches!(checked(run, &toy, rounds), (Outcome::Head { .. }, false)));
+    });
+}
+
+/// The arm never runs, so it is never paid for. But the optimiser moves its work out of the loop.
+#[test]
+fn native_code_that_is_far_slower_than_its_fuel_is_given_up() {
+    let text = format!(
+        r#"(module (memory (export "memory") 1)
+            (func (export "alloc") (param i32) (result i32) i32.const 0)
+            (func (export "validate") (param i32 i32 i32) (result i32) (local $r i32)
+              (loop (local.set $r (i32.add (local.get $r) (local.get 2)))
+                (loop (if (i32.load8_u (i32.const 40)) (then local.get 0 local.get $r {} i32.store))
+                  (br_if 0 (i32.load8_u (i32.const 41))))
+                (br 0))
+              i32.const 0))"#,
+        "local.get $r i32.mul local.get 2 i32.xor ".repeat(5000)
+    );
+    with_a_sandbox(|sandbox| {
+        let hoisting = rules(to_binary(text.as_bytes()).unwrap(), SMALL);
+        sandbox.compile(&hoisting).unwrap();
+        assert_eq!(run(sandbox, &hoisting, 0), (Outcome::Invalid(Invalid::OutOfFuel), false));
+    });
+}
+
+/// Whether the shape compiles, if it is admitted. Its verdict must not depend on that.
+fn play(sandbox: &Sandbox, shape: &Shape, code_bytes: usize) -> Option<bool> {
+    let rules = rules(shape.module(code_bytes), SMALL);
+    lattice_executor::admit(&rules.module, SMALL).ok()?;
+    let (name, compiled) = (shape.name, sandbox.compile(&rules));
+    let is_native = run(sandbox, &rules, 0).1;
+    println!("{name:>24}, {code_bytes:7} bytes: ended natively: {is_native:5}, {compiled:?}");
+    Some(compiled.is_ok())
+}
+
+#[test]
+fn a_module_that_takes_gigabytes_to_compile_gets_a_verdict() {
+    let shape = Shape::named("back edges");
+    with_a_sandbox(|sandbox| assert_eq!(play(sandbox, shape, 128 << 10), Some(false)));
+}
+
+#[test]
+#[ignore = "long"]
+fn so_does_every_hostile_shape() {
+    with_a_sandbox(|sandbox| {
+        std::thread::scope(|scope| {
+            for shapes in SHAPES.chunks(8) {
+                let both = |shape| [8 << 10, MAX_CODE_BYTES].map(|size| play(sandbox, shape, size));
+                scope.spawn(move || shapes.iter().for_each(|shape| _ = both(shape)));
+            }
+        });
+    });
+}
