@@ -26,6 +26,11 @@ fn rules(module: Vec<u8>, limits: Limits) -> Rules {
     Rules { hash: rand::random(), module: module.into(), limits }
 }
 
+/// So large a module is compiled only after a second of runs.
+fn interpreted_toy(variant: u64) -> Rules {
+    rules(toy::padded(variant, 2 << 20), LIMITS)
+}
+
 fn status(pid: u32, field: &str) -> Option<String> {
     let all = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     Some(all.lines().find_map(|line| line.strip_prefix(field))?.trim().into())
@@ -66,7 +71,7 @@ fn assert_runs_the_toy(sandbox: &Sandbox, (variant, rules): (u64, &Rules), bytes
 #[test]
 fn one_worker_serves_chain_after_chain_and_holds_nothing() {
     with_a_sandbox(|sandbox| {
-        let toys = [0, 1].map(|variant| rules(toy::module(variant), LIMITS));
+        let toys = [0, 1].map(interpreted_toy);
         let takes_no_bundle =
             toy::source(0).replace("(local $at i32)", "(local $at i32) unreachable");
         let takes_no_bundle = rules(to_binary(takes_no_bundle.as_bytes()).unwrap(), LIMITS);
@@ -92,7 +97,7 @@ fn one_worker_serves_chain_after_chain_and_holds_nothing() {
 #[test]
 fn a_run_stands_still_between_steps_and_its_workers_end_is_no_verdict() {
     with_a_sandbox(|sandbox| {
-        let toy = rules(toy::module(0), LIMITS);
+        let toy = interpreted_toy(0);
         let begin = || {
             let mut run = sandbox.start(toy.clone(), [0; 32], vec![0xff; 4].into());
             while run.cpu_time() < Duration::from_millis(100) {

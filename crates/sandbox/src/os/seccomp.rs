@@ -6,7 +6,9 @@ use seccompiler::{
 };
 use std::collections::BTreeMap;
 
-const ALLOWED: [i64; 14] = [
+const ALLOWED: [i64; 16] = [
+    libc::SYS_getpid,
+    libc::SYS_gettid,
     libc::SYS_brk,
     libc::SYS_mprotect,
     libc::SYS_mremap,
@@ -38,6 +40,8 @@ fn filter() -> Result<BpfProgram, BackendError> {
     let mut rules = BTreeMap::from(ALLOWED.map(|call| (call, Vec::new())));
     rules.insert(libc::SYS_read, vec![only(0, SeccompCmpOp::Eq, libc::STDIN_FILENO)?]);
     rules.insert(libc::SYS_write, vec![only(0, SeccompCmpOp::Eq, libc::STDOUT_FILENO)?]);
+    // It is how the worker aborts when its memory runs out.
+    rules.insert(libc::SYS_tgkill, vec![only(0, SeccompCmpOp::Eq, std::process::id() as i32)?]);
     // Other kinds of memory would not count against the worker's limit.
     let kind = libc::MAP_ANONYMOUS | libc::MAP_SHARED | libc::MAP_GROWSDOWN;
     let private = only(3, SeccompCmpOp::MaskedEq(kind as u64), libc::MAP_ANONYMOUS)?;
@@ -61,12 +65,10 @@ fn a_confined_thread_computes_but_reaches_no_file_socket_or_process() {
             (&open).read(&mut [0]).map(drop),
             std::os::unix::net::UnixStream::pair().map(drop),
             std::process::Command::new(&program).arg("--list").output().map(drop),
-            rustix::process::test_kill_process(*OWN_PID).map_err(Into::into),
+            rustix::process::test_kill_process(rustix::process::getpid()).map_err(Into::into),
         ]
         .map(|attempt| attempt.map_err(|error| error.kind()))
     };
-    static OWN_PID: std::sync::LazyLock<rustix::process::Pid> =
-        std::sync::LazyLock::new(rustix::process::getpid);
     assert_eq!(attempts(), [Ok(()); 5]);
     let confined = || {
         seccompiler::apply_filter(&filter().unwrap()).unwrap();
