@@ -49,8 +49,9 @@ pub fn deploy(store: &Store, state: &mut Node, folder: Option<&String>) {
     // It passes 68 bytes of its input to the first token and 164 to the pair, and fails unless both succeed.
     let router = format!("36 5f 5f 37 5f 5f 6044 5f 5f 73{:x} 5a f1 5f 5f 60a4 6044 5f 73{PAIR:x} 5a f1 16 6044 57 fe 5b", TOKENS[0]);
     put(ROUTER, &router, &[]);
-    let (reserve, pairs_balance) = (U256::from(RESERVE), keccak256(words(&[word(PAIR), U256::ONE])).into());
-    TOKENS.into_iter().for_each(|token| put(token, &built("ERC20"), &[(pairs_balance, reserve)]));
+    let reserve = U256::from(RESERVE);
+    let balances = [PAIR, ROUTER].map(|holder| (keccak256(words(&[word(holder), U256::ONE])).into(), reserve));
+    TOKENS.into_iter().for_each(|token| put(token, &built("ERC20"), &balances));
     let slots = [(6, word(TOKENS[0])), (7, word(TOKENS[1])), (8, reserve << 112 | reserve), (12, U256::ONE)];
     put(PAIR, &built("UniswapV2Pair"), &slots.map(|(slot, value)| (U256::from(slot), value)));
 }
