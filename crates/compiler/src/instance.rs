@@ -61,6 +61,8 @@ impl Native {
         store.limiter(|host| host);
         let instance = linked.instantiate(&mut store).map_err(stop)?;
         let memory = instance.get_memory(&mut store, "memory");
+        #[cfg(target_os = "linux")]
+        prefer_huge_pages(memory.expect(EXPORTED).data_ptr(&store));
         store.data_mut().exports = memory.zip(instance.get_global(&mut store, FUEL));
         Ok(Self { store, instance })
     }
@@ -103,6 +105,17 @@ impl Instance for Native {
     fn growth(&self) -> &Growth {
         &self.store.data().growth
     }
+}
+
+/// Touching 5 MiB in small pages takes longer than hashing them. A small run stays within the first
+/// 2 MiB, and would only pay for clearing those, so they are left out.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn prefer_huge_pages(memory: *mut u8) {
+    const SMALL_BYTES: usize = 2 << 20;
+    let rest = memory.wrapping_add(SMALL_BYTES).cast();
+    // SAFETY: Wasmtime reserves 4 GiB for a memory, and this advice changes no contents.
+    unsafe { libc::madvise(rest, (1 << 32) - SMALL_BYTES, libc::MADV_HUGEPAGE) };
 }
 
 /// Tells the module's failures from this machine's.

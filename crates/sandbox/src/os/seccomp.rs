@@ -46,7 +46,11 @@ fn filter() -> Result<BpfProgram, BackendError> {
     let kind = libc::MAP_ANONYMOUS | libc::MAP_SHARED | libc::MAP_GROWSDOWN;
     let private = only(3, SeccompCmpOp::MaskedEq(kind as u64), libc::MAP_ANONYMOUS)?;
     rules.insert(libc::SYS_mmap, vec![private]);
-    rules.insert(libc::SYS_madvise, vec![only(2, SeccompCmpOp::Eq, libc::MADV_DONTNEED)?]);
+    let advice = |kind| only(2, SeccompCmpOp::Eq, kind);
+    rules.insert(
+        libc::SYS_madvise,
+        vec![advice(libc::MADV_DONTNEED)?, advice(libc::MADV_HUGEPAGE)?],
+    );
     // The C library tries some calls that it can do without, and they vary with its version.
     let refusal = SeccompAction::Errno(libc::EPERM as u32);
     let processor = std::env::consts::ARCH.try_into()?;
