@@ -66,6 +66,10 @@ fn loops(bytes: u64) -> Vec<(&'static str, String, String)> {
     let mut all = Vec::from_iter(plain.map(|(name, body)| (name, String::new(), body)));
     let load = "(func $f (param i32) (result i32) (i32.load (local.get 0)))";
     all.push(("chase by calls", load.into(), through("call $f ")));
+    // Each jump is over code that never runs, and so misses the cache.
+    let arm = "(if (global.get $g) (then (call_indirect (global.get $g)) (call_indirect (global.get $g))))";
+    let far = targets.replace("(func)", &format!("(func {})", arm.repeat(30)));
+    all.push(("far jumps", far, format!("(call_indirect {pick})")));
     all.push(("indirect calls", targets, format!("(call_indirect {pick})")));
     all.push((
         "cleared locals",
