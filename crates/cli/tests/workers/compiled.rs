@@ -65,6 +65,25 @@ fn a_native_run_whose_worker_dies_is_interpreted() {
     });
 }
 
+/// The workers inherit this thread's filter, which stands for a kernel that lacks these calls.
+#[test]
+fn without_confinement_rules_are_only_interpreted() {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+    let lacking = [libc::SYS_seccomp, libc::SYS_vmsplice, libc::SYS_close_range];
+    let (calls, answer) =
+        (lacking.map(|call| (call, Vec::new())), SeccompAction::Errno(libc::ENOSYS as u32));
+    let processor = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(calls.into(), SeccompAction::Allow, answer, processor).unwrap();
+    let test = |sandbox: &Sandbox| {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        let toy = rules(toy::module(0), LIMITS);
+        assert!(sandbox.compile(&toy).unwrap_err().to_string().contains("cannot be confined"));
+        assert_runs_the_toy(sandbox, (0, &toy), 5 << 20);
+        assert!(!run(sandbox, &toy, 9).1);
+    };
+    std::thread::spawn(|| with_a_sandbox(test)).join().unwrap();
+}
+
 /// The arm never runs, so it is never paid for. But the optimiser moves its work out of the loop.
 #[test]
 fn native_code_that_is_far_slower_than_its_fuel_is_given_up() {
