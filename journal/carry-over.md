@@ -36,6 +36,11 @@ A proof's links are added by the API, and are neither stored nor sent between va
 - **One function verifies every proof.** Then a liar could answer a validator's question about dropped ruling 1 with the old epoch's. `verify_ruling` stays strict.
 - The frozen reader first hashed an upload inline, and not as a part of its own. Only the real old program showed that, and only because the test has a half-done upload.
 
+## How long chains stand still
+
+In one run of four validators on a busy machine, with two running toy chains and the payments chain, it was 57 s from the seal until a new block was final.
+The seal took 1 s, and the wait for the old validator's next snapshot 44 s. That wait is the floor, at up to 64 idle relay blocks.
+
 ## What is left
 
 - If the header or the rules' hash changes, queued blocks get new ids. `convert::signed_again` must then relink them, and the gateway must answer for the old ids.

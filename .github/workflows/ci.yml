@@ -20,6 +20,9 @@ jobs:
     timeout-minutes: 360
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The carry-over is tested against the first release, which is built from its commit.
+          fetch-depth: 0
       - run: rustup component add clippy rustfmt
       - run: .ci/run ${{ contains('schedule workflow_dispatch', github.event_name) && 'long' || '' }}
         env:
