@@ -12,6 +12,8 @@
 The first three rows are from a spike. Since [a module counts its own fuel and stack](metered-modules.md), the engine is no part of the protocol.
 So a clock may choose it, where a clock must never choose a verdict. [The protocol](../docs/protocol/compute.md#engines) has the limits.
 
+All hostile shapes get the interpreter's verdict, at 8 KiB and at 2 MiB. Of the 37 large ones that are admitted, 9 ran out of memory while compiling, 4 out of time, and the native code of one was given up.
+
 ## Speed
 
 [The example `against_polkadot`](../experiments/engines/README.md) gives medians of 21 runs by the clock, in turns with the anchor, and checks each head.
@@ -53,4 +55,4 @@ Milliseconds for a toy block with no work, in the same two passes:
 
 Checks ran at niceness 10, which the kernel gives a tenth of a core beside a busy program. At the usual priority they get half.
 But 600 validators on one machine would then starve each other's relay chains. A setting would have been wrong by default for one of the two.
-So checks yield only if the checkers of all validators at one host could take every core.
+So checks yield only if the checkers of all validators at one host could take every core. These shares are the kernel's weights: no drill has measured the gain.

@@ -14,6 +14,9 @@ use lattice_executor::{Fault, Limits, Outcome};
 use std::{io, sync::Once, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(25);
+/// A worker that has had no core would be stopped before it did anything, and then queue for one
+/// anew. So a slice goes on until the worker has done a short run's work, or for this many slices.
+const MOST_SLICES_IN_ONE: usize = 40;
 /// What a worker may map beside linear memory. It touches far less.
 const SPARE_BYTES: u64 = 256 << 20;
 const MOST_ANSWER_BYTES: usize = 1 << 12;
@@ -110,7 +113,13 @@ impl Run {
             self.begin(Form::Module, self.rules.module.clone())?;
         }
         let worker = self.worker.as_mut().expect("it has begun");
-        let (before, answer) = (worker.used(), worker.listen(SLICE));
+        let (before, mut answer) = (worker.used(), Ok(None));
+        for _ in 0..MOST_SLICES_IN_ONE {
+            answer = worker.listen(SLICE);
+            if !matches!(answer, Ok(None)) || worker.used() >= before + SHORT_RUN {
+                break;
+            }
+        }
         self.cpu_time += worker.used() - before;
         let Some(Answer { ending, unconfined }) = answer? else {
             if self.form == Form::Native && worker.has_outrun(time) {

@@ -54,7 +54,9 @@ impl Server {
     }
 
     fn compile(&self, module_bytes: usize) -> Result<Vec<u8>, Fault> {
-        (self.compiler()?.compile)(&receive(module_bytes)?)
+        // Unless it is read, it would be taken for the next order.
+        let module = receive(module_bytes)?;
+        (self.compiler()?.compile)(&module)
     }
 
     #[allow(unsafe_code)]

@@ -97,9 +97,11 @@ impl Worker {
 
     /// Waits for the answer, but only so long. After an error the worker is of no more use.
     pub fn listen<T: BorshDeserialize>(&mut self, time: Duration) -> io::Result<Option<T>> {
-        let answer = self.exchange(Instant::now() + time);
+        let began = Instant::now();
+        let answer = self.exchange(began + time);
         self.awaited += time;
-        self.clock.1 = os::cpu_time(&self.child).unwrap_or_default().max(self.clock.1);
+        self.clock.1 =
+            os::cpu_time(&self.child).unwrap_or(self.clock.1 + began.elapsed()).max(self.clock.1);
         answer
     }
 

@@ -124,6 +124,22 @@ fn a_run_stands_still_between_steps_and_its_workers_end_is_no_verdict() {
     });
 }
 
+/// Bug 281. A program that does nothing stands for a worker that gets no core.
+#[test]
+fn a_slice_waits_for_a_worker_that_has_done_nothing_yet() {
+    use std::{os::unix::fs::PermissionsExt, time::Instant};
+    let folder = tempfile::tempdir().unwrap();
+    let (source, idler) = (folder.path().join("source"), folder.path().join("idler"));
+    fs::write(&source, "#!/bin/sh\nwhile read -r line; do :; done\n").unwrap();
+    fs::set_permissions(&source, fs::Permissions::from_mode(0o755)).unwrap();
+    // A file that this process wrote may still be open in another test's child, and so too busy to run.
+    assert!(Command::new("cp").args([&source, &idler]).status().unwrap().success());
+    let mut run = Sandbox::new(idler).start(rules(Vec::new(), LIMITS), [0; 32], "".into());
+    let began = Instant::now();
+    assert_eq!([run.step(), run.step()], [None, None]);
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
 /// Bug 37. A panic in a run ends the process that runs it, just as these kills do.
 #[test]
 fn validators_and_gateways_outlive_their_workers_and_take_them_along() {

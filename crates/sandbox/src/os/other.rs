@@ -1,4 +1,4 @@
-//! Elsewhere than on Linux a worker is a process of its own, but is neither confined nor measured.
+//! Elsewhere than on Linux a worker is a process of its own, but is not confined, and is timed by the clock.
 
 use std::{
     io::{self, Write},
