@@ -14,7 +14,7 @@
 | Readers' nonces in relay blocks | They would make a *current* read cheap too. Not built: posts no longer need one. |
 
 A validator holds a poll until the chain changes, or for 4 s. Each poll goes to a validator that is drawn anew, and the next never waits for the last.
-So a liar can only sit on news, for 0.25 s on a busy chain and 2 s on an idle one. The proven tip also says which queued blocks are included, and a rising height says that the network runs.
+So a liar can only sit on news, and each one that is drawn in a row costs 0.25 s on a busy chain and 2 s on an idle one. The proven tip also says which queued blocks are included, and a rising height says that the network runs.
 
 **What a proof cannot show** is that its height is the newest. So the gateway still asks a third and one, for the greatest height that they can prove after consulting a quorum:
 
@@ -24,10 +24,13 @@ So a liar can only sit on news, for 0.25 s on a busy chain and 2 s on an idle on
 | after a gap | a liar could choose any height that was missed |
 | after a block ends badly | the replacement could lose to the same rival |
 | after it told a reader of an included block that it did not know | it could contradict itself |
+| for a post to an empty queue, if the chain has several keys or it has lately seen another's block | it could sign a sibling of that producer's final block |
 | before it refuses a post by the terms | a refusal is a promise |
 | for a parent that it does not know, and for `current=true` | the poster may know more than the gateway |
 
-**What it costs.** A post within about a round trip of a chain update can be signed under the old terms. The old polling also told a gateway which backers were down before it needed them, and it now learns that as the library does.
+The row about other producers came later (bug 325). The guess was that polls are quick enough. But both of an idle gateway's polls can hang on paused validators, and with two of seven paused, 12 of 103 posts to two gateways in turn were siblings of a final block. With that row all of 200 became final.
+
+**What it costs.** A post within about a round trip of a chain update, or seconds if validators are silent, can be signed under the old terms. The old polling also told a gateway which backers were down before it needed them, and it now learns that as the library does.
 `/v1/status` is surveyed on demand, so that read takes a round trip or more.
 
 ## Measured

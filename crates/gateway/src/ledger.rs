@@ -239,6 +239,9 @@ impl Ledger {
         if !self.freshness.rise(height, at) {
             return Vec::new();
         }
+        if self.is_ahead(info.included) {
+            self.freshness.note_company();
+        }
         let (mut id, mut included) = (info.included.id, Vec::new());
         for (_, block) in self.alive.range(..=info.included.number).rev() {
             if block.id != id || block.stage >= Stage::Included {
@@ -250,6 +253,13 @@ impl Ledger {
         self.raise(info.finalized);
         self.terms = Ok(info);
         included
+    }
+
+    /// Whether another producer may have moved the tip that the next post would be signed on.
+    pub fn may_be_overtaken(&self) -> bool {
+        let Ok(terms) = &self.terms else { return false };
+        let is_shared = terms.producers.len() > 1 || self.freshness.has_company();
+        is_shared && self.alive.range(self.final_number() + 1..).next().is_none()
     }
 
     pub fn knows(&self, id: BlockId) -> bool {

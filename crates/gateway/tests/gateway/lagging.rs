@@ -170,3 +170,24 @@ async fn a_forged_proof_of_the_chain_changes_nothing() {
         assert_eq!(validators.gateway().await.patiently("", "one").await.1["parent"], ZEROS);
     }
 }
+
+/// Bug 325. The other producer has a key of its own, or has used the gateway's before.
+#[tokio::test]
+async fn an_old_tip_takes_no_post_on_a_chain_that_others_produce_too() {
+    for has_own_key in [true, false] {
+        let validators = Validators::start(4).await;
+        let other = lattice_protocol::SigningKey::new(&lattice_protocol::Seed([2; 32])).public();
+        validators.chain.lock().producers.extend(has_own_key.then_some(other));
+        let gateway = validators.gateway().await;
+        until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+        if !has_own_key {
+            let old = validators.chain.lock().clone();
+            *validators.chain.lock() = ChainInfo { finalized: FIRST, included: FIRST, ..old };
+            let metrics = || gateway.http.get(format!("{}/metrics", gateway.url)).send();
+            until(async || metrics().await.ok()?.text().await.ok()?.find("final_number 1")).await;
+        }
+        let newest = Tip { number: 2, id: BlockId([2; 32]), ..FIRST };
+        change_unseen(&validators, |chain| (chain.finalized, chain.included) = (newest, newest));
+        assert_eq!(gateway.patiently("", "next").await.1["parent"], newest.id.to_string());
+    }
+}
