@@ -26,6 +26,14 @@ fn late_ms(state: &State, block: &Pending, span_ms: u64) -> u64 {
     since_the_draw_ms.max(state.admitted_for_ms(block).saturating_sub(span_ms))
 }
 
+/// A flood of disputes delays all approvals, and then ends by itself, since each costs a liar its
+/// standing. A rest for that delay would last far longer than the flood.
+fn has_disputes_within(state: &State, last_ms: u64) -> bool {
+    let newest = state.recent_disputes().next_back();
+    newest.is_some_and(|it| state.time_ms() < it.ended_ms + last_ms)
+        || state.pending().any(|block| block.is_disputed())
+}
+
 #[derive(Default)]
 pub struct Rests {
     left_ms: BTreeMap<ChainName, u64>,
@@ -50,7 +58,9 @@ impl Rests {
         let span_ms = u64::from(ctx.validator_set.params().approval_span_ms);
         // Liars can dispute any block, so a disputed one says nothing about the network's capacity.
         let open = ctx.state.pending().filter(|block| !block.approved && !block.is_disputed());
-        let late = open.map(|block| (block, late_ms(&ctx.state, block, span_ms)));
+        let excused_ms = if has_disputes_within(&ctx.state, span_ms) { span_ms } else { 0 };
+        let late = open
+            .map(|block| (block, late_ms(&ctx.state, block, span_ms).saturating_sub(excused_ms)));
         let late = Vec::from_iter(late.filter(|&(_, late_ms)| late_ms > 0));
         let passed_ms = if late.is_empty() { HASTE * passed_ms } else { passed_ms };
         self.left_ms.retain(|_, left_ms| {
