@@ -50,3 +50,21 @@ We had planned to share applied relay blocks and to sign from tables, which coul
 - Batches of Ed25519 signatures are remembered, the fingerprint is a checksum, and the program uses mimalloc.
 
 Only the threads' gain was measured by itself: 6 s of `full-target` and the 21 s around them took 512 CPU-seconds, and 171 s by the clock.
+
+## Where it stands
+
+On `mixed`, the simulated loop is busy for 4.0% of the time. [Real processes](honest-drills.md) gave 3.4 to 4.1%, though their figure leaves out the relay chain's tasks.
+
+`full-target --nearest` was played whole once, before the window was widened. All 4,500 blocks became final. The rules were interpreted, and 16 chains of half the size stood for the heavy class.
+
+| | fast | heavy | standard | quiet |
+|---|---|---|---|---|
+| p99, s | 3.5 | 16.4 | 14.5 | 2.7 |
+| limit | 2.5 | 7 | 5.5 | 2.5 |
+
+The median loop was busy for 7.8% of the time, and relay blocks came every 258 ms.
+
+It took 24 GB and 74 CPU-minutes, 11 of them on the serial thread. By the clock that was 51 minutes, on a machine with five busy threads for each core.
+**The aim of 15 minutes is not shown.** With 17 free cores those CPU times would just give it. The next step is to run the links beside the shards, and not between their rounds.
+
+The charge makes the run of [bug 45](bug-45-too-little-cpu.md) harder, since its loops share the 1.5 cores. It [now breaks the 60 s](bug-270-a-starved-burst.md).
