@@ -14,4 +14,5 @@ Now a slice goes on until the worker has had 5 ms of CPU, or for a second.
 | the same with this fix | 40 | 63 |
 
 `hostile-owners` also failed on that machine, twice each with d7b9d78 and with workers before this fix. With workers more of the hostile chains' own blocks never ended: 9 and 3, against 2 and 0.
+With the fix, side by side, both failed again: 4 such blocks against 5, and an honest p99 of 11 s against 23.
 Both drills have yet to be compared on a quiet machine.
