@@ -68,3 +68,5 @@ It took 24 GB and 74 CPU-minutes, 11 of them on the serial thread. By the clock 
 **The aim of 15 minutes is not shown.** With 17 free cores those CPU times would just give it. The next step is to run the links beside the shards, and not between their rounds.
 
 The charge makes the run of [bug 45](bug-45-too-little-cpu.md) harder, since its loops share the 1.5 cores. It [now breaks the 60 s](bug-270-a-starved-burst.md).
+
+The 3.9 for `work_ms` in that run is the mean ratio of our interpreter to compiled code over eight other programs. It was not measured on `work.wat`.
