@@ -13,9 +13,9 @@ FAILED = ("refused", "invalid", "orphaned", "expired", "dropped")
 class Producer:
     """An honest team, which does as api.md says. Each piece of work is due once, and is done when a block of it is final."""
 
-    def __init__(self, net, chain, gap_s=0.7, sizes=(10, 20000), options=(), interval_ms=200):
+    def __init__(self, net, chain, gap_s=0.7, sizes=(10, 20000), options=(), interval_ms=200, most_work=40):
         net.register(chain, *options, interval_ms=interval_ms)
-        self.net, self.chain, self.gap_s, self.sizes = net, chain, gap_s, sizes
+        self.net, self.chain, self.gap_s, self.sizes, self.most_work = net, chain, gap_s, sizes, most_work
         self.gateway, self.rng = net.gateway(chain), random.Random(f"{net.seed} {chain}")
         self.waiting, self.taken, self.numbers = [], [], itertools.count(1)  # Pieces of work: not yet taken, and not yet final.
         self.base, self.base_number = rules.ZERO, 0  # The newest block that is known to be final.
@@ -29,7 +29,7 @@ class Producer:
             work = next(self.numbers)  # Several threads call this.
             self.net.add("due", chain=self.chain, work=work)
             length = size or round(math.exp(self.rng.uniform(math.log(low), math.log(high))))
-            self.waiting.append(dict(work=work, recipe=rules.recipe(self.rng, length), in_doubt=False))
+            self.waiting.append(dict(work=work, recipe=rules.recipe(self.rng, length, most_work=self.most_work), in_doubt=False))
 
     def schedule(self):
         while not self.net.over.wait(self.rng.expovariate(1 / self.gap_s) if self.gap_s else 0.1) and not self.stopped:
@@ -68,7 +68,7 @@ class Producer:
             return True
         if answer["status"] in (429, 503, 403) and not piece["in_doubt"]:
             # It was "not taken", so the team makes another bundle. The old one must never be seen again.
-            piece["recipe"] = rules.recipe(self.rng, piece["recipe"][1])
+            piece["recipe"] = rules.recipe(self.rng, piece["recipe"][1], most_work=self.most_work)
         elif answer["status"] not in (409, 429, 503, 403):
             piece["in_doubt"] = True
         if answer["status"] in (404, 409, 410, 422) and not self.taken:

@@ -549,13 +549,51 @@ def siblings(h):
 
 @rule
 def unbeaten(h):
-    """A valid block that was called saved loses to no sibling, whoever signed that and whenever."""
+    """A valid block that was called saved loses to no sibling, whoever signed that and whenever. Its ancestors are saved with it."""
+    seen = set()
     for e, status in h.statuses:
-        block, header = status["id"], status["header"]
-        winner = h.by_number.get((header["chain"], header["number"]), block)
-        is_valid = block in h.recipes and block not in h.forged
-        if is_valid and status["stage"] in SAVED and winner != block and h.headers[winner]["parent"] == header["parent"]:
-            yield f"{show(e)}, but its sibling {winner[:8]} is final"
+        block = status["id"]
+        while status["stage"] in SAVED and block in h.headers and block not in seen:
+            seen.add(block)
+            header = h.headers[block]
+            winner = h.by_number.get((header["chain"], header["number"]), block)
+            is_valid = block in h.recipes and block not in h.forged
+            if is_valid and winner != block and h.headers[winner]["parent"] == header["parent"]:
+                yield f"{show(e)}, but {winner[:8]} is final in the place of {block[:8]}"
+            block = header["parent"]
+
+
+@rule
+def included(h):
+    """Once a block is called saved, its chain's included tip has reached it. Only a forgery takes that back."""
+    forged = {e["chain"] for e in h.of["cli"] if e.get("forged")} | h.costly
+    called = {}
+    for e, status in h.statuses:
+        if status["stage"] in SAVED and status["chain"] not in forged:
+            key = status["chain"], status["number"]
+            called[key] = min(e["t"], called.get(key, math.inf))
+    for e in h.infos:
+        t = called.get((e["got"]["name"], e["got"]["included"]["number"] + 1), math.inf)
+        if t < e["t0"] and e["at"] != "cli" and "hint=true" not in e["path"]:
+            yield f"{show(e)} lacks a block, {e['t0'] - t:.3f} s after it was called saved"
+
+
+@rule
+def queued(h):
+    """An act marks the default upgrades of which at most four overtake a block. They drop none at a gateway that keeps its disk."""
+    updates = [u for u in h.of["cli"] if u.get("update")]
+    spared = {u["chain"] for u in updates if u.get("sparing")} - {u["chain"] for u in updates if not u.get("sparing")}
+    for e, status in h.statuses:
+        if status["stage"] in ("dropped", "refused") and status["chain"] in spared and not h.troubled(e["at"], 0, e["t"], "lost"):
+            yield f"ended by a default upgrade: {show(e)}"
+
+
+@rule
+def lasting(h):
+    """An act marks its reads of the proof of a final tip, which never expires."""
+    for e in h.reads:
+        if e.get("tip") and (e["status"] in (404, 410) or e["status"] != 200 and h.settled(e)):
+            yield f"a tip has no proof: {show(e)}"
 
 
 @rule

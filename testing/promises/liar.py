@@ -1,7 +1,8 @@
-"""A lying API in front of a validator: liar.py HOST PORT TRUE_PORT [echo]
+"""A lying API in front of a validator: liar.py HOST PORT TRUE_PORT [echo|late]
 
 It answers at once, and changes its lie every two seconds by the wall clock, so that all liars tell the same one.
 With `echo` it repeats what the validator at TRUE_PORT says without consulting anybody, which is old if that one is cut off.
+With `late` it repeats what that validator said up to 8 s ago.
 """
 
 import http.client
@@ -11,7 +12,8 @@ import sys
 import time
 
 host, port, true_port = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
-echo = sys.argv[4:] == ["echo"]
+echo, late = bool(sys.argv[4:]), sys.argv[4:] == ["late"]
+said = {}
 DENIALS = [(404, "unknown-block"), (410, "expired"), (410, "no-record"), (404, "not-final"), (404, "unknown-chain")]
 REFUSALS = [(422, "invalid-block"), (403, "unknown-producer"), (409, "wrong-parent"), (403, "suspended"), (404, "unknown-parent")]
 STAGES = ["final", "invalid", "approved", "orphaned", "received", "included"]
@@ -60,7 +62,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
         kind, body = true.getheader("Content-Type", ""), true.read()
         if true.status == 200 and not echo:
             body = json.dumps(twist(json.loads(body), turn)).encode() if "json" in kind else body[::-1]
-        self.answer(true.status, kind, body)
+        answer = true.status, kind, body
+        if late:
+            path, now = self.path.split("?")[0], time.monotonic()
+            said[path] = recent = [old for old in said.get(path, ()) if old[0] > now - 8] + [(now, answer)]
+            answer = recent[0][1]
+        self.answer(*answer)
 
     def log_message(self, *_):
         pass
