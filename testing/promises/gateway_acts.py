@@ -2,12 +2,16 @@
 
 import random
 from time import sleep
-from typing import Callable
+from typing import Callable, Iterable
 
 from acts import bring_back, finish, load, restart_loop
 from clients import Producer, watch_everything
 from fixes import move_api
-from net import SAVED, Net, Server, at_once, rules
+from net import SAVED, Net, Server, at_once, rules  # type: ignore[attr-defined]  # Two are testing/outside's.
+
+FAULTS: dict[str, Callable[[Server], object]] = dict(
+    sound=lambda _: None, killed=Server.kill, wiped=Server.wipe, old=Server.roll_back, overlaid=lambda g: g.overlay(1)
+)
 
 
 def disturb(net: Net, victims: list[Server], until: float) -> None:
@@ -22,14 +26,11 @@ def disturb(net: Net, victims: list[Server], until: float) -> None:
         sleep(3)
 
 
-def upgrades(net: Net) -> None:
-    """Up to three default upgrades, which may undo each other, overtake a queue. Its gateway fails among them (bugs 217, 300, 301)."""
+def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, most_due: int = 5) -> None:
+    """Up to three upgrades overtake a queue, and may undo each other. Its gateway fails (bugs 217, 300, 301)."""
     net.n = 4
     net.found()
-    faults: dict[str, Callable[[Server], object]] = dict(
-        sound=lambda _: None, killed=Server.kill, wiped=Server.wipe, old=Server.roll_back, overlaid=lambda g: g.overlay(1)
-    )
-    producers = [Producer(net, name, 0, (10, 40000), ("--burst", 1), 700) for name in faults]
+    producers = [Producer(net, name, 0, (10, 40000), ("--burst", 1), interval_ms) for name in chains]
     watch_everything(net)
     until = net.now() + 130
 
@@ -41,7 +42,7 @@ def upgrades(net: Net) -> None:
             if steps.index("fail") < steps.index("copy"):
                 p.gateway.copy_disk()
             for step in steps:
-                p.due(rng.randint(1, 5))
+                p.due(rng.randint(1, most_due))
                 sleep(rng.uniform(0.1, 0.8))
                 if step == "upgrade":
                     order = ("chain", "upgrade", p.chain, rng.choice(modules), "--key", "owner.key")
@@ -49,7 +50,7 @@ def upgrades(net: Net) -> None:
                 elif step == "copy":
                     p.gateway.copy_disk()
                 else:
-                    faults[p.chain](p.gateway)
+                    FAULTS[p.chain](p.gateway)
                     bring_back([p.gateway])
             while not p.idle() and net.now() < until:
                 sleep(0.2)
@@ -59,6 +60,11 @@ def upgrades(net: Net) -> None:
     at_once(play, producers)
     trouble.join()
     finish(net, producers)
+
+
+def long_queues(net: Net) -> None:
+    """The same on fast chains, whose queues hold 304 blocks."""
+    upgrades(net, ["killed", "wiped"], 110, 200)
 
 
 def post_until_saved(net: Net, gateway: Server, parent: str, query: str, until: float) -> str:
@@ -122,6 +128,12 @@ def torn(net: Net) -> None:
         restart_loop(net, producers[2].gateway, 4, 2)
         trouble.join(15)
     finish(net, producers)
+    tears = b""
+    for relay in net.others:
+        relay.kill()
+        tears += relay.communicate()[0]
+    net.step(f"{tears.count(b'a')} first steps were torn, and {tears.count(b's')} second ones")
+    assert b"a" in tears and b"s" in tears
 
 
-ACTS = [upgrades, handovers, torn]
+ACTS = [upgrades, long_queues, handovers, torn]

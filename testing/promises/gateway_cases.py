@@ -163,4 +163,16 @@ def survive_the_backup(net: Net, gateway: Server, ids: list[str]) -> bool:
     return all_final(net, gateway, ids) and all_final(net, gateway, post_line(net, gateway, ids[-1], [b"after"]))
 
 
-CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced
+def in_turns(net: Net) -> bool:
+    """Two gateways take turns, beside two paused validators. Neither may sign a final block's sibling (P53)."""
+    net.found()
+    net.register("a", "--producer", net.keys["b"], interval_ms=100)
+    pair = [net.gateway("a"), net.gateway("a", "b")]
+    each(Server.pause, net.v[:2])
+    query = "wait=final&current=true" if CONTROL else "wait=final"
+    ends = collections.Counter(post(net, pair[turn % 2], b"%d" % turn, query).get("stage") for turn in range(200))
+    print("the ends:", dict(ends))
+    return set(ends) == {"final"}
+
+
+CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns

@@ -41,7 +41,7 @@ class Server:
     def __init__(self, net, name, port, home, command):
         self.net, self.name, self.port, self.home, self.command = net, name, port, home, command
         self.data, self.process, self.lock = home / "data", None, threading.RLock()
-        self.troubles, self.log_from, self.env = set(), 0, {}
+        self.troubles, self.log_from, self.env, self.chain = set(), 0, {}, ""
         (home / "faults").write_bytes(bytes(16))
 
     def fail(self, why, **notes):

@@ -12,18 +12,20 @@ from fixes import read_the_edges
 from net import Net, Server, at_once
 
 
-def signal_workers(net: Net, server: Server, how: signal.Signals) -> None:
+def signal_workers(net: Net, server: Server, how: signal.Signals, only_running: bool = False) -> None:
     """A server's only children are its workers."""
+    assert server.process, f"{server.name} has stopped"
     tasks = pathlib.Path(f"/proc/{server.process.pid}/task")
     for task in os.listdir(tasks):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for pid in (tasks / task / "children").read_text().split():
-                os.kill(int(pid), how)
-                net.add("worker", at=server.name, how=how.name)
+                if not only_running or ") R " in pathlib.Path(f"/proc/{pid}/stat").read_text():
+                    os.kill(int(pid), how)
+                    net.add("worker", at=server.name, how=how.name)
 
 
 def workers(net: Net) -> None:
-    """Workers are killed and stopped everywhere, under rules that are worth compiling, while two liars back a forged block (bug 37)."""
+    """Workers die and stop everywhere, under rules that are worth compiling. Two liars back a forgery (bug 37)."""
     net.found({i: ["back-invalid", "approve-blindly"] for i in (5, 6)})
     producers = [Producer(net, "quick", 1), Producer(net, "heavy", 1, (10, 500_000), most_work=256)]
     watch_everything(net)
@@ -35,8 +37,8 @@ def workers(net: Net) -> None:
         until = net.now() + 20
         while net.now() < until:
             how = net.rng.choice([signal.SIGKILL, signal.SIGSEGV, signal.SIGILL, signal.SIGFPE, signal.SIGTERM])
-            signal_workers(net, net.rng.choice(servers), how)
-            sleep((0.02, 0.2, 0.6)[turn])
+            signal_workers(net, net.rng.choice(servers), how, only_running=turn > 0)
+            sleep((0.02, 0.02, 0.004)[turn])
         net.step("workers stand still")
         for _ in range(50):
             signal_workers(net, net.rng.choice(servers), signal.SIGSTOP)
@@ -65,7 +67,8 @@ def move_on(net: Net, p: Producer) -> None:
 
 
 def idle_tips(net: Net) -> None:
-    """Chains lie idle for many retentions, or move while a validator is away. Disks go back, rot, stop reading and are all replaced (bugs 215, 216)."""
+    """Chains lie idle for many retentions, or move while a validator is away.
+    Disks go back, rot, stop reading and are all replaced (bugs 215, 216)."""
     net.n, net.retention_s = 4, 8
     net.found(pace_ms=20)
     producers, idle = load(net), [Producer(net, name, 0) for name in ("idle", "seldom")]
