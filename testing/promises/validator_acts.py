@@ -19,7 +19,8 @@ def signal_workers(net: Net, server: Server, how: signal.Signals, only_running: 
     for task in os.listdir(tasks):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for pid in (tasks / task / "children").read_text().split():
-                if not only_running or ") R " in pathlib.Path(f"/proc/{pid}/stat").read_text():
+                threads = pathlib.Path(f"/proc/{pid}").glob("task/*/stat")
+                if not only_running or any(") R " in thread.read_text() for thread in threads):
                     os.kill(int(pid), how)
                     net.add("worker", at=server.name, how=how.name)
 
