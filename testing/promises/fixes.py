@@ -71,9 +71,10 @@ def ageing(net, hurry_first=False):
         note_usage()
     old = [piece for piece in net.saved if piece[0] == "large"]
     for server in v:
-        for _, _, block in old[:2] + old[-2:]:
+        for _, _, block in old[:2] + old[-3:]:
             for part in ("bundle", "proof"):
-                net.ask(server, f"/v1/blocks/{block}/{part}", over=True)
+                tip = (block, part) == (large.base, "proof")
+                net.ask(server, f"/v1/blocks/{block}/{part}", over=not tip, tip=tip)
     # Otherwise that comes after the questions, since a chunk that is left must not change an answer (bug 86).
     if not hurry_first:
         hurry(net), sleep(1.5 * net.retention_s), note_usage()

@@ -63,8 +63,8 @@ def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, m
 
 
 def long_queues(net: Net) -> None:
-    """The same on fast chains, whose queues hold 304 blocks."""
-    upgrades(net, ["killed", "wiped"], 110, 200)
+    """The same on fast chains. Up to 400 blocks are due at once, which take 44 s at their rate."""
+    upgrades(net, ["killed", "wiped"], 110, 80)
 
 
 def post_until_saved(net: Net, gateway: Server, parent: str, query: str, until: float) -> str:

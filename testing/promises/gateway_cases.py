@@ -8,7 +8,7 @@ from typing import Any, Callable
 
 from acts import bring_back, each
 from check import load
-from net import SAVED, Net, Server, rules
+from net import SAVED, Net, Server, at_once, rules
 
 CONTROL = "--control" in sys.argv
 
@@ -175,4 +175,30 @@ def in_turns(net: Net) -> bool:
     return set(ends) == {"final"}
 
 
-CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns
+def stranded(net: Net) -> bool:
+    """Gateways lose their disks amid hand-ins. The oldest block that is not final must soon be unknown (P11)."""
+    net.n = 4
+    net.found()
+
+    def oldest(gateway: Server) -> str:
+        path = f"/v1/chains/{gateway.chain}/blocks"
+        answers = [net.ask(gateway, path, b"\0\0" + net.rng.randbytes(net.rng.choice([50, 30000]))) for _ in range(150)]
+        sleep(net.rng.uniform(0.5, 2))
+        gateway.wipe()
+        bring_back([gateway])
+        sleep(60)
+        ids = [answer["got"]["id"] for answer in answers if answer["status"] == 200]
+        block = next((block for block in ids if stage(net, gateway, block) != "final"), ids[-1])
+        if (said := stage(net, gateway, block)) == "received":
+            holders = [v.name for v in net.v if net.ask(v, f"/v1/blocks/{block}/header")["status"] == 200]
+            print(f"{holders} hold it, and its bundle gets {net.ask(gateway, f'/v1/blocks/{block}/bundle')['status']}")
+        return said
+
+    for i in range(8):
+        net.register(f"c{i}", "--burst", 1, interval_ms=150)
+    stages = at_once(oldest, [net.gateway(chain) for chain in net.chains])
+    print("after a minute:", stages)
+    return set(stages) <= {"final", "unknown-block"}
+
+
+CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, stranded

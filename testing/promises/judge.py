@@ -216,6 +216,13 @@ def step_of(header):
     return (lane("head") - lane("parent_head")) % 2**64
 
 
+def next_rules(info):
+    """What the next block to be included may name."""
+    number = info["included"]["number"] + 1
+    outgoing = [it["rules"]["hash"] for it in info.get("outgoing", ()) if it["rules"]["from_number"] <= number <= it["last_number"]]
+    return [[it["hash"] for it in info["schedule"] if it["from_number"] <= number][-1], *outgoing]
+
+
 @rule
 def valid(h):
     steps = {}
@@ -233,7 +240,7 @@ def valid(h):
         info = e["got"]
         block = h.by_number.get((info["name"], info["included"]["number"] + 1))
         updated = lambda: any(u.get("update") and u["chain"] == info["name"] and u["t"] > e["t0"] - BEHIND_S and u["t0"] < h.final[block] for u in h.of["cli"])
-        if block and h.headers[block]["rules"] != info["schedule"][0]["hash"] and not updated():
+        if block and h.headers[block]["rules"] not in next_rules(info) and not updated():
             yield f"{info['name']} #{h.headers[block]['number']} is final under other rules than {show(e)} names"
 
 

@@ -1,6 +1,7 @@
 """A network in which every validator and gateway is a process, the faults that strike them, and the record."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import hashlib
 import http.client
@@ -93,13 +94,27 @@ class Server:
                 self.process = None
             self.mend("paused")
 
+    def signal_workers(self, how: signal.Signals, only_running: bool = False) -> None:
+        """A server's only children are its workers."""
+        tasks = pathlib.Path(f"/proc/{self.process.pid}/task")
+        for task in os.listdir(tasks) if tasks.exists() else ():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for pid in (tasks / task / "children").read_text().split():
+                    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                        threads = pathlib.Path(f"/proc/{pid}").glob("task/*/stat")
+                        if not only_running or any(") R " in thread.read_text() for thread in threads):
+                            os.kill(int(pid), how)
+                            self.net.add("worker", at=self.name, how=how.name)
+
     def pause(self):
         self.fail("paused")
         if self.process:
             self.process.send_signal(signal.SIGSTOP)
+            self.signal_workers(signal.SIGSTOP)
 
     def resume(self):
         if self.process:
+            self.signal_workers(signal.SIGCONT)
             self.process.send_signal(signal.SIGCONT)
         self.mend("paused")
 
