@@ -8,7 +8,7 @@ from typing import Any, Callable
 
 from acts import bring_back, each
 from check import load
-from net import SAVED, Net, Server, at_once, rules
+from net import SAVED, Net, Server, rules
 
 CONTROL = "--control" in sys.argv
 
@@ -176,29 +176,26 @@ def in_turns(net: Net) -> bool:
 
 
 def stranded(net: Net) -> bool:
-    """Gateways lose their disks amid hand-ins. The oldest block that is not final must soon be unknown (P11)."""
+    """A gateway loses its disk, and starts while its block's only backer is paused. The block must end (P11)."""
     net.n = 4
     net.found()
-
-    def oldest(gateway: Server) -> str:
-        path = f"/v1/chains/{gateway.chain}/blocks"
-        answers = [net.ask(gateway, path, b"\0\0" + net.rng.randbytes(net.rng.choice([50, 30000]))) for _ in range(150)]
-        sleep(net.rng.uniform(0.5, 2))
-        gateway.wipe()
-        bring_back([gateway])
-        sleep(60)
-        ids = [answer["got"]["id"] for answer in answers if answer["status"] == 200]
-        block = next((block for block in ids if stage(net, gateway, block) != "final"), ids[-1])
-        if (said := stage(net, gateway, block)) == "received":
-            holders = [v.name for v in net.v if net.ask(v, f"/v1/blocks/{block}/header")["status"] == 200]
-            print(f"{holders} hold it, and its bundle gets {net.ask(gateway, f'/v1/blocks/{block}/bundle')['status']}")
-        return said
-
-    for i in range(8):
-        net.register(f"c{i}", "--burst", 1, interval_ms=150)
-    stages = at_once(oldest, [net.gateway(chain) for chain in net.chains])
-    print("after a minute:", stages)
-    return set(stages) <= {"final", "unknown-block"}
+    net.register("a")
+    gateway, (backer, *others) = net.gateway("a"), net.v
+    first = post(net, gateway, b"first", "wait=final")["id"]
+    each(Server.pause, others)
+    [block] = post_line(net, gateway, first, [b"second"])
+    sleep(4)
+    if not CONTROL:
+        backer.pause()
+    gateway.wipe()
+    each(Server.kill, others)
+    bring_back([*others, gateway])
+    backer.resume()
+    stages = [stage(net, gateway, block, 20000) for _ in range(3)]
+    holders = [v.name for v in net.v if net.ask(v, f"/v1/blocks/{block}/header")["status"] == 200]
+    print(f"in a minute: {stages}; held by {holders}")
+    print("posted again:", post(net, gateway, b"second", f"parent={first}&wait=final").get("stage"))
+    return stages[-1] in ("final", "unknown-block")
 
 
 CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, stranded
