@@ -514,3 +514,14 @@ A tester who wrote none of them read each against its old form.
 | `it_signs_no_sibling_of_a_final_block`, `four_validators_cannot_make_it_sign_a_sibling_of_a_final_block`, `an_old_tip_takes_no_post`, `it_is_not_ready_while_the_chains_terms_refuse_every_post` | They demanded a quorum's word for every post, which is bug 180. | They demand the same of a post with `current=true`. **A plain post is held to less:** 503 once the gateway is not ready, `after_a_gap_one_proof_does_not_make_it_take_posts_again`, `a_post_gets_no_sibling_of_a_block_that_a_reader_was_told_is_included` and `a_forged_proof_of_the_chain_changes_nothing`. |
 | `a_third_sets_neither_the_status_nor_the_readiness` | Readiness now rests on proofs. | The honest who are not synced refuse the proof too, as real ones do. |
 | `a_look_that_was_overtaken_does_not_take_the_included_tip_back` | Looks are ordered by height, and not by time. | The same three steps. |
+
+## In the second check from outside, after the first release
+
+Each was changed after it failed. Nobody else has read these yet.
+
+| old test | why | now |
+|---|---|---|
+| The rule `valid` demanded the schedule's first rules of the next block. | Those are the rules of the block after the *final* one. A long queue now puts an upgrade's start long after its order. | It demands the schedule's rules for that number, or outgoing rules that cover it. The twin still recomputes every head. |
+| The acts `ageing` and `freeing` demanded 410 for the proof of an idle chain's tip. | That proof no longer expires (bug 216). | They demand the proof, and 410 for its bundle and for one more block before it. |
+| The case `slow_backers` paused only validators. | Rules run in workers, which went on. | Every pause stops the server's workers too. |
+| The first form of the new act `long_queues` made up to 1,000 blocks due at once. | The chain's own rate needs 110 s for those, so `minute` could not hold. | Up to 400, which still overfill the queue. That run also found bug 326, which has its own case. |
