@@ -591,7 +591,7 @@ def queued(h):
     updates = [u for u in h.of["cli"] if u.get("update")]
     spared = {u["chain"] for u in updates if u.get("sparing")} - {u["chain"] for u in updates if not u.get("sparing")}
     for e, status in h.statuses:
-        if status["stage"] in ("dropped", "refused") and status["chain"] in spared and not h.troubled(e["at"], 0, e["t"], "lost"):
+        if status["stage"] in ("dropped", "refused") and status["chain"] in spared and not h.troubled(f"g-{status['chain']}", 0, e["t"], "lost"):
             yield f"ended by a default upgrade: {show(e)}"
 
 
