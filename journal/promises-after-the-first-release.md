@@ -24,6 +24,8 @@ All used optimised debug builds, but for d7b9d78's release. Up to eight networks
 | 964b5a1 | `upgrades`, `handovers`; case `in_turns` | Held. |
 | 964b5a1 | `long_queues` | **Failed `minute` by bug 326:** 63 pieces of work never ended, after up to 144 s. |
 | before "Let peers rebuild for a new disk" | `disks`, `expiry`, `idle_tips` | Held. The slowest recovery took 39 s. |
+| the same | outside, in full | No promise was broken. The longest wait with a quorum was 8.4 s, and a repair took 63 s. |
+| 192a550 | the tamperings of five new or changed rules | `queued` missed its own, since a validator's lost disk excused it. It is now stricter, catches that, and still passes both records of `upgrades`. |
 
 The other acts and cases, the outside form for answers, HTTPS and the carry-over were not played. Of the new acts, only `long_queues` has failed on a faulty build.
 
