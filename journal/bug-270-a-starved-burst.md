@@ -5,8 +5,9 @@
 **How it shows.** The small simulated run of [bug 45](bug-45-too-little-cpu.md), 31 validators on 1.5 cores, had a longest wait of 50 s from acceptance. It now has 62 to 67 s, by the commit,
 and some chains get under half the mean service. Three other seeds gave 57, 58 and 60.5 s.
 
-**The cause** is probably that [the simulator now charges the event loop](simulated-event-loop.md), which takes those cores from the checks. The genesis, and so every draw, changed at about the same time, and we did not separate the two.
+**The cause** is that [the simulator now charges the event loop](simulated-event-loop.md), which takes those cores from the checks. With those prices at zero, the same code gives 55 s and fair service, and 53 and 52 s on two other seeds. Commit d7b9d78 gives 51 s, and 44 to 59 s on four other seeds. So the fault is not new: the simulator hid it.
 
 **What was tried.** [Every other rule for backers](reservations.md#the-backers-rule) was worse. All sixty first blocks are accepted before anything shows the shortage.
 
 **The test** is `accepted_blocks_end_within_a_minute_with_too_little_cpu` in `sim/late_scenarios`. Its limits, seed and load are unchanged.
+`accepted_blocks_end_within_a_minute_if_the_event_loop_is_free` is the test as it was, and must pass.

@@ -48,7 +48,7 @@ impl MessageCosts {
             let last = replace(&mut sockets.last_calls[pair][1], now);
             sockets.price(bytes, now <= last + GRAIN)
         });
-        let own_ns = cpu::RECEIVED_NS + (cpu::RECEIVED_BYTE_NS * bytes as f64) as u64;
+        let own_ns = cpu::loop_ns(cpu::RECEIVED_NS + (cpu::RECEIVED_BYTE_NS * bytes as f64) as u64);
         Duration::from_nanos(own_ns) + socket.unwrap_or_default()
     }
 }

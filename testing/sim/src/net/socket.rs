@@ -41,7 +41,7 @@ impl Links for Socket {
             To::Some(peers) => peers,
             To::Others => net.thresholds.indices().filter(|&peer| peer != from).collect(),
         };
-        cpu::spend(Duration::from_nanos(cpu::SENT_NS * peers.len() as u64));
+        cpu::spend(Duration::from_nanos(cpu::loop_ns(cpu::SENT_NS * peers.len() as u64)));
         // A message leaves only after the work that its sender did before sending it.
         let leaves = self.clock.current() + cpu::spent();
         shards::on_main(move || {

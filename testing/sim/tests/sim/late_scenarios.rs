@@ -71,3 +71,10 @@ fn accepted_blocks_end_within_a_minute_with_too_little_cpu() {
     let a_minute = |it: &mut Script| it.scenario.expect.accepted_max_s = Some(60.0);
     keeps_its_limits(script, a_minute, |setup| setup.hosts = Some(HOST));
 }
+
+/// Only the event loop's own work takes that run over the minute, and nothing else may.
+#[test]
+#[ignore = "long"]
+fn accepted_blocks_end_within_a_minute_if_the_event_loop_is_free() {
+    lattice_sim::with_a_free_event_loop(accepted_blocks_end_within_a_minute_with_too_little_cpu);
+}
