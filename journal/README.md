@@ -7,6 +7,28 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 [`journal/index.py`](index.py) writes this page from the files, so edit those and run it.
 
+## The latest decisions
+
+| file | the decision | since then |
+|---|---|---|
+| [carry-over](carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
+| [compiled-runs](compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
+| [confined-workers](confined-workers.md) | Rules run in long-lived, confined processes |  |
+| [cpu-third-round](cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
+| [fetching-together](fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
+| [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
+| [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
+| [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
+| [hurried-views](hurried-views.md) | A shorter deadline after a time-out halves what stalling leaders cost, but is not safe yet |  |
+| [metered-modules](metered-modules.md) | A module counts its own fuel and stack |  |
+| [outside-results-by-promise](outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
+| [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
+| [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
+| [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses |  |
+| [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
+| [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
+| [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
+
 ## The first round, up to commit f62fe12
 
 It built the whole system, and ran it with 600 validators.
@@ -43,7 +65,7 @@ It built the whole system, and ran it with 600 validators.
 | [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
 | [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. |  |
 | [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
-| [review](review.md) | Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then). | The README has the [known issues](../README.md#known-issues). |
+| [review](review.md) | Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then). | The README has the [known issues](../docs/known-issues.md). |
 | [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
 | **The relay chain and the node** | | |
 | [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md). |
@@ -119,7 +141,7 @@ It began with a review of f62fe12, closed the holes that this found, and rebuilt
 
 The fourth round only fixed bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first.
 Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
-A bug that is fixed only in part is still open, and is among the README's [known issues](../README.md#known-issues).
+A bug that is fixed only in part is still open, and is among the [known issues](../docs/known-issues.md).
 
 | bug | what happened | now |
 |---|---|---|
@@ -161,7 +183,7 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [34](bug-34-buried-event-loops.md) | Messages within their budgets buried an event loop. | fixed |
 | [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
 | [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
-| [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | **fixed in part** |
+| [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | fixed |
 | [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **fixed in part** |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
 | [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
@@ -279,7 +301,7 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
 | [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |
 | [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
-| [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | **open** |
+| [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | fixed |
 | [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |
 | [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stayed at 1 for minutes. | fixed |
 | [183](bug-183-done-while-the-disk-is-out.md) | `chunks_missing` was 0 while the disk read nothing. | fixed |
@@ -293,14 +315,14 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
 | [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
 | [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
-| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | **fixed in part** |
+| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | fixed |
 | [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
 | [200](bug-200-a-queued-repeat-called-untaken.md) | A gateway answered 503 or 429 to the repeat of a queued block, and then made it final. | fixed |
 | [201](bug-201-transfers-that-move-nothing.md) | The payments producer named the wrong one of two transfers to oneself as final. | fixed |
 | [202](bug-202-the-doctors-own-threshold.md) | `lattice doctor` passed a validator for some seconds after `/readyz` had failed. | fixed |
 | [203](bug-203-a-mount-during-an-opening.md) | A disk that was mounted just while a file was opened got a stray record of votes. | fixed |
-| [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | **open** |
+| [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | fixed |
 | [205](bug-205-another-validator-at-the-address.md) | `lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one. | fixed |
 | [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
 | [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |
@@ -311,4 +333,30 @@ A bug that is fixed only in part is still open, and is among the README's [known
 | [212](bug-212-dispute-flood-is-slow.md) | The drill `dispute-flood` misses its p99 of 30 s. | **open** |
 | [213](bug-213-doubt-beside-a-queued-block.md) | A gateway on an old disk passed over the doubt about a saved sibling of a queued block. | fixed |
 | [214](bug-214-a-restart-forgets-an-outage.md) | A restart during an outage of reads brought `chunks_missing` to 0. | fixed |
-| [215](bug-215-the-probe-reads-the-cache.md) | The page cache hides an outage of reads, so `chunks_missing` can be 0 in one. | **open** |
+| [215](bug-215-the-probe-reads-the-cache.md) | The page cache hides an outage of reads, so `chunks_missing` can be 0 in one. | fixed |
+| [216](bug-216-an-idle-chains-proof.md) | The head of an idle chain became unprovable. | fixed |
+| [217](bug-217-an-upgrade-drops-a-block.md) | A default upgrade dropped an accepted block. | fixed |
+| [220](bug-220-a-vote-from-an-earlier-saving.md) | A vote from an earlier saving kept a holder from getting its chunk. | fixed |
+| [230](bug-230-a-gateways-readers.md) | A gateway's readers used up its ports and memory, and delayed its blocks. | fixed |
+| [240](bug-240-doctor-passes-closed-ports.md) | `lattice doctor` passed closed ports, and 157 checkers on three cores. | fixed |
+| [241](bug-241-init-listens-elsewhere.md) | `lattice init` did not listen where the validator's card said. | fixed |
+| [242](bug-242-ready-but-barred.md) | A gateway that could not post was ready. | fixed |
+| [243](bug-243-hidden-throttling.md) | Blocks waited 43 s for their chain's rate, and no status said so. | fixed |
+| [244](bug-244-files-as-saved.md) | A card with a byte order mark was left out of a plan, with exit status 0. | fixed |
+| [245](bug-245-error-as-old-proof.md) | `lattice verify` called a server's error a proof of version 0. | fixed |
+| [246](bug-246-variable-hides-genesis.md) | `LATTICE_GENESIS` silently replaced a validator's configured genesis. | fixed |
+| [247](bug-247-nothing-saved-behind-a-proxy.md) | Behind nginx, Caddy or Traefik no bundle over 16 KiB was saved. | fixed |
+| [248](bug-248-proxy-errors-unseen.md) | `submit` retried a proxy's 413 for ever. | fixed |
+| [255](bug-255-a-verdict-races-an-adoption.md) | A validator stopped when its verdict raced an adoption. | fixed |
+| [270](bug-270-a-starved-burst.md) | With too little CPU, accepted blocks wait over 60 s again. | **open** |
+| [280](bug-280-far-jumps.md) | Jumps through large code take longer than their fuel counts as. | **open** |
+| [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
+| [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
+| [301](bug-301-an-undone-upgrade.md) | Undoing an upgrade drops queued blocks. | fixed |
+| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | **open** |
+| [315](bug-315-failover-behind-a-balancer.md) | Behind a TCP balancer, a failover cost up to 16 minutes. | fixed |
+| [316](bug-316-a-silent-first-address.md) | A name's silent first address hid its working second one. | fixed |
+| [317](bug-317-an-outage-ends-event-sources.md) | A minute's outage ended every EventSource for good. | fixed |
+| [318](bug-318-an-unread-log.md) | A log that nobody read froze the validator. | fixed |
+| [325](bug-325-gateways-in-turns.md) | Two gateways in turns sign siblings of final blocks. | **fixed in part** |
+| [326](bug-326-a-stranded-block.md) | After a gateway's disk is lost, a block can stay `received`. | **open** |
