@@ -106,9 +106,9 @@ impl Verdicts {
         until_ms: u64,
         now_ms: u64,
     ) -> Result<(), Error> {
-        for Recorded { block, verdict } in pending.iter().filter_map(|&block| self.recall(block)) {
-            self.store.keep_until(key(&block, verdict), until_ms).await?;
-        }
+        let kept = pending.iter().filter_map(|&block| self.recall(block));
+        let keep = |it: Recorded| self.store.keep_until(key(&it.block, it.verdict), until_ms);
+        futures::future::try_join_all(kept.map(keep)).await?;
         self.store.prune(now_ms).await?;
         Ok(())
     }
