@@ -1,6 +1,6 @@
 # Bug 9: repair's "done" and its count could be false
 
-**Fixed in part.** "Done" and the count are true, and the guide gives the true time. Repair is no faster: at full load it still restores only
+**Fixed in part.** "Done" and the count are true, and the guide gives the true time. [Peers now help](peers-rebuild.md). Without them, at full load it still restores only
 the newest 28% before the rest expire. The one run that was four times slower has not been explained or repeated.
 
 **How it showed.** In unit tests of `recovery/repair.rs`:

@@ -156,6 +156,15 @@ impl Proof {
     /// The ruling that it proves, of whatever kind. It must be of this very epoch, since each numbers
     /// its serials and drops anew.
     pub fn verify_ruling(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
+        self.verify_ruling_given(validator_set, false)
+    }
+
+    /// The same. `is_certified` says that the caller has verified this very finality certificate.
+    pub fn verify_ruling_given(
+        &self,
+        validator_set: &ValidatorSet,
+        is_certified: bool,
+    ) -> Result<Ruling, ProofError> {
         format::PROOF.check(self.version)?;
         if self.genesis != validator_set.hash() {
             return Err(ProofError::OtherGenesis);
@@ -164,7 +173,11 @@ impl Proof {
             return Err(ProofError::OtherBlock);
         }
         let root = climb(self.ruling.leaf(), self.index as usize, &self.path);
-        if root != Some(self.finality_certificate.verify(validator_set)?.rulings) {
+        let header = match self.finality_certificate.headers.first() {
+            Some(header) if is_certified => header,
+            _ => self.finality_certificate.verify(validator_set)?,
+        };
+        if root != Some(header.rulings) {
             return Err(ProofError::NotRuled);
         }
         Ok(self.ruling)

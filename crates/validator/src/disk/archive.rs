@@ -41,6 +41,16 @@ pub struct BlockRecord {
 impl BlockRecord {
     /// Whether this is a genuine answer to `query`.
     pub(crate) fn answers(&self, query: &Query, validator_set: &ValidatorSet) -> bool {
+        self.answers_given(query, validator_set, false)
+    }
+
+    /// `is_certified` says that its proof's finality certificate has been verified already.
+    pub(crate) fn answers_given(
+        &self,
+        query: &Query,
+        validator_set: &ValidatorSet,
+        is_certified: bool,
+    ) -> bool {
         let header = &self.header.body;
         let asked_for = match query {
             Query::Block(block) => header.id() == *block,
@@ -52,7 +62,7 @@ impl BlockRecord {
         let proven = |proof: &Proof| {
             (self.stage() >= Stage::Final || matches!(query, Query::Dispute(_)))
                 && proof.header == *header
-                && proof.verify_ruling(validator_set).is_ok()
+                && proof.verify_ruling_given(validator_set, is_certified).is_ok()
         };
         asked_for
             && (1..=validator_set.params().caps.bundle_bytes).contains(&header.bundle_bytes)

@@ -30,7 +30,7 @@ const BURST_US: u64 = 1_000_000;
 const FORGERY_MS: u64 = 30_000;
 /// A liar can lead a genuine proof through any number of later relay headers, and it would be stored.
 /// So one with more than this does not end a search before a sample of peers has been heard.
-const USUAL_HEADERS: usize = 16;
+pub const USUAL_HEADERS: usize = 16;
 
 pub type Reply = oneshot::Sender<Result<BlockRecord, Failure>>;
 

@@ -1,4 +1,4 @@
-//! Rebuilds: a bundle put together from its chunks, for a client or for repair.
+//! Rebuilds: a bundle put together from its chunks, for a client, for repair, or to help a peer's.
 //!
 //! One client may use all the places while nobody else wants one. It then gives them up one by one,
 //! until it has no more than the newcomer.
@@ -35,6 +35,8 @@ pub type Reply = oneshot::Sender<Result<Bytes, Failure>>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
     Repair,
+    /// Peers cause these, so they count as one client's.
+    Help,
     Client(IpAddr),
 }
 
@@ -46,6 +48,7 @@ impl Asker {
 
 pub enum Waiter {
     Repair,
+    Help,
     Client(IpAddr, Reply),
 }
 
@@ -53,6 +56,7 @@ impl Waiter {
     fn asker(&self) -> Asker {
         match self {
             Self::Repair => Asker::Repair,
+            Self::Help => Asker::Help,
             Self::Client(address, _) => Asker::Client(*address),
         }
     }
@@ -79,6 +83,7 @@ pub struct Rebuilds {
     open: BTreeMap<BlockId, Rebuild>,
     /// The results that repair has yet to take.
     pub for_repair: Vec<(BlockId, Result<Bytes, Failure>)>,
+    pub for_help: Vec<(BlockId, Result<Bytes, Failure>)>,
 }
 
 impl Rebuilds {
@@ -202,6 +207,7 @@ impl Rebuilds {
     fn answer(&mut self, block: BlockId, waiter: Waiter, result: Result<Bytes, Failure>) {
         match waiter {
             Waiter::Client(_, reply) => _ = reply.send(result),
+            Waiter::Help => self.for_help.push((block, result)),
             Waiter::Repair => self.for_repair.push((block, result)),
         }
     }
@@ -218,7 +224,7 @@ impl Rebuilds {
                 // The silent ones could all be liars, so the block was probably never saved.
                 (Failure::NotOwed, _) | (Failure::Scarce, Asker::Repair) => ctx.policy.answer_ms,
                 // Repair tries again by itself, so it does not wait as long as a client does.
-                (_, Asker::Repair) => ctx.policy.silence_ms,
+                (_, Asker::Repair | Asker::Help) => ctx.policy.silence_ms,
                 (_, Asker::Client(_)) => LIFE_MS,
             };
             let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);

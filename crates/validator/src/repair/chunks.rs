@@ -35,14 +35,15 @@ const MOST_DAMAGED: usize = 1024;
 /// Blocks restored at once. One that was never saved costs only waiting, so each of those makes
 /// room for one more, or a producer could hold repair up for as long as it had been flooding.
 const RESTORING: RangeInclusive<usize> = 6..=32;
-/// The repair budget: 20 MB of bundles, or 100 small ones, a second.
-const BYTES_PER_MS: u64 = 20_000;
+/// Besides its bytes, so the budget allows 100 small bundles a second.
 const LEAST_PRICE_MS: u64 = 10;
 const BURST_MS: u64 = 500;
 /// What a liar's block that too few hold can cost, before it is put aside.
 const TRIES: u32 = 6;
 /// For how many approval spans repair may give way to checks. An outage's backlog takes about so long.
 const YIELDED_SPANS: u64 = 6;
+/// How long after the last chunk from a helper this validator may still leave the work to them.
+const MOST_HELPED_MS: u64 = 10_000;
 const GIVEN_UP_KEPT: usize = 4096;
 
 /// How a try at restoring a chunk ended.
@@ -84,6 +85,10 @@ fn is_in_order(ctx: &Context, block: &BlockId, saving: Option<u64>) -> bool {
         && !saving.is_some_and(|period| ctx.disk.chunks.may_have_missed(block, period))
 }
 
+fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
+    bundle_bytes / ctx.policy.repair_bytes_per_ms.max(1) as u64
+}
+
 fn end_of_yielding(ctx: &Context) -> u64 {
     ctx.now + YIELDED_SPANS * u64::from(ctx.validator_set.params().approval_span_ms)
 }
@@ -113,6 +118,8 @@ pub struct Repair {
     /// What peers list just after a start was mostly saved while this validator was away, so until
     /// then it also waits during an overload. It is one time for all, or each page would wait anew.
     lists_yield_until: Option<u64>,
+    /// Until then it rebuilds nothing that only lists name, since helpers are faster.
+    helped_until: u64,
 }
 
 impl Default for Repair {
@@ -131,6 +138,7 @@ impl Default for Repair {
             closing: Closing::default(),
             has_excused: false,
             lists_yield_until: None,
+            helped_until: 0,
         }
     }
 }
@@ -152,6 +160,34 @@ impl Repair {
         let missing = missing.max(ctx.disk.chunks.lost_count() as u64 + in_doubt);
         let missing = missing.max((!is_whole && !self.closing.is_confirmed()).into());
         Progress { missing, in_doubt, restored }
+    }
+
+    /// About how many chunks the lists name that should be restored now.
+    pub fn wanted_from_helpers(&self, ctx: &Context) -> u64 {
+        if self.is_disk_full || self.lists_yield(ctx) {
+            return 0;
+        }
+        let listed = self.gaps.values().filter(|gap| !gap.own && gap.saving.is_none());
+        (listed.count() as u64).max(self.inventories.backlog(ctx))
+    }
+
+    /// A helper has restored a chunk. That buys only the time which its rebuild would have taken here,
+    /// so liars cannot hold repair up by a trickle.
+    pub fn on_helped(&mut self, ctx: &Context, block: BlockId, bundle_bytes: u64) {
+        // A try that is under way will count it.
+        if !self.gaps.get(&block).is_some_and(|gap| gap.restoring) {
+            ctx.meters.chunks_restored.inc();
+        }
+        let until = self.helped_until.max(ctx.now) + LEAST_PRICE_MS + price_ms(ctx, bundle_bytes);
+        self.helped_until = until.min(ctx.now + MOST_HELPED_MS);
+        self.inventories.keep_waiting(ctx);
+        if self
+            .gaps
+            .get(&block)
+            .is_some_and(|it| !it.restoring && is_in_order(ctx, &block, it.saving))
+        {
+            self.gaps.remove(&block);
+        }
     }
 
     /// Notes a block that has just come up, if its chunk is not here.
@@ -330,7 +366,7 @@ impl Repair {
     fn learn(&mut self, ctx: &Context, gap: &Gap, outcome: Outcome) {
         use Outcome::{Failed, Invented, Restored};
         if let Restored(bytes) = outcome {
-            self.budget.charge(ctx.now, bytes / BYTES_PER_MS);
+            self.budget.charge(ctx.now, price_ms(ctx, bytes));
         }
         let at_once = match outcome {
             Failed(Failure::Scarce | Failure::NotOwed) => self.at_once + 1,
@@ -426,11 +462,14 @@ impl Repair {
     fn restore(&mut self, ctx: &mut Context) {
         let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
         let lists_yield = self.lists_yield(ctx);
+        let is_helped = ctx.now < self.helped_until;
         while restoring < self.at_once && ctx.synced() && !self.is_disk_full {
             let most_tries = if restoring < *RESTORING.start() { TRIES } else { TRIES - 1 };
             let due = self.gaps.iter_mut().filter(|(block, gap)| {
                 let own_yields = ctx.is_overloaded() && ctx.now < gap.yields_until;
-                let yields = if gap.own { own_yields } else { lists_yield };
+                // Helpers restore only final blocks, which have no saving.
+                let listed_yields = lists_yield || is_helped && gap.saving.is_none();
+                let yields = if gap.own { own_yields } else { listed_yields };
                 let yields = yields && !ctx.disk.chunks.contains(block);
                 !gap.restoring && gap.due_at <= ctx.now && !yields && gap.tries <= most_tries
             });

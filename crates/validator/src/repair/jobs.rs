@@ -9,8 +9,9 @@ use crate::{
     wire::{Message, Query},
 };
 use bytes::Bytes;
+use lattice_erasure::Chunk;
 use lattice_net::Urgency;
-use lattice_protocol::{BlockId, ValidatorIndex};
+use lattice_protocol::{BlockId, ChainName, Header, Signers, ValidatorIndex};
 
 pub enum RepairJob {
     ReadInventory(ValidatorIndex, Option<u64>),
@@ -23,6 +24,15 @@ pub enum RepairJob {
     FileProof(Box<BlockRecord>),
     FileEvidence(Box<BlockRecord>),
     CheckProofs,
+    ReadProofs(ValidatorIndex, Vec<Query>),
+    /// Verifies and files a peer's answers to these queries.
+    FileProofs(ValidatorIndex, Vec<Query>, Vec<BlockRecord>),
+    /// Reads which of these final blocks are worth offering.
+    ReadShare(Vec<Query>),
+    /// Cuts these askers' chunks from a rebuilt bundle.
+    CutChunks(BlockId, Bytes, Signers),
+    /// Verifies and stores what a helper has sent.
+    TakeChunk(ValidatorIndex, Box<BlockRecord>, Chunk),
     /// Notes that repair has made good a loss of data.
     MarkIntact,
     /// Notes that a damaged chunk is not owed.
@@ -34,6 +44,16 @@ pub enum RepairDone {
     Recalled(BlockId, Option<Box<BlockRecord>>),
     Restored(BlockId, Outcome),
     CheckedProofs,
+    /// With the queries that are still unanswered.
+    FiledProofs(ValidatorIndex, Vec<Query>),
+    /// `over` are the chains in which it has come to blocks that are no longer owed.
+    ShareRead {
+        headers: Vec<Header>,
+        over: Vec<ChainName>,
+    },
+    ChunksCut(Vec<(ValidatorIndex, Message)>),
+    /// No outcome means a forgery.
+    ChunkTaken(ValidatorIndex, BlockId, Option<Outcome>),
     /// Nobody waits for it.
     Written,
 }
@@ -80,6 +100,20 @@ impl JobRunner {
             RepairJob::CheckProofs => {
                 shared.archive.check().await.map(|()| RepairDone::CheckedProofs)?
             }
+            RepairJob::ReadProofs(peer, queries) => {
+                RepairDone::Answer(peer, Message::Proofs(self.read_records(&queries).await))
+            }
+            RepairJob::FileProofs(peer, queries, records) => {
+                RepairDone::FiledProofs(peer, self.file_proofs(queries, records).await?)
+            }
+            RepairJob::ReadShare(queries) => self.read_share(&queries).await,
+            RepairJob::CutChunks(block, bundle, wishers) => {
+                RepairDone::ChunksCut(self.cut_chunks(block, bundle, wishers).await?)
+            }
+            RepairJob::TakeChunk(peer, record, chunk) => {
+                let block = record.header.body.id();
+                RepairDone::ChunkTaken(peer, block, self.take_chunk(record, chunk).await?)
+            }
             RepairJob::MarkIntact => shared.intact.set(true).await.map(|()| RepairDone::Written)?,
             RepairJob::WriteOff(block) => {
                 shared.intact.write_off(block).await.map(|()| RepairDone::Written)?
@@ -97,11 +131,6 @@ impl JobRunner {
             return Ok(Outcome::Failed(Failure::BadEncoding));
         };
         let Known { header, proof, timeline, .. } = known;
-        let record = BlockRecord { header: header.clone(), proof, timeline };
-        if shared.archive.get(&Query::Block(block)).await.is_none() {
-            shared.archive.put(record).await?;
-        }
-        let held = self.hold(header, chunk, period).await?;
-        Ok(held.map_or(Outcome::Failed(Failure::Busy), |_| Outcome::Restored(length as u64)))
+        self.keep(BlockRecord { header, proof, timeline }, chunk, period).await
     }
 }

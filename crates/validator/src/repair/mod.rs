@@ -1,13 +1,17 @@
 //! Repair: getting back from peers the chunks and proofs that this disk should have.
 //!
 //! It takes each block that repair wants through four steps: look in the archive, look it up among
-//! peers if it is not there, rebuild it, and store this validator's chunk.
+//! peers if it is not there, rebuild it, and store this validator's chunk. If many are missing, peers
+//! [`help`] with most of them.
 
+mod bulk_jobs;
 pub mod chunks;
 pub mod closing;
+mod help;
 pub mod inventories;
 pub mod jobs;
 pub mod loss_notice;
+mod proof_batches;
 pub mod proofs;
 mod routes;
 pub mod serving;
@@ -24,6 +28,7 @@ use crate::{
     },
     repair::{
         chunks::{Outcome, Repair},
+        help::{Asking, sweeper::Sweeper},
         jobs::RepairJob,
         loss_notice::LossNotice,
         proofs::Proofs,
@@ -50,6 +55,8 @@ pub struct Standing {
 pub struct Recovery {
     pub repair: Repair,
     proofs: Proofs,
+    asking: Asking,
+    sweeper: Sweeper,
     /// The blocks that are being rebuilt for repair.
     rebuilding: BTreeMap<BlockId, Known>,
     allowances: Allowances,
@@ -71,6 +78,8 @@ impl Recovery {
         Self {
             repair: Repair::default(),
             proofs: Proofs::default(),
+            asking: Asking::default(),
+            sweeper: Sweeper::default(),
             rebuilding: BTreeMap::new(),
             allowances: Allowances::default(),
             loss_notice: LossNotice::new(nonce),
@@ -83,6 +92,11 @@ impl Recovery {
         ctx.standing.is_start_proven |= (ctx.started_at_genesis)();
         self.loss_notice.on_tick(ctx);
         self.repair.on_tick(ctx);
+        self.asking.on_tick(ctx, self.repair.wanted_from_helpers(ctx));
+        for header in self.sweeper.on_tick(ctx) {
+            let nonce = reads.next_nonce();
+            reads.rebuilds.start(ctx, nonce, header, rebuilds::Waiter::Help);
+        }
         for query in self.proofs.on_tick(ctx) {
             let (nonce, waiter) = (reads.next_nonce(), lookups::Waiter::ProofRepair(query.clone()));
             reads.lookups.start(ctx, nonce, query, None, waiter);
@@ -165,6 +179,9 @@ impl Recovery {
         }
         for (block, result) in std::mem::take(&mut reads.rebuilds.for_repair) {
             self.on_rebuilt(ctx, block, result);
+        }
+        for (block, result) in std::mem::take(&mut reads.rebuilds.for_help) {
+            self.sweeper.on_rebuilt(ctx, block, result);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
     BlockRecord,
     bucket::Bucket,
     context::Context,
-    repair::jobs::RepairJob,
+    repair::{jobs::RepairJob, proof_batches::ProofBatches},
     wire::{Message, Query, Series},
 };
 use lattice_net::To;
@@ -47,6 +47,9 @@ struct Walk {
 
 #[derive(Default)]
 pub struct Proofs {
+    pub(super) batches: ProofBatches,
+    /// The walks look nothing up meanwhile.
+    is_batching: bool,
     walks: BTreeMap<Series, Walk>,
     /// The outcomes and tips that were lately asked for, and when to ask again.
     lasting: BTreeMap<Query, u64>,
@@ -116,6 +119,7 @@ impl Proofs {
         if wants_a_check && !std::mem::replace(&mut self.is_checking, true) {
             ctx.job(RepairJob::CheckProofs);
         }
+        self.is_batching = ctx.synced() && self.batches.on_tick(ctx, &unchecked);
         if !ctx.synced() || !is_wanting {
             return Vec::new();
         }
@@ -149,7 +153,10 @@ impl Proofs {
         for number in (*numbers.start()..=walk.next).rev().take(steps as usize) {
             // The check stops at the first, also if only a part of its record is lost.
             if number == *numbers.start() || !ctx.disk.proofs.seems_here(series, number) {
-                if self.open >= MOST_OPEN || !self.budget.take(ctx.now, PRICE_MS, BURST_MS) {
+                if self.is_batching
+                    || self.open >= MOST_OPEN
+                    || !self.budget.take(ctx.now, PRICE_MS, BURST_MS)
+                {
                     break;
                 }
                 self.open += 1;

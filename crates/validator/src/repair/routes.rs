@@ -1,6 +1,6 @@
 //! The messages and the results of jobs that repair gets.
 
-use super::{Recovery, jobs::RepairDone, serving};
+use super::{Recovery, chunks::Outcome, jobs::RepairDone, serving};
 use crate::{context::Context, reads::Reads, wire::Message};
 use lattice_protocol::ValidatorIndex;
 
@@ -27,6 +27,14 @@ impl Recovery {
                 self.repair.on_inventory_length(from, length);
                 self.repair.on_inventory(ctx, from, before, blocks, next)
             }
+            Message::AskProofs(queries) => {
+                serving::on_ask_proofs(ctx, &mut reads.server, from, queries)
+            }
+            Message::Proofs(records) => self.proofs.batches.on_proofs(ctx, from, records),
+            Message::AskHelp => self.sweeper.on_ask(ctx, from),
+            Message::Offer(blocks) => self.asking.on_offer(ctx, from, blocks),
+            Message::Wishes(blocks) => self.sweeper.on_wishes(ctx, from, &blocks),
+            Message::Rebuilt { record, chunk } => self.asking.on_rebuilt(ctx, from, record, chunk),
             other => other.misrouted(),
         }
     }
@@ -37,6 +45,15 @@ impl Recovery {
             RepairDone::Recalled(block, record) => self.on_recalled(ctx, reads, block, record),
             RepairDone::Restored(block, outcome) => self.repair.on_outcome(ctx, block, outcome),
             RepairDone::CheckedProofs => self.proofs.on_checked(),
+            RepairDone::FiledProofs(from, left) => self.proofs.batches.on_filed(from, left),
+            RepairDone::ShareRead { headers, over } => self.sweeper.on_read(ctx, headers, &over),
+            RepairDone::ChunksCut(messages) => self.sweeper.on_cut(ctx, messages),
+            RepairDone::ChunkTaken(from, block, outcome) => {
+                self.asking.on_taken(from, outcome.is_none());
+                if let Some(Outcome::Restored(bytes)) = outcome {
+                    self.repair.on_helped(ctx, block, bytes);
+                }
+            }
             RepairDone::Written => {}
         }
     }

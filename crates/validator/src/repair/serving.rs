@@ -5,8 +5,8 @@ use crate::{
     disk::denials::{hides_a_loss, may_deny},
     peers::{Budget, LEAST_PRICE_US},
     reads::serving::RecordServer,
-    repair::jobs::RepairJob,
-    wire::Message,
+    repair::{jobs::RepairJob, proof_batches::BATCH},
+    wire::{Message, Query},
 };
 use lattice_net::To;
 use lattice_protocol::ValidatorIndex;
@@ -26,6 +26,18 @@ pub fn on_ask_inventory(
     }
     let is_paid = ctx.peers.spend(from, Budget::Repair, INVENTORY_PRICE_US, ctx.now);
     server.read(ctx, from, is_paid, RepairJob::ReadInventory(from, before));
+}
+
+pub fn on_ask_proofs(
+    ctx: &mut Context,
+    server: &mut RecordServer,
+    from: ValidatorIndex,
+    mut queries: Vec<Query>,
+) {
+    queries.truncate(BATCH);
+    let price_us = (1 + queries.len() as u64) * LEAST_PRICE_US;
+    let is_paid = ctx.peers.spend(from, Budget::Lookups, price_us, ctx.now);
+    server.read(ctx, from, is_paid, RepairJob::ReadProofs(from, queries));
 }
 
 pub fn on_ask_expired(ctx: &mut Context, from: ValidatorIndex) {

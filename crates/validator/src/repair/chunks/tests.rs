@@ -113,7 +113,8 @@ fn large_bundles_use_up_the_budget() {
     let (mut h, mut repair) = (Harness::new(4), Repair::default());
     (1..=7).for_each(|number| repair.expect(&h.ctx, block(number)));
     wait(&mut h, &mut repair);
-    repair.on_outcome(&mut h.ctx, block(7), Outcome::Restored(BURST_MS * BYTES_PER_MS));
+    let bytes = BURST_MS * h.ctx.policy.repair_bytes_per_ms as u64;
+    repair.on_outcome(&mut h.ctx, block(7), Outcome::Restored(bytes));
     assert!(begun(&mut h).is_empty());
     assert_eq!(wait(&mut h, &mut repair), [block(1)]);
 }
