@@ -22,6 +22,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [hurried-views](hurried-views.md) | A shorter deadline after a time-out halves what stalling leaders cost, but is not safe yet |  |
 | [metered-modules](metered-modules.md) | A module counts its own fuel and stack |  |
 | [outside-results-by-promise](outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
+| [peers-rebuild](peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
 | [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
 | [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
 | [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses |  |
@@ -337,6 +338,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [216](bug-216-an-idle-chains-proof.md) | The head of an idle chain became unprovable. | fixed |
 | [217](bug-217-an-upgrade-drops-a-block.md) | A default upgrade dropped an accepted block. | fixed |
 | [220](bug-220-a-vote-from-an-earlier-saving.md) | A vote from an earlier saving kept a holder from getting its chunk. | fixed |
+| [221](bug-221-a-sync-for-each-block.md) | With a short retention, a busy network fell ever further behind. | fixed |
 | [230](bug-230-a-gateways-readers.md) | A gateway's readers used up its ports and memory, and delayed its blocks. | fixed |
 | [240](bug-240-doctor-passes-closed-ports.md) | `lattice doctor` passed closed ports, and 157 checkers on three cores. | fixed |
 | [241](bug-241-init-listens-elsewhere.md) | `lattice init` did not listen where the validator's card said. | fixed |
