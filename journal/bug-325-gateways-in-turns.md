@@ -5,3 +5,5 @@
 **The fix.** A post to an empty queue consults a quorum if the chain has several producer keys, or if the gateway has seen another's block in the last hour. The first use of its own key elsewhere can still surprise it.
 
 **The test.** `testing/promises/cases.py in_turns` had 21 of 200 refused before the fix.
+
+By a later reading, not only the first use of the key can cause it. A restart forgets that the gateway has company, and a fetched proof that raises the final tip hides a foreign block from `Ledger::hear`.

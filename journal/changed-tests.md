@@ -530,3 +530,12 @@ Each was changed after it failed. Nobody else has read these yet.
 
 - Four of the gateway's tests demanded a quorum's word for every post, which was [bug 180](bug-180-one-post-for-each-round.md). They now post with `current=true`. A plain post is held to less, and what it can meet is open bug 325.
 - `accepted_blocks_end_within_a_minute_with_too_little_cpu` is expected to fail since the simulator charges the event loop. `accepted_blocks_end_within_a_minute_if_the_event_loop_is_free` was then added, to hold the old run to its old limits.
+
+## A last reading
+
+| test | verdict |
+|---|---|
+| The act `long_queues` | Weaker: after its workload was cut, under one round in a hundred overfilled the queue. Now 320 to 400 blocks are due in every round. That form has not been played. |
+| The rule `valid`; the acts `ageing` and `freeing` | Looser, with reason. The first trusts a server's `outgoing`, and the others excuse a 503 for a tip's proof while the network is unsettled. |
+| `full_size.rs` in the simulator | Inventories are no longer scaled with bundles, so scaled runs became cheaper. |
+| `unbeaten`, paused workers, the carry-over's two, `Events::open`, the gateway's other two, and the run with a free event loop | As strict. |

@@ -26,7 +26,7 @@ def disturb(net: Net, victims: list[Server], until: float) -> None:
         sleep(3)
 
 
-def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, most_due: int = 5) -> None:
+def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, overfills: bool = False) -> None:
     """Up to three upgrades overtake a queue, and may undo each other. Its gateway fails (bugs 217, 300, 301)."""
     net.n = 4
     net.found()
@@ -42,7 +42,7 @@ def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, m
             if steps.index("fail") < steps.index("copy"):
                 p.gateway.copy_disk()
             for step in steps:
-                p.due(rng.randint(1, most_due))
+                p.due(rng.randint(320, 400) // len(steps) if overfills else rng.randint(1, 5))
                 sleep(rng.uniform(0.1, 0.8))
                 if step == "upgrade":
                     order = ("chain", "upgrade", p.chain, rng.choice(modules), "--key", "owner.key")
@@ -63,8 +63,8 @@ def upgrades(net: Net, chains: Iterable[str] = FAULTS, interval_ms: int = 700, m
 
 
 def long_queues(net: Net) -> None:
-    """The same on fast chains. Up to 400 blocks are due at once, which take 44 s at their rate."""
-    upgrades(net, ["killed", "wiped"], 110, 80)
+    """The same on fast chains. 320 to 400 blocks are due in each round, which take up to 44 s at their rate."""
+    upgrades(net, ["killed", "wiped"], 110, overfills=True)
 
 
 def post_until_saved(net: Net, gateway: Server, parent: str, query: str, until: float) -> str:
