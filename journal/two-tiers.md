@@ -70,4 +70,4 @@ The long tier also gains the check of the mechanisms, and the cases of `testing/
 | `.ci/run` on 32 cores | 15 minutes: 6 for installs and builds, and 9 for the tests |
 | `.ci/run long` on 32 cores | 30 minutes, mostly for the planted bugs, which are built in turn |
 
-None of the three had been run whole when this was written.
+Those estimates are older than Wasmtime and rustls. The long tier then took 68 minutes and 8.5 CPU-hours, at a low priority beside other work, and over half of that CPU went to the planted bugs. The tests of `cargo test` took 20 CPU-minutes without their build. Four cores have not been timed.
