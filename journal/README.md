@@ -363,3 +363,4 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [325](bug-325-gateways-in-turns.md) | Two gateways in turns sign siblings of final blocks. | **fixed in part** |
 | [326](bug-326-a-stranded-block.md) | After a gateway's disk is lost, a block can stay `received`. | **open** |
 | [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | **open** |
+| [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | **open** |
