@@ -29,7 +29,7 @@ const MAX_THREADS: usize = 1024;
 
 /// The settings that the environment may override: `data` by `LATTICE_DATA`, and so on.
 /// `LATTICE_GENESIS` is also exported for clients, so it counts only if the file names no genesis.
-const TEXTS: [&str; 5] = ["genesis", "keys", "data", "listen", "api"];
+const TEXTS: [&str; 6] = ["genesis", "keys", "data", "compiled", "listen", "api"];
 const NUMBERS: [&str; 3] = ["checkers", "reads_per_second", "threads"];
 
 /// Nothing here has to match another validator's: what must is in the genesis.
@@ -42,6 +42,9 @@ pub struct Config {
     pub keys: PathBuf,
     /// Everything that the validator writes, and none of its keys or settings.
     pub data: PathBuf,
+    /// Where compiled rules are kept, in place of `compiled` in `data`. Validators that share it
+    /// compile each module once. Whoever can write there decides their verdicts.
+    pub compiled: Option<PathBuf>,
     /// Where other validators connect.
     pub listen: SocketAddr,
     /// Where the HTTP API and the explorer are served.
@@ -96,7 +99,7 @@ impl Config {
         let text = files::read_text(path).map_err(|e| ConfigError::File(path.into(), e))?;
         let mut table: toml::Table =
             text.parse().map_err(|e| ConfigError::Malformed(path.into(), Box::new(e)))?;
-        for name in ["genesis", "keys", "data"] {
+        for name in ["genesis", "keys", "data", "compiled"] {
             if let Some(toml::Value::String(relative)) = table.get_mut(name) {
                 *relative = files::folder_of(path).join(&*relative).display().to_string();
             }

@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod ceremony;
+mod compiling;
 mod config;
 mod data;
 pub mod doctor;

@@ -6,11 +6,13 @@
 //! A worker is the same program under another name, so `main` must begin with [`enter`]. Workers
 //! start when they are needed, serve one run at a time, and end when they have long been idle.
 //!
-//! Rules are interpreted at first, and compiled once they have run for long enough to be worth it.
+//! Rules are compiled when they are [expected](Sandbox::expect), or else once they have been
+//! interpreted for long enough to be worth it.
 
 #![warn(missing_docs)]
 
 mod compiled;
+mod folder;
 #[cfg_attr(target_os = "linux", path = "os/linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "os/other.rs")]
 mod os;
@@ -61,14 +63,16 @@ pub struct Rules {
 #[derive(Clone)]
 pub struct Sandbox {
     pool: Arc<Pool>,
-    compiled: Compiled,
+    compiled: Arc<Compiled>,
 }
 
 impl Sandbox {
     /// Its workers are processes of `program`, whose `main` begins with [`enter`].
     pub fn new(program: PathBuf) -> Self {
-        let pool = Arc::new(Pool::new(program));
-        Self { compiled: Compiled::new(pool.clone()), pool }
+        Self {
+            compiled: Arc::new(Compiled::new(program.clone())),
+            pool: Arc::new(Pool::new(program)),
+        }
     }
 
     /// The sandbox of this program, if that has called [`enter`].
@@ -76,12 +80,23 @@ impl Sandbox {
         OWN.get().cloned()
     }
 
+    /// From now on, native code is kept in this folder too, which other sandboxes may share. Whoever
+    /// can write there decides verdicts. Only the first call counts.
+    pub fn keep_code_in(&self, folder: PathBuf) {
+        self.compiled.keep_in(folder);
+    }
+
+    /// Names all rules that blocks may soon come for. New ones are compiled in the background.
+    pub fn expect(&self, all: Vec<Rules>) {
+        self.compiled.expect(all);
+    }
+
     /// Compiles rules now, and waits for that. Runs never need it.
     ///
     /// # Errors
     /// Says why they stay interpreted.
     pub fn compile(&self, rules: &Rules) -> Result<(), Fault> {
-        self.compiled.compile(rules.hash, &rules.module, compiled::MOST_TIME)
+        self.compiled.compile(rules, compiled::MOST_TIME)
     }
 
     /// Begins a run. It takes a worker from its first step until it ends or is dropped, so the caller

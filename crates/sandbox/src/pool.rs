@@ -64,7 +64,7 @@ impl Pool {
         self.start()
     }
 
-    pub fn start(&self) -> io::Result<Worker> {
+    fn start(&self) -> io::Result<Worker> {
         let (reply, started) = mpsc::channel();
         self.order(Chore::Start(reply))?;
         started.recv().map_err(io::Error::other)?

@@ -20,7 +20,7 @@ const MOST_SLICES_IN_ONE: usize = 40;
 /// What a worker may map beside linear memory. It touches far less.
 const SPARE_BYTES: u64 = 256 << 20;
 const MOST_ANSWER_BYTES: usize = 1 << 12;
-/// Native code may need a worker of its own to be started, so it gains nothing on a shorter run.
+/// Native code may need a worker of its own to be started, so a shorter run earns no compiling.
 const SHORT_RUN: Duration = Duration::from_millis(5);
 
 /// Ordinary rules take under 1 ns for each fuel, and as long to first touch each byte of memory.
@@ -67,7 +67,7 @@ impl Run {
                 Some(Ok(outcome))
             }
             Err(fault) if self.is_native() => {
-                compiled.on_failure(self.rules.hash, &self.rules.module, &fault);
+                compiled.on_failure(&self.rules, &fault);
                 self.end_worker();
                 None
             }
@@ -104,7 +104,7 @@ impl Run {
         let time = native_time(self.rules.limits);
         // Code that comes while the run is young is worth beginning again for.
         let wants_code = !self.has_tried_native && self.cpu_time < time / 3;
-        if let Some(code) = self.sandbox.compiled.code(&self.rules).filter(|_| wants_code) {
+        if let Some(code) = wants_code.then(|| self.sandbox.compiled.code(&self.rules)).flatten() {
             self.has_tried_native = true;
             self.begin(Form::Native, code)?;
         } else if let Some(worker) = &self.worker {

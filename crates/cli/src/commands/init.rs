@@ -85,6 +85,7 @@ impl Sockets {
             threads: None,
             peers: Default::default(),
             tape: None,
+            compiled: None,
         };
         if Some(config.api) != published && config.api.ip().is_loopback() {
             eprintln!(

@@ -115,6 +115,7 @@ impl Network {
                 tls: None,
                 reads_per_second: None,
                 tape: None,
+                compiled: None,
             }
         };
         Self { configs: places.into_iter().enumerate().map(configure).collect(), dir }

@@ -1,6 +1,6 @@
 //! Rules are compiled once that pays, and whatever goes wrong with that changes no verdict.
 
-use crate::{LIMITS, assert_runs_the_toy, kill, own_workers, rules, with_a_sandbox};
+use crate::{LIMITS, assert_runs_the_toy, eventually, kill, own_workers, rules, with_a_sandbox};
 use lattice_adversary::shapes::{SHAPES, Shape};
 use lattice_executor::{Invalid, Limits, MAX_CODE_BYTES, Outcome, Program, to_binary, toy};
 use lattice_sandbox::{Rules, Run, Sandbox};
@@ -34,6 +34,22 @@ fn a_long_run_has_its_rules_compiled_and_changes_over() {
         }
         assert!(run(sandbox, &toy, 9).1);
         assert_runs_the_toy(sandbox, (0, &toy), 5 << 20);
+    });
+}
+
+/// Bug 356. Runs this short would never earn their compiling.
+#[test]
+fn expected_rules_are_compiled_and_their_first_run_after_a_restart_is_native() {
+    let (folder, toy) = (tempfile::tempdir().unwrap(), rules(toy::module(0), LIMITS));
+    with_a_sandbox(|sandbox| {
+        sandbox.keep_code_in(folder.path().into());
+        let hostile = rules(Shape::named("back edges").module(32 << 10), SMALL);
+        sandbox.expect(vec![hostile, toy.clone()]);
+        eventually("it is compiled", || run(sandbox, &toy, 9).1.then_some(()));
+    });
+    with_a_sandbox(|restarted| {
+        restarted.keep_code_in(folder.path().into());
+        assert!(run(restarted, &rules(toy.module.into(), SMALL), 9).1);
     });
 }
 

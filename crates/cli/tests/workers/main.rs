@@ -145,6 +145,12 @@ fn a_slice_waits_for_a_worker_that_has_done_nothing_yet() {
 fn validators_and_gateways_outlive_their_workers_and_take_them_along() {
     let network = Network::found();
     let mut parents = network.start_all();
+    // Bug 356. Each compiles the chain's rules before any block, and then needs no worker.
+    let has_code = |config: &lattice_node::Config| {
+        let mut files = fs::read_dir(config.data.join("compiled")).into_iter().flatten().flatten();
+        files.any(|file| file.metadata().unwrap().len() > 1000)
+    };
+    eventually("all have compiled", || network.configs.iter().all(has_code).then_some(()));
     assert!(parents.iter().all(|parent| workers_of(parent.0.id()).is_empty()));
     let (door, path) = (free_address(), |name| network.dir.path().join(name));
     lattice_node::keyfile::write(&path("toy.key"), &lattice_protocol::Seed([1; 32]), None).unwrap();

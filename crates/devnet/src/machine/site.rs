@@ -84,6 +84,11 @@ impl Site {
         self.root.join("genesis.json")
     }
 
+    /// All its validators share their compiled rules.
+    fn compiled(&self) -> Option<PathBuf> {
+        Some(self.root.join("compiled"))
+    }
+
     pub fn file(&self, validator: ValidatorIndex, name: &str) -> PathBuf {
         self.root.join(format!("validators/{validator}/{name}"))
     }
@@ -107,6 +112,7 @@ impl Site {
             genesis: self.genesis(),
             keys: self.file(validator, "keys.json"),
             data: self.file(validator, "data"),
+            compiled: self.compiled(),
             listen,
             api,
             checkers: Some(settings.checkers),
@@ -121,7 +127,7 @@ impl Site {
     /// The same settings, with the files of this site.
     pub fn rehome(&self, validator: ValidatorIndex, config: Config) -> Config {
         let (keys, data) = (self.file(validator, "keys.json"), self.file(validator, "data"));
-        Config { genesis: self.genesis(), keys, data, ..config }
+        Config { genesis: self.genesis(), keys, data, compiled: self.compiled(), ..config }
     }
 
     /// Writes each validator's configuration, keys and first record.

@@ -14,7 +14,7 @@ use rustix::{
 };
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, BufRead, Write},
     path::PathBuf,
     process::{Child, ChildStdin},
     time::Duration,
@@ -27,6 +27,13 @@ const WIDE_PIPE_BYTES: usize = 1 << 20;
 /// It stays the running program, also when an upgrade replaces that program's file.
 pub(crate) fn own_program() -> PathBuf {
     "/proc/self/exe".into()
+}
+
+/// The instructions that native code may use here.
+pub(crate) fn processor() -> String {
+    let lines = fs::File::open("/proc/cpuinfo").map(|file| io::BufReader::new(file).lines());
+    let mut lines = lines.into_iter().flatten().map_while(Result::ok);
+    lines.find(|line| line.starts_with("flags") || line.starts_with("Features")).unwrap_or_default()
 }
 
 /// None of this is needed for safety, so what fails is left out.

@@ -11,6 +11,10 @@ pub(crate) fn own_program() -> PathBuf {
     std::env::current_exe().unwrap_or_default()
 }
 
+pub(crate) fn processor() -> String {
+    String::new()
+}
+
 pub(crate) fn become_worker() {}
 
 pub(crate) fn confine() -> Result<(), String> {
