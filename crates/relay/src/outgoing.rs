@@ -3,14 +3,18 @@
 //! A header names its rules, and the relay chain cannot see what a producer has queued. So an order
 //! that names no block leaves the change to the producer: each block that still names outgoing rules
 //! puts the start of the new ones off by one. A block that names later rules ends the earlier ones.
+//!
+//! Room for them is limited, so an order that needs it waits until no queue can still name them.
 
-use crate::{Chain, Registered};
+use crate::{Chain, Registered, Rejection};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{Digest, FROM_NEXT, Header, Limits, queue};
+use lattice_protocol::{ChainUpdate, Digest, FROM_NEXT, Header, Limits, queue};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// So many orders can overtake one queued block.
 const MOST_OUTGOING: usize = 4;
+/// A gateway that has had no block included for this much longer than an interval has none queued.
+const QUIET_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outgoing {
@@ -18,6 +22,8 @@ pub(crate) struct Outgoing {
     /// The blocks that a gateway can have signed under them by the time of the order.
     pub first_number: u64,
     pub last_number: u64,
+    /// The relay time of the order, or of the last inclusion since.
+    pub moved_ms: u64,
 }
 
 impl Outgoing {
@@ -42,9 +48,9 @@ impl Chain {
     }
 
     /// Puts `rules` in place of all that start at `from_number` or later.
-    pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64) {
+    pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64, time_ms: u64) {
         let start = self.upgrade_start(from_number);
-        self.spare(start, from_number == FROM_NEXT);
+        self.spare(start, from_number == FROM_NEXT, time_ms);
         // No pending block names those that it replaces: they start after `included`.
         self.upgrades.retain(|(from, _)| *from < start);
         self.upgrades.push((start, rules));
@@ -55,18 +61,74 @@ impl Chain {
 
     /// Call before an order changes the rules from `start` on. Unless it has named that block, a
     /// queued block may go on naming what it must name now.
-    pub(crate) fn spare(&mut self, start: u64, is_default: bool) {
+    pub(crate) fn spare(&mut self, start: u64, is_default: bool, time_ms: u64) {
         if !is_default {
             return self.end_outgoing(start, |_| true);
         }
-        let queue_end = self.finalized.number + queue(self.shortest_interval_ms);
+        let queue_end = self.queue_end();
         let ends = self.upgrades.iter().map(|(from, _)| queue_end.min(from - 1)).chain([queue_end]);
         let spans = self.schedule().zip(ends).map(|((from, rules), last_number)| Outgoing {
             rules: rules.clone(),
             first_number: from.max(start),
             last_number,
+            moved_ms: time_ms,
         });
         self.outgoing.extend(Vec::from_iter(spans));
+    }
+
+    /// The last block that a gateway can have signed.
+    fn queue_end(&self) -> u64 {
+        self.finalized.number + queue(self.shortest_interval_ms)
+    }
+
+    /// Puts off an order that would displace rules which a queued block may name. A cut in the
+    /// allowance is never put off, since a hostile chain could prevent it.
+    pub(crate) fn vet_displacing(
+        &self,
+        order: &ChainUpdate,
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let (module, from_number) = match order {
+            ChainUpdate::Upgrade { rules, from_number, .. } => {
+                ((rules.module_hash(), rules.module.len() as u64), *from_number)
+            }
+            ChainUpdate::UpgradeToStored { module, from_number, .. } => {
+                ((*module, self.stored_bytes(*module)?), *from_number)
+            }
+            // An upload counts in full, even if it is of a module that the chain keeps.
+            ChainUpdate::Upload { part, .. } => {
+                ((Digest::ZERO, part.module_bytes.into()), u64::MAX)
+            }
+            ChainUpdate::SetAllowance { allowance, from_number: None, .. }
+                if allowance.limits != self.limits
+                    && self.limits.capped(allowance.limits) == self.limits =>
+            {
+                ((Digest::ZERO, 0), FROM_NEXT)
+            }
+            _ => return Ok(()),
+        };
+        let spares = from_number == FROM_NEXT;
+        let end = if spares { self.queue_end() + 1 } else { from_number };
+        let size = |rules: &Registered| (rules.module_hash, rules.rules.module.len() as u64);
+        let kept = self.schedule().filter(|(from, _)| *from < end).map(|(_, rules)| size(rules));
+        let kept = Vec::from_iter(kept);
+        let mut sets = if spares { kept.len() } else { 0 };
+        let mut modules = BTreeMap::from_iter(kept.into_iter().chain([module]));
+        if module.1 > 0 {
+            self.vet_quota(modules.values().sum())?;
+        }
+        let is_spared = |it: &&Outgoing| it.first_number.max(self.included.number + 1) < end;
+        for it in self.outgoing.iter().rev().filter(is_spared) {
+            sets += 1;
+            modules.extend([size(&it.rules)]);
+            let quiet_ms = it.moved_ms.saturating_add(QUIET_MS + u64::from(self.interval_ms));
+            let fits = sets <= MOST_OUTGOING
+                && (module.1 == 0 || self.vet_quota(modules.values().sum()).is_ok());
+            if !fits && quiet_ms > time_ms {
+                return Err(Rejection::QueueInTheWay { wait_ms: quiet_ms - time_ms });
+            }
+        }
+        Ok(())
     }
 
     /// No block from `start` on may name the outgoing rules that `are_barred`.
@@ -95,14 +157,19 @@ impl Chain {
     }
 
     /// Makes the schedule true of a block that is being included.
-    pub(crate) fn follow_rules(&mut self, header: &Header) {
+    pub(crate) fn follow_rules(&mut self, header: &Header, time_ms: u64) {
         let (number, named) = (header.number, self.rules_of(header).clone());
         let passed = self.outgoing_at(number, header.rules).unwrap_or(usize::MAX);
         let stays = |(at, it): &(usize, Outgoing)| {
             it.last_number > number && (*at >= passed || it.first_number > number)
         };
-        self.outgoing =
-            self.outgoing.drain(..).enumerate().filter(stays).map(|(_, it)| it).collect();
+        self.outgoing = self
+            .outgoing
+            .drain(..)
+            .enumerate()
+            .filter(stays)
+            .map(|(_, it)| Outgoing { moved_ms: time_ms, ..it })
+            .collect();
         if named.hash == self.rules_at(number).hash {
             return;
         }

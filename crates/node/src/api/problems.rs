@@ -36,6 +36,9 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
         (Rejection::ChainUpdateDebt { owed, credit }, _) => {
             return Code::Busy.because(&why).retry_in(owed - credit);
         }
+        (Rejection::QueueInTheWay { wait_ms }, _) => {
+            return Code::Busy.because(&why).retry_in(*wait_ms);
+        }
         // This very registration may have taken it.
         (Rejection::NameTaken, _) => return Code::Stale.because(why),
         // The network's limits are shared by all chains' allowances.

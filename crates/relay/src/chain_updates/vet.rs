@@ -78,7 +78,9 @@ impl State {
                 self.vet_new_allowance(params, chain, allowance, *from_number)
             }
             ChainUpdate::SetSuspended { .. } => chain().map(drop),
-        }
+        }?;
+        let chain = self.chain(chain_update.chain());
+        chain.map_or(Ok(()), |chain| chain.vet_displacing(chain_update, self.time_ms))
     }
 
     /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,
@@ -95,8 +97,11 @@ impl State {
             ChainUpdate::SetAllowance { .. } | ChainUpdate::LowerAllowance { .. }
         ) && signed.check(validator_set).is_ok();
         let fits = |state: &State| {
-            state.vet_chain_update(validator_set, signed).is_ok()
-                && (!sets_limits || state.admitted(&signed.body).is_ok())
+            // Time alone lifts a wait for the queue.
+            matches!(
+                state.vet_chain_update(validator_set, signed),
+                Ok(()) | Err(Rejection::QueueInTheWay { .. })
+            ) && (!sets_limits || state.admitted(&signed.body).is_ok())
         };
         if fits(self) {
             return false;
@@ -203,7 +208,7 @@ impl Chain {
         (from_number > included).then_some(()).ok_or(Rejection::UpgradeInThePast { included })
     }
 
-    fn stored_bytes(&self, module: Digest) -> Result<u64, Rejection> {
+    pub(crate) fn stored_bytes(&self, module: Digest) -> Result<u64, Rejection> {
         let kept = self.kept(module).map(|kept| kept.rules.module.len() as u64);
         let uploaded = self.upload().filter(|upload| upload.module == module && upload.is_whole());
         let bytes = kept.or(uploaded.map(|upload| upload.module_bytes.into()));

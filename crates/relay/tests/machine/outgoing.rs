@@ -3,14 +3,25 @@
 use crate::{convict, entry, rejection};
 use lattice_protocol::*;
 use lattice_relay::{
-    Refusal, State,
+    Refusal, Rejection, State,
     testing::{Net, chain, rules},
 };
 
-fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
+fn order(net: &Net, rules: Rules, from_number: u64) -> Entry {
     let sequence = net.state.chain(&chain(0)).unwrap().sequence;
     let order = ChainUpdate::Upgrade { chain: chain(0), sequence, rules, from_number };
-    net.step(&[net.chain_update(&net.producer, order)]);
+    net.chain_update(&net.producer, order)
+}
+
+fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
+    net.step(&[order(net, rules, from_number)]);
+}
+
+fn waits(net: &Net, variant: u64) -> u64 {
+    match rejection(net, order(net, rules(variant), FROM_NEXT)) {
+        Rejection::QueueInTheWay { wait_ms } => wait_ms,
+        other => panic!("{other}"),
+    }
 }
 
 fn allow(net: &mut Net, change: impl FnOnce(&mut Allowance)) {
@@ -157,11 +168,47 @@ fn an_upgrade_that_is_undone_drops_no_queued_block() {
 }
 
 #[test]
-#[should_panic(expected = "WrongRules")] // Open bug 303.
 fn a_fifth_upgrade_drops_no_queued_block() {
     let mut net = Net::new(4, 1);
-    (1..=5).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    // The queue drains for longer than an idle chain would have to wait.
+    for _ in 0..20 {
+        waits(&net, 5);
+        finalize(&mut net, 0);
+    }
+    finalize(&mut net, 1);
+    upgrade(&mut net, rules(5), FROM_NEXT);
+    for variant in 1..=5 {
+        finalize(&mut net, variant);
+    }
+}
+
+#[test]
+fn an_upgrade_waits_until_the_quota_holds_what_a_queue_may_name() {
+    let mut net = Net::new(4, 1);
+    allow(&mut net, |it| it.module_quota = 2 * rules(1).module.len() as u32 + 9);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    waits(&net, 2);
     finalize(&mut net, 0);
+    finalize(&mut net, 1);
+    upgrade(&mut net, rules(2), FROM_NEXT);
+}
+
+#[test]
+fn an_idle_chain_waits_once_for_four_upgrades_and_never_for_a_cut_or_a_named_block() {
+    let mut net = Net::new(4, 1);
+    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    let wait_ms = waits(&net, 5);
+    assert!((60_000..=66_000).contains(&wait_ms), "{wait_ms}");
+    net.idle(wait_ms);
+    (5..=8).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    waits(&net, 9);
+    allow(&mut net, |it| it.limits.memory_bytes -= 1 << 16);
+    upgrade(
+        &mut net,
+        Rules { limits: Limits { memory_bytes: 32 << 20, ..rules(9).limits }, ..rules(9) },
+        1,
+    );
 }
 
 /// Each upgrade is to one of three rules, and a block may be signed before it and included after it.

@@ -129,7 +129,7 @@ pub struct Upgrade {
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The first block under the new rules. Queued blocks from there on are dropped [default: the
-    /// next that the producer signs. Queued blocks keep their rules, through up to four upgrades]
+    /// next that the producer signs. Queued blocks keep their rules]
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
     from: Option<u64>,
     #[command(flatten)]
