@@ -124,7 +124,7 @@ impl Client {
     ) -> Result<Proof, Error> {
         let path = format!("/v1/blocks/{id}/ruling?{}", self.hint(wait));
         let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
-        if proof.ruling.block != id || proof.ruling.kind == RulingKind::Upheld {
+        if proof.ruling.block != id || !proof.ruling.kind.is_ending() {
             return Err(Error::lie("that is not the block's end"));
         }
         self.verified(proof).await

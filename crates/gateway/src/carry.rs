@@ -219,6 +219,7 @@ fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
             ended(header, Stage::Dropped, reason.clone())
         }
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
+        Undelivered::Lapsed => BlockStatus::lapsed(header),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
         Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
             BlockStatus::new(header, Stage::Expired)

@@ -35,6 +35,10 @@ pub const HEARTBEAT: Duration = Duration::from_millis(250);
 /// How long a hand-in that was begun ahead of its block may stay open.
 pub const AHEAD_TIME: Duration = Duration::from_secs(300);
 
+/// The reason of a block that has lapsed.
+pub const LAPSED: &str = "it lapsed: two thirds of the validators ran it for over twice its \
+    declared time. Its chain takes no block until it has been tried";
+
 /// How far a block has come. The last six are ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -56,6 +60,7 @@ pub enum Stage {
     Dropped,
     Refused,
     Invalid,
+    /// It will never be final, and was not found invalid: an ancestor is dead, or it lapsed.
     Orphaned,
 }
 
@@ -163,12 +168,18 @@ impl BlockStatus {
         Self { stored: true, waiting_for, ..Self::new(header, Stage::Backed) }
     }
 
+    /// It has no stage of its own, since programs wait for one of the ends that they know.
+    pub fn lapsed(header: &Header) -> Self {
+        Self { reason: Some(LAPSED.into()), ..Self::new(header, Stage::Orphaned) }
+    }
+
     /// The status that `proof` stands for.
     pub fn ruled(proof: &Proof) -> Self {
         let stage = match proof.ruling.kind {
             RulingKind::Final => Stage::Final,
             RulingKind::Invalid => Stage::Invalid,
-            RulingKind::Orphaned => Stage::Orphaned,
+            RulingKind::Orphaned | RulingKind::Cleared | RulingKind::Convicted => Stage::Orphaned,
+            RulingKind::Lapsed => return Self::lapsed(&proof.header),
             RulingKind::Upheld => Stage::Included,
         };
         Self::new(&proof.header, stage)

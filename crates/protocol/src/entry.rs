@@ -1,7 +1,7 @@
 //! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approvals, Backing, Beacon, Digest, Nonce, SavedCertificate, Signed, SignedChainUpdate,
+    Approvals, Backing, Beacon, Digest, Late, Nonce, SavedCertificate, Signed, SignedChainUpdate,
     SignedHeader, TicketCommitment, Votes,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -54,6 +54,7 @@ pub enum Entry {
     Evidence(Approvals),
     Candidate(Box<Candidate>),
     Nonce(Signed<Nonce>),
+    Late(Signed<Late>),
 }
 
 #[derive(

@@ -62,7 +62,7 @@ pub use partials::{Partials, Sifted};
 pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
-pub use statements::{Backing, MAX_VOTES, Nonce, Verdict, Votes};
+pub use statements::{Backing, Late, MAX_LATE, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{
     Approval, Approvals, Assignment, COMMITMENT_PAGES, COMMITMENT_TICKETS, Draw, PAGE_TICKETS,

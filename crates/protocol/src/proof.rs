@@ -2,8 +2,8 @@
 //! genesis.
 
 use crate::{
-    BlockId, Digest, Finalization, Header, Link, RelayHeader, Serial, ValidatorSet, format,
-    merkle::climb,
+    BlockId, Digest, Finalization, Header, Link, RelayHeader, Serial, ValidatorSet, Verdict,
+    format, merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -50,8 +50,35 @@ pub enum RulingKind {
     Invalid,
     /// A dispute found it valid. It may still become final or be orphaned.
     Upheld,
-    /// An ancestor was found invalid.
+    /// An ancestor was found invalid, or lapsed.
     Orphaned,
+    /// It overran its declared time, and ends without a verdict (R19).
+    Lapsed,
+    /// A trial found it valid, after a lapse had ended it. It never becomes final.
+    Cleared,
+    /// A trial found it invalid, after a lapse had ended it.
+    Convicted,
+}
+
+impl RulingKind {
+    /// Whether the block stops being pending by it. The others are wanted only as evidence.
+    pub fn is_ending(self) -> bool {
+        self == Self::Final || self.is_drop()
+    }
+
+    /// Whether it ends the block without making it final.
+    pub fn is_drop(self) -> bool {
+        matches!(self, Self::Invalid | Self::Orphaned | Self::Lapsed)
+    }
+
+    /// The outcome of the dispute or the trial that it ends, if it ends one.
+    pub fn outcome(self) -> Option<Verdict> {
+        match self {
+            Self::Upheld | Self::Cleared => Some(Verdict::Valid),
+            Self::Invalid | Self::Convicted => Some(Verdict::Invalid),
+            Self::Final | Self::Orphaned | Self::Lapsed => None,
+        }
+    }
 }
 
 /// A decision of the relay chain about an included block.
@@ -73,7 +100,7 @@ pub struct Ruling {
     pub block: BlockId,
     pub serial: Serial,
     pub kind: RulingKind,
-    /// How many blocks were found invalid or orphaned, from the genesis up to and including this
+    /// How many blocks were invalid, orphaned or lapsed, from the genesis up to and including this
     /// ruling. It numbers those rulings without a gap, so a validator can tell which it lacks.
     pub dropped: u64,
 }

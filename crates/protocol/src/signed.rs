@@ -118,6 +118,7 @@ impl Entry {
         for entry in entries {
             match entry {
                 Self::Commitment(commitment) => subjects.extend(commitment.subject(validator_set)),
+                Self::Late(late) => subjects.extend(late.subject(validator_set)),
                 Self::Votes(votes) => subjects.extend(votes.subject(validator_set)),
                 Self::Candidate(candidate) => {
                     subjects

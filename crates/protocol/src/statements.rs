@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// The most verdicts under one signature.
 pub const MAX_VOTES: usize = 256;
 
+/// The most blocks that one signature calls late.
+pub const MAX_LATE: usize = 64;
+
 /// The result of a check (R1).
 #[derive(
     Clone,
@@ -66,6 +69,24 @@ pub struct Votes {
     pub verdicts: Vec<(Serial, Verdict)>,
 }
 
+/// "These blocks ran here for over twice their declared time" (R19). It is no verdict, and is never
+/// punished.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
+pub struct Late {
+    pub validator: ValidatorIndex,
+    pub serials: Vec<Serial>,
+}
+
 /// A fenced validator's fresh random number. A relay block that holds it is recent (R12).
 #[derive(
     Clone,
@@ -100,4 +121,4 @@ macro_rules! by_validator {
     )*};
 }
 
-by_validator!(Backing => "backing", Votes => "votes", Nonce => "nonce", crate::TicketCommitment => "ticket commitment");
+by_validator!(Backing => "backing", Votes => "votes", Late => "late", Nonce => "nonce", crate::TicketCommitment => "ticket commitment");

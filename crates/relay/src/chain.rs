@@ -3,6 +3,7 @@
 use crate::{
     Registered, Upload,
     admission::FIRST_WINDOW,
+    lapses::Lapses,
     outgoing::Outgoing,
     shared::{Commit, Shared, write},
 };
@@ -71,6 +72,7 @@ pub struct Chain {
     /// The highest number of one that `drops` had no room for.
     last_forgotten_drop: u64,
     pub(crate) suspects: BTreeSet<PublicKey>,
+    pub(crate) lapses: Lapses,
 }
 
 impl Chain {
@@ -104,6 +106,7 @@ impl Chain {
             drops: BTreeSet::new(),
             last_forgotten_drop: 0,
             suspects: BTreeSet::new(),
+            lapses: Lapses::default(),
         }
     }
 
@@ -146,8 +149,12 @@ impl Chain {
     /// Whether the block was ever invalid or orphaned. `None` if the state no longer knows.
     pub fn was_dropped(&self, header: &Header) -> Option<bool> {
         let block = (header.number, header.id());
-        let is_named = self.drops.contains(&block) || self.invalid.contains(&block);
+        let is_named = self.drops.contains(&block) || self.is_barred(block);
         (is_named || header.number > self.last_forgotten_drop).then_some(is_named)
+    }
+
+    pub(crate) fn is_barred(&self, block: (u64, BlockId)) -> bool {
+        self.invalid.contains(&block) || self.lapses.barred.contains(&block)
     }
 
     fn drops_kept(&self) -> usize {
@@ -161,6 +168,10 @@ impl Chain {
         {
             self.last_forgotten_drop = self.last_forgotten_drop.max(lowest);
         }
+    }
+
+    pub(crate) fn suspect(&mut self, producer: PublicKey) {
+        self.suspects.extend(self.producers.contains(&producer).then_some(producer));
     }
 
     /// Whether this producer was caught with an invalid block.
@@ -200,6 +211,7 @@ impl Chain {
         self.rules = self.rules_at(next).clone();
         self.upgrades.retain(|(from, _)| *from > next);
         self.invalid.retain(|(number, _)| *number >= next);
+        self.lapses.barred.retain(|(number, _)| *number >= next);
     }
 }
 
@@ -238,6 +250,7 @@ impl Commit for Chain {
             drops,
             last_forgotten_drop,
             suspects,
+            lapses,
         } = self;
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
@@ -248,6 +261,7 @@ impl Commit for Chain {
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
         write(out, &(drops, last_forgotten_drop));
+        lapses.commit(out);
         write(
             out,
             &Vec::from_iter(

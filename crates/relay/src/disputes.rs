@@ -28,6 +28,29 @@ pub struct Dispute {
     pub outcome: Option<Verdict>,
 }
 
+impl Dispute {
+    /// The accuser in a trial that no accusation began.
+    pub const NOBODY: ValidatorIndex = ValidatorIndex::MAX;
+
+    pub(crate) fn new(accuser: ValidatorIndex, opened_ms: u64) -> Self {
+        let (valid, invalid) = Default::default();
+        Self { accuser, opened_ms, valid, invalid, outcome: None }
+    }
+}
+
+/// The standing of an entry that is about several blocks: that of the one which is nearest to ready.
+pub(crate) fn best(each: impl Iterator<Item = Result<(), Rejection>>) -> Result<(), Rejection> {
+    let mut best = Rejection::Obsolete;
+    for standing in each {
+        match standing {
+            Ok(()) => return Ok(()),
+            Err(_) if matches!(best, Rejection::Awaits(_)) => {}
+            Err(rejection) => best = rejection,
+        }
+    }
+    Err(best)
+}
+
 /// A dispute that is over. If it has no outcome it was moot: an ancestor was found invalid first.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct EndedDispute {
@@ -85,15 +108,7 @@ impl State {
         if votes.verdicts.len() > MAX_VOTES {
             return Err(Rejection::OutOfRange("the number of verdicts"));
         }
-        let mut best = Rejection::Obsolete;
-        for &vote in &votes.verdicts {
-            match self.vet_verdict(votes.validator, vote) {
-                Ok(()) => return Ok(()),
-                Err(_) if matches!(best, Rejection::Awaits(_)) => {}
-                Err(rejection) => best = rejection,
-            }
-        }
-        Err(best)
+        best(votes.verdicts.iter().map(|&vote| self.vet_verdict(votes.validator, vote)))
     }
 
     pub(crate) fn vet_verdict(
@@ -104,7 +119,7 @@ impl State {
         if serial >= self.next_serial {
             return Err(Rejection::Awaits("its block"));
         }
-        let block = self.pending_at(serial).ok_or(Rejection::Obsolete)?;
+        let block = self.unjudged_at(serial).ok_or(Rejection::Obsolete)?;
         match &block.dispute {
             Some(_) if block.has_voted(validator) => Err(Rejection::Duplicate),
             Some(Dispute { outcome: Some(_), .. }) => Err(Rejection::Obsolete),
@@ -118,7 +133,9 @@ impl State {
     }
 
     pub(crate) fn remember_dispute(&mut self, block: &Pending) {
-        let Some(dispute) = block.dispute.clone() else { return };
+        let Some(dispute) = block.dispute.clone().filter(|it| it.accuser != Dispute::NOBODY) else {
+            return;
+        };
         let history = self.ended_disputes.edit();
         if history.len() >= HISTORY {
             history.remove(0);
@@ -145,11 +162,11 @@ impl Draft<'_> {
             if self.state.vet_verdict(voter, (serial, verdict)).is_err() {
                 continue;
             }
-            if self.state.pending[&serial].dispute.is_none() {
+            if self.state.pending_at(serial).is_some_and(|block| block.dispute.is_none()) {
                 accuses = true;
                 self.accuse(voter, serial);
             }
-            let Some(dispute) = &mut self.state.edit_pending(serial).dispute else { continue };
+            let Some(dispute) = &mut self.state.edit_unjudged(serial).dispute else { continue };
             match verdict {
                 Verdict::Valid => dispute.valid.insert(voter),
                 Verdict::Invalid => dispute.invalid.insert(voter),
@@ -171,9 +188,7 @@ impl Draft<'_> {
         let disputed = own.filter(|other| other.serial == accused || joins(other));
         let opened_ms = self.state.time_ms;
         for serial in Vec::from_iter(disputed.map(|block| block.serial)) {
-            let (valid, invalid) = Default::default();
-            let dispute = Dispute { accuser, opened_ms, valid, invalid, outcome: None };
-            let block = self.state.pending.open_dispute(serial, dispute);
+            let block = self.state.pending.open_dispute(serial, Dispute::new(accuser, opened_ms));
             self.events.push(about!(block, Disputed, accuser));
         }
     }
@@ -182,7 +197,7 @@ impl Draft<'_> {
     /// as every validator would have to verify them. A vote for the losing side is evidence (R9).
     pub fn is_surplus(&self, votes: &Votes) -> bool {
         let has_won = |&(serial, verdict): &(Serial, Verdict)| {
-            let dispute = self.state.pending_at(serial).and_then(|block| block.dispute.as_ref());
+            let dispute = self.state.unjudged_at(serial).and_then(|block| block.dispute.as_ref());
             dispute.is_some_and(|dispute| {
                 let side =
                     if verdict == Verdict::Valid { &dispute.valid } else { &dispute.invalid };
@@ -201,22 +216,28 @@ impl Draft<'_> {
             dispute if dispute.invalid.len() >= two_thirds => Some(Verdict::Invalid),
             dispute => (dispute.valid.len() >= two_thirds).then_some(Verdict::Valid),
         };
-        let decided = self.state.disputed().filter_map(|b| Some((b.serial, outcome(b)?)));
+        let open = self.state.disputed().chain(self.state.trials());
+        let decided = open.filter_map(|b| Some((b.serial, outcome(b)?)));
         let decided: Vec<_> = decided.collect();
         for &(serial, verdict) in &decided {
-            if self.state.pending.contains_key(&serial) {
+            if self.state.unjudged_at(serial).is_some() {
                 self.end_dispute(serial, verdict);
             }
         }
         if !decided.is_empty() {
-            let pending = &self.state.pending;
-            self.state.ballots.retain(|s| pending.get(&s).is_some_and(|block| block.is_disputed()));
+            let State { pending, trials, ballots, .. } = &mut self.state;
+            let block = |serial| pending.get(&serial).or(trials.get(&serial));
+            ballots.retain(|serial| block(serial).is_some_and(|block| block.is_disputed()));
         }
     }
 
     fn end_dispute(&mut self, serial: Serial, verdict: Verdict) {
-        if let Some(dispute) = &mut self.state.edit_pending(serial).dispute {
+        if let Some(dispute) = &mut self.state.edit_unjudged(serial).dispute {
             dispute.outcome = Some(verdict);
+        }
+        if let Some(block) = self.state.trials.get(&serial).cloned() {
+            self.end_trial(&block, verdict);
+            return self.punish(&block, verdict);
         }
         if verdict == Verdict::Valid {
             // Two thirds hold an honest first-hand verdict, which is more than a certificate does.

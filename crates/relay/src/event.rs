@@ -82,6 +82,24 @@ pub enum Event {
         number: u64,
         serial: Serial,
     },
+    Lapsed {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Cleared {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
+    Convicted {
+        chain: ChainName,
+        id: BlockId,
+        number: u64,
+        serial: Serial,
+    },
     Disabled {
         validator: ValidatorIndex,
     },

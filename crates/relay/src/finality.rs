@@ -1,6 +1,6 @@
 //! The ways in which a block stops being pending: final (R8), invalid or orphaned.
 
-use crate::{Event, Pending, Ruled, draft::Draft, event::about};
+use crate::{Event, Pending, Ruled, draft::Draft, event::about, shared::Shared};
 use lattice_protocol::{Ruling, RulingKind, Serial, Timeline, Tip};
 use std::collections::BTreeSet;
 
@@ -33,27 +33,35 @@ impl Draft<'_> {
         blocks.filter(|block| test(block)).map(|block| block.serial).collect()
     }
 
-    /// Drops an invalid block and its descendants. The chain carries on from the block's parent.
+    /// Drops an invalid block and its descendants, whose disputes are then moot.
     pub fn throw_out(&mut self, block: &Pending) {
+        let chain = self.state.edit_chain(&block.header.body.chain);
+        chain.invalid.insert((block.header.body.number, block.id));
+        chain.suspect(block.header.key);
+        for dropped in self.drop_from(block, RulingKind::Invalid) {
+            if dropped.is_disputed() {
+                self.state.remember_dispute(&dropped);
+            }
+        }
+    }
+
+    /// Ends a block by this ruling, orphans its descendants, and gives them all. The chain carries
+    /// on from the block's parent.
+    pub fn drop_from(&mut self, block: &Pending, kind: RulingKind) -> Vec<Shared<Pending>> {
         let header = &block.header.body;
         let chain = self.state.edit_chain(&header.chain);
         let (number, id, head) = (header.number - 1, header.parent, header.parent_head);
         chain.included = Tip { number, id, head };
-        chain.invalid.insert((header.number, block.id));
-        if chain.producers.contains(&block.header.key) {
-            chain.suspects.insert(block.header.key);
-        }
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
-        for serial in chain.serials.split_off(kept) {
-            let Some(dropped) = self.state.pending.remove(serial) else { continue };
-            if dropped.is_disputed() {
-                self.state.remember_dispute(&dropped);
-            }
+        let serials = chain.serials.split_off(kept).into_iter();
+        let all = Vec::from_iter(serials.filter_map(|serial| self.state.pending.remove(serial)));
+        for dropped in &all {
             let number = dropped.header.body.number;
             self.state.edit_chain(&header.chain).note_drop(number, dropped.id);
-            let itself = serial == block.serial;
-            self.rule(&dropped, if itself { RulingKind::Invalid } else { RulingKind::Orphaned });
+            let itself = dropped.serial == block.serial;
+            self.rule(dropped, if itself { kind } else { RulingKind::Orphaned });
         }
+        all
     }
 
     pub fn rule(&mut self, block: &Pending, kind: RulingKind) {
@@ -62,9 +70,12 @@ impl Draft<'_> {
             RulingKind::Invalid => about!(block, Invalid),
             RulingKind::Upheld => about!(block, Upheld),
             RulingKind::Orphaned => about!(block, Orphaned),
+            RulingKind::Lapsed => about!(block, Lapsed),
+            RulingKind::Cleared => about!(block, Cleared),
+            RulingKind::Convicted => about!(block, Convicted),
         });
-        let ended_ms = (kind != RulingKind::Upheld).then_some(self.state.time_ms);
-        self.state.dropped += u64::from(matches!(kind, RulingKind::Invalid | RulingKind::Orphaned));
+        let ended_ms = kind.is_ending().then_some(self.state.time_ms);
+        self.state.dropped += u64::from(kind.is_drop());
         let dropped = self.state.dropped;
         self.ruled.push(Ruled {
             ruling: Ruling { block: block.id, serial: block.serial, kind, dropped },

@@ -11,6 +11,7 @@ pub enum Kind {
     Nonce,
     Beacon,
     Votes,
+    Late,
     Evidence,
     Commitment,
     Certificate,
@@ -36,6 +37,7 @@ impl Kind {
             Entry::Nonce(_) => Self::Nonce,
             Entry::Beacon(_) => Self::Beacon,
             Entry::Votes(_) => Self::Votes,
+            Entry::Late(_) => Self::Late,
             Entry::Commitment(_) => Self::Commitment,
             Entry::Evidence(_) => Self::Evidence,
             Entry::Certificate(_) => Self::Certificate,
@@ -50,6 +52,7 @@ impl Kind {
             Self::Nonce => terms(1, (1, 2), 1),
             Self::Beacon => terms(1, (1, 2), 64),
             Self::Votes => terms(1, (20, 30), 1),
+            Self::Late => terms(1, (2, 2), 1),
             Self::Commitment => terms(1, (10, 10), 4),
             Self::Evidence => terms(0, (3, 0), 16),
             Self::Certificate => terms(0, (30, 0), 128),
@@ -95,6 +98,7 @@ impl Name {
             Entry::Beacon(beacon) => beacon.height,
             // A validator's newer votes hold all of its older ones that are still of use.
             Entry::Votes(votes) => votes.body.validator.into(),
+            Entry::Late(late) => late.body.validator.into(),
             Entry::Commitment(commitment) => {
                 owned(commitment.body.number, commitment.body.validator)
             }

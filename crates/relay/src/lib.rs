@@ -15,6 +15,7 @@
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
+//! | lapses and trials (R19) | `lapses` |
 //! | finality (R8) | `finality` |
 
 mod admission;
@@ -36,6 +37,7 @@ pub mod golden;
 mod groups;
 mod inclusion;
 mod kind;
+mod lapses;
 mod leaders;
 mod limits;
 mod lists;
@@ -62,6 +64,7 @@ pub use draft::Applied;
 pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
 pub use kind::{KINDS, Kind, Name, entry_bytes};
+pub use lapses::GRACE_MS;
 pub use leaders::LeaderSeeds;
 pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES};
 pub use modules::{Registered, Upload};

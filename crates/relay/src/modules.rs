@@ -170,8 +170,12 @@ type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
 pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io::Result<()> {
     let scheduled = chains.values().flat_map(|chain| chain.schedule()).map(|(_, rules)| rules);
     let outgoing = chains.values().flat_map(|chain| &chain.outgoing).map(|it| &it.rules);
-    let modules: BTreeMap<_, _> =
-        scheduled.chain(outgoing).map(|it| (it.module_hash, &it.rules.module)).collect();
+    let tried = chains.values().flat_map(|chain| &chain.lapses.on_trial).map(|(_, rules)| rules);
+    let modules: BTreeMap<_, _> = scheduled
+        .chain(outgoing)
+        .chain(tried)
+        .map(|it| (it.module_hash, &it.rules.module))
+        .collect();
     (Vec::from_iter(modules.into_values()), chains).serialize(writer)
 }
 
@@ -184,7 +188,8 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
     };
     let modules: BTreeMap<_, _> = modules.into_iter().map(hashed).collect();
     for chain in chains.edit().values_mut().map(Shared::edit) {
-        let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
+        let later =
+            chain.upgrades.iter_mut().chain(&mut chain.lapses.on_trial).map(|(_, rules)| rules);
         let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
         for kept in later.chain(outgoing).chain([&mut chain.rules]).map(Arc::make_mut) {
             let module = modules.get(&kept.module_hash).cloned();

@@ -59,7 +59,7 @@ pub enum OffenceError {
 }
 
 impl Offence {
-    /// Checks it against the genesis alone. `proof` is of the block's invalid or upheld ruling.
+    /// Checks it against the genesis alone. `proof` is of the end of its dispute or trial.
     pub fn verify(&self, validator_set: &ValidatorSet, proof: &Proof) -> Result<(), OffenceError> {
         validator_set.in_epoch_of(proof, |signers| self.verify_in(signers, proof))
     }
@@ -74,11 +74,12 @@ impl Offence {
         if self.height > ruled_at || self.height < ruled_at && ruling.kind != RulingKind::Final {
             return Err(OffenceError::OtherRuling);
         }
-        match ruling.kind {
-            RulingKind::Invalid => self.shows(validator_set, Verdict::Valid),
-            // A final block is valid too, and an archive may keep only a block's last proof.
-            RulingKind::Upheld | RulingKind::Final => self.shows(validator_set, Verdict::Invalid),
-            RulingKind::Orphaned => Err(OffenceError::OtherRuling),
+        // A final block is valid too, and an archive may keep only a block's last proof.
+        let is_final = ruling.kind == RulingKind::Final;
+        match ruling.kind.outcome().or(is_final.then_some(Verdict::Valid)) {
+            Some(Verdict::Invalid) => self.shows(validator_set, Verdict::Valid),
+            Some(Verdict::Valid) => self.shows(validator_set, Verdict::Invalid),
+            None => Err(OffenceError::OtherRuling),
         }
     }
 

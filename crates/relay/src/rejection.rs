@@ -25,6 +25,14 @@ pub enum Refusal {
     WrongParent,
     #[error("a dispute found this block invalid")]
     KnownInvalid,
+    #[error("this block has lapsed, because it overran its declared time")]
+    Lapsed,
+    #[error("a block of this chain overran its declared time, and the chain waits for its trial")]
+    OnTrial,
+    #[error(
+        "this chain's blocks have lapsed several times in a row, so it waits {left_ms} ms more"
+    )]
+    LapsedAgain { left_ms: u64 },
     #[error("the limit on one chain's blocks that are not final is {window}")]
     WindowFull { window: u64 },
     #[error("the limit is the chain's block number {last}, until an earlier one is approved")]
@@ -37,6 +45,9 @@ const RETRY_MS: u64 = 500;
 impl Refusal {
     /// When to ask again, if the same block may be accepted later.
     pub fn retry_after_ms(&self) -> Option<u64> {
+        if matches!(self, Self::OnTrial | Self::LapsedAgain { .. }) {
+            return Some(4 * RETRY_MS);
+        }
         matches!(self, Self::WindowFull { .. } | Self::AwaitsApproval { .. }).then_some(RETRY_MS)
     }
 }

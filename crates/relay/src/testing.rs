@@ -314,6 +314,19 @@ impl Net {
         Entry::Certificate(self.approvals(serial, &approvers))
     }
 
+    pub fn late(&self, validator: ValidatorIndex, serials: &[Serial]) -> Entry {
+        let late = lattice_protocol::Late { validator, serials: serials.to_vec() };
+        Entry::Late(Signed::new(&self.validator_set, &self.identity(validator), late))
+    }
+
+    /// Lets a pending block's grace pass, and has everybody call it late.
+    #[track_caller]
+    pub fn lapse(&mut self, serial: Serial) -> Applied {
+        self.draw(serial);
+        self.idle(crate::GRACE_MS);
+        self.step(&Vec::from_iter(self.everyone().map(|one| self.late(one, &[serial]))))
+    }
+
     /// The registrar sets the chain's interval.
     pub fn set_interval(&mut self, name: &ChainName, interval_ms: u32) {
         let old = self.state.chain(name).expect("the chain is registered");

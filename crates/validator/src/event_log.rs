@@ -33,6 +33,13 @@ pub fn write(finalized: &Finalized) {
             Event::Orphaned { id, .. } => {
                 info!(target: TARGET, block = %id, height, "orphaned");
             }
+            Event::Lapsed { id, chain, .. } => {
+                warn!(target: TARGET, block = %id, %chain, height, "lapsed");
+            }
+            Event::Cleared { id, .. } => info!(target: TARGET, block = %id, height, "cleared"),
+            Event::Convicted { id, chain, .. } => {
+                warn!(target: TARGET, block = %id, %chain, height, "convicted");
+            }
             _ => {}
         }
     }

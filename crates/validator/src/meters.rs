@@ -96,8 +96,9 @@ impl Meters {
             let wait_ms = state.time_ms().saturating_sub(ruled.timeline.included_ms);
             match ruled.ruling.kind {
                 RulingKind::Final => self.wait.observe(wait_ms as f64 / 1000.0),
-                RulingKind::Invalid => _ = self.invalid.inc(),
-                RulingKind::Upheld | RulingKind::Orphaned => {}
+                RulingKind::Invalid | RulingKind::Convicted => _ = self.invalid.inc(),
+                RulingKind::Lapsed => self.done("lapsed"),
+                RulingKind::Upheld | RulingKind::Orphaned | RulingKind::Cleared => {}
             }
         }
     }

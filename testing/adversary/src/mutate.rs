@@ -106,6 +106,10 @@ impl Mutator {
                 votes.body.validator = self.me;
                 self.sign(votes);
             }
+            Entry::Late(late) => {
+                late.body.validator = self.me;
+                self.sign(late);
+            }
             Entry::Nonce(nonce) => {
                 nonce.body.validator = self.me;
                 self.sign(nonce);

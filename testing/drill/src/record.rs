@@ -8,7 +8,7 @@ use crate::{
 };
 use lattice_devnet::machine::Fitted;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex,
+    BlockId, ChainName, Digest, Header, Level, RulingKind, Serial, ValidatorIndex, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -216,6 +216,9 @@ pub struct Included {
     pub approved_ms: Option<u64>,
     /// What the relay chain made of it: final, invalid or orphaned.
     pub end: Option<(RulingKind, u64)>,
+    /// The outcome of its trial, after a lapse.
+    #[serde(default)]
+    pub tried: Option<Verdict>,
     /// Whether, as it became final, it continued the number, id and head of its chain's last
     /// final block.
     pub continues: bool,

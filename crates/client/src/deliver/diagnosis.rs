@@ -49,9 +49,7 @@ impl Client {
             }
             Err(_) => {
                 let proof = self.hasty().ruling(header.parent).await.ok()?;
-                let is_dead =
-                    matches!(proof.ruling.kind, RulingKind::Invalid | RulingKind::Orphaned);
-                is_dead.then_some(Undelivered::Orphaned)
+                proof.ruling.kind.is_drop().then_some(Undelivered::Orphaned)
             }
         }
     }
@@ -111,7 +109,10 @@ pub(super) fn by_proof(proof: Proof) -> Ending {
         RulingKind::Final => Ok(proof),
         RulingKind::Invalid => Err(Undelivered::Invalid),
         RulingKind::Orphaned => Err(Undelivered::Orphaned),
-        RulingKind::Upheld => Err(Undelivered::Undetermined("a dispute upheld it".into())),
+        RulingKind::Lapsed => Err(Undelivered::Lapsed),
+        RulingKind::Upheld | RulingKind::Cleared | RulingKind::Convicted => {
+            Err(Undelivered::Undetermined("that ruling is not its end".into()))
+        }
     }
 }
 

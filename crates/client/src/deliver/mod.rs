@@ -51,6 +51,9 @@ pub enum Undelivered {
     Invalid,
     #[error("an ancestor will never be final")]
     Orphaned,
+    /// It will never be final, valid or not. Its chain takes another block once it has been tried.
+    #[error("{}", crate::wire::LAPSED)]
+    Lapsed,
     /// This claims nothing: the block may be final, or may become so. Look at the chain's tip
     /// before sending its contents again.
     #[error("it may or may not be final: {0}")]
@@ -86,9 +89,12 @@ impl Client {
             Err(Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_)) => {
                 Fate::RefusedByTerms
             }
-            Err(Undelivered::Refused(_) | Undelivered::Invalid | Undelivered::Orphaned) => {
-                Fate::Dead
-            }
+            Err(
+                Undelivered::Refused(_)
+                | Undelivered::Invalid
+                | Undelivered::Orphaned
+                | Undelivered::Lapsed,
+            ) => Fate::Dead,
         });
         ending
     }

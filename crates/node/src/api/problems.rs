@@ -22,6 +22,8 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::TooLarge { .. } => Code::TooLarge,
         Refusal::Stale => Code::Stale,
         Refusal::WrongParent => Code::WrongParent,
+        Refusal::Lapsed => Code::Stale,
+        Refusal::OnTrial | Refusal::LapsedAgain { .. } => Code::Busy,
         Refusal::KnownInvalid => Code::InvalidBlock,
         Refusal::WindowFull { .. } | Refusal::AwaitsApproval { .. } => Code::Busy,
     };

@@ -7,6 +7,7 @@ mod chain_updates;
 mod disputes;
 mod hostile;
 mod inclusion;
+mod lapses;
 mod links;
 mod outgoing;
 mod pool;

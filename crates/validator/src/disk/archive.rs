@@ -82,8 +82,10 @@ impl BlockRecord {
         match self.proof.as_ref().map(|proof| proof.ruling.kind) {
             Some(RulingKind::Final) => Stage::Final,
             Some(RulingKind::Invalid) => Stage::Invalid,
-            Some(RulingKind::Orphaned) => Stage::Orphaned,
-            Some(RulingKind::Upheld) | None => Stage::Received,
+            Some(RulingKind::Orphaned | RulingKind::Lapsed) => Stage::Orphaned,
+            Some(RulingKind::Upheld | RulingKind::Cleared | RulingKind::Convicted) | None => {
+                Stage::Received
+            }
         }
     }
 
@@ -191,7 +193,7 @@ impl Archive {
         let put = |key, value: Vec<u8>| self.store.put_unsynced(key, value.into(), until_ms);
         match proof.ruling.kind {
             // It ends nothing, and is wanted only as evidence.
-            RulingKind::Upheld => {}
+            kind if !kind.is_ending() => {}
             RulingKind::Final => {
                 let number = Query::Final(proof.header.chain.clone(), proof.header.number);
                 let by_id = put(key(&Query::Block(block)), encode(&record));

@@ -38,6 +38,7 @@ struct Tally {
     valid: BTreeSet<ValidatorIndex>,
     invalid: BTreeSet<ValidatorIndex>,
     accuser: Option<ValidatorIndex>,
+    late: BTreeSet<ValidatorIndex>,
 }
 
 impl Ledger {
@@ -152,6 +153,13 @@ impl Ledger {
             Entry::Votes(votes) if votes.check(validator_set).is_ok() => {
                 self.vote(header, &votes.body)
             }
+            Entry::Late(late) if late.check(validator_set).is_ok() => {
+                for serial in &late.body.serials {
+                    if let Some(tally) = self.pending.get_mut(serial) {
+                        tally.late.insert(late.body.validator);
+                    }
+                }
+            }
             Entry::Certificate(all) => {
                 all.approvals.iter().for_each(|approval| _ = self.approve(all.serial, approval));
             }
@@ -202,6 +210,7 @@ impl Ledger {
             drawn_ms: None,
             approved_ms: None,
             end: None,
+            tried: None,
             continues: false,
         });
     }
@@ -238,7 +247,7 @@ impl Ledger {
                 && !self.pending.values().any(accusing);
             let Some(tally) = self.pending.get_mut(&serial) else { continue };
             let block = &mut self.facts.blocks[serial as usize];
-            if may_accuse && block.dispute.is_none() {
+            if may_accuse && block.dispute.is_none() && block.end.is_none() {
                 tally.accuser = Some(validator);
                 block.dispute = Some(DisputeFacts::opened(header.time_ms));
             }
@@ -256,20 +265,36 @@ impl Ledger {
         else {
             return self.facts.defects.push(format!("{ruling:?} is about no pending block"));
         };
+        let (two_thirds, outcome) =
+            (self.validator_set.thresholds().two_thirds(), ruling.kind.outcome());
+        let is_tried = matches!(ruling.kind, RulingKind::Cleared | RulingKind::Convicted);
+        let said = match ruling.kind {
+            RulingKind::Lapsed => tally.late.len(),
+            RulingKind::Cleared => tally.valid.len(),
+            RulingKind::Convicted => tally.invalid.len(),
+            _ => two_thirds,
+        };
+        if said < two_thirds || is_tried != block.end.is_some() {
+            self.facts.defects.push(format!("{ruling:?} is not earned"));
+        }
+        match outcome {
+            Some(Verdict::Valid) => self.facts.losers.extend(&tally.invalid),
+            Some(Verdict::Invalid) => {
+                let for_it = block.backers.iter().chain(&tally.approvers).chain(&tally.valid);
+                self.facts.losers.extend(for_it);
+            }
+            None => {}
+        }
+        if is_tried {
+            block.tried = outcome;
+            return drop(self.pending.remove(&ruling.serial));
+        }
         block.dispute = block.dispute.take().or(timeline.disputed_ms.map(DisputeFacts::opened));
         if let Some(dispute) = block.dispute.as_mut().filter(|dispute| !dispute.upheld) {
             (dispute.valid, dispute.invalid) = (tally.valid.len(), tally.invalid.len());
             dispute.upheld = ruling.kind == RulingKind::Upheld;
         }
         tally.accuser = None;
-        match ruling.kind {
-            RulingKind::Upheld => self.facts.losers.extend(&tally.invalid),
-            RulingKind::Invalid => {
-                let for_it = block.backers.iter().chain(&tally.approvers).chain(&tally.valid);
-                self.facts.losers.extend(for_it);
-            }
-            RulingKind::Final | RulingKind::Orphaned => {}
-        }
         if ruling.kind == RulingKind::Final {
             let last = self.finals.insert(block.header.chain.clone(), block.header.tip());
             let child = &block.header;
@@ -278,9 +303,12 @@ impl Ledger {
                     == (child.number, child.parent, child.parent_head)
             });
         }
-        if ruling.kind != RulingKind::Upheld {
+        if ruling.kind.is_ending() {
             (block.drawn_ms, block.approved_ms) = (timeline.drawn_ms, timeline.approved_ms);
             block.end = Some((ruling.kind, header.time_ms));
+        }
+        // A lapsed or orphaned block may still be tried.
+        if matches!(ruling.kind, RulingKind::Final | RulingKind::Invalid) {
             self.pending.remove(&ruling.serial);
         }
     }

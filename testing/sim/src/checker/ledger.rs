@@ -22,6 +22,10 @@ pub struct Included {
     pub accuser: Option<ValidatorIndex>,
     pub upheld: bool,
     pub ending: Option<RulingKind>,
+    late: BTreeSet<ValidatorIndex>,
+    /// It ended by its own lapse or an ancestor's.
+    by_lapse: bool,
+    pub is_on_trial: bool,
 }
 
 impl Included {
@@ -83,6 +87,13 @@ impl Ledger {
             Entry::Beacon(beacon) if beacon.check(&validator_set).is_ok() => {
                 self.beacons.insert(beacon.height, *beacon);
             }
+            Entry::Late(late) if late.check(&validator_set).is_ok() => {
+                for &serial in &late.body.serials {
+                    if let Some(block) = self.blocks.get_mut(serial as usize) {
+                        block.late.insert(late.body.validator);
+                    }
+                }
+            }
             Entry::Certificate(approvals) => self.approve(approvals),
             Entry::Votes(votes) if votes.check(&validator_set).is_ok() => {
                 for &(serial, verdict) in &votes.body.verdicts {
@@ -103,7 +114,9 @@ impl Ledger {
     /// Judges a ruling that follows the entries read so far.
     pub fn rule(&mut self, ruling: &Ruling) -> Result<(), Violation> {
         let wrong = |why| Err(Violation::BadRuling(ruling.block, why));
-        let is_it = |block: &&Included| block.header.id() == ruling.block && block.ending.is_none();
+        let is_trial = matches!(ruling.kind, RulingKind::Cleared | RulingKind::Convicted);
+        let is_open = |it: &Included| if is_trial { it.is_on_trial } else { it.ending.is_none() };
+        let is_it = |block: &&Included| block.header.id() == ruling.block && is_open(block);
         let Some(block) = self.blocks.get(ruling.serial as usize).filter(is_it) else {
             return wrong("it is not pending");
         };
@@ -113,16 +126,37 @@ impl Ledger {
                 self.may_be_final(block).map_err(|why| Violation::EarlyFinal(ruling.block, why))?;
                 self.finalized.insert(block.header.chain.clone(), block.header.tip());
             }
-            RulingKind::Invalid if !enough(Verdict::Invalid) => return wrong("too few votes"),
-            RulingKind::Upheld if !enough(Verdict::Valid) => return wrong("too few votes"),
-            RulingKind::Orphaned if !self.descends_from_invalid(&block.header) => {
-                return wrong("no ancestor is invalid");
+            RulingKind::Lapsed if block.late.len() < self.two_thirds() => {
+                return wrong("too few found it late");
+            }
+            RulingKind::Invalid | RulingKind::Convicted if !enough(Verdict::Invalid) => {
+                return wrong("too few votes");
+            }
+            RulingKind::Upheld | RulingKind::Cleared if !enough(Verdict::Valid) => {
+                return wrong("too few votes");
+            }
+            RulingKind::Orphaned if !self.descends_from_dropped(&block.header) => {
+                return wrong("no ancestor is invalid or has lapsed");
             }
             _ => {}
         }
-        let block = &mut self.blocks[ruling.serial as usize];
+        let block = &self.blocks[ruling.serial as usize];
+        // R19: a block that a lapse ends is tried, unless it has its verdict.
+        let parent = || self.blocks.iter().rfind(|it| it.header.id() == block.header.parent);
+        let by_lapse = ruling.kind == RulingKind::Lapsed
+            || ruling.kind == RulingKind::Orphaned && parent().is_some_and(|it| it.by_lapse);
+        let needs_trial = by_lapse && (block.is_disputed() || self.is_approved(block).is_err());
+        let chain = block.header.chain.clone();
+        let (block, later) =
+            self.blocks[ruling.serial as usize..].split_first_mut().expect("found");
+        (block.by_lapse, block.is_on_trial) = (by_lapse, needs_trial);
         match ruling.kind {
             RulingKind::Upheld => block.upheld = true,
+            RulingKind::Cleared => {}
+            RulingKind::Convicted => {
+                let moot = later.iter_mut().filter(|other| other.header.chain == chain);
+                moot.for_each(|descendant| descendant.is_on_trial = false);
+            }
             ending => block.ending = Some(ending),
         }
         Ok(())
@@ -148,6 +182,8 @@ impl Ledger {
         let backers = backings.each_ref().map(|backing| backing.body.validator);
         let thrown_out =
             |b: &Included| b.ending == Some(RulingKind::Invalid) && b.header == header.body;
+        let lapsed = |b: &Included| b.ending == Some(RulingKind::Lapsed) && b.header == header.body;
+        let is_tried = |b: &Included| b.is_on_trial && b.header.chain == header.body.chain;
         let flaws = [
             (header.check(validator_set).is_err(), "its producer did not sign it"),
             (!backed || backers[0] == backers[1], "two validators did not back it"),
@@ -155,6 +191,8 @@ impl Ledger {
             (saved.signers.len() < self.two_thirds(), "it has too few receipts"),
             (saved.check(validator_set, &id).is_err(), "its saved certificate is false"),
             (self.blocks.iter().any(thrown_out), "it had been found invalid"),
+            (self.blocks.iter().any(lapsed), "it had lapsed"),
+            (self.blocks.iter().any(is_tried), "its chain is on trial"),
         ];
         self.blocks.push(Included {
             header: header.body.clone(),
@@ -165,6 +203,9 @@ impl Ledger {
             accuser: None,
             upheld: false,
             ending: None,
+            late: BTreeSet::new(),
+            by_lapse: false,
+            is_on_trial: false,
         });
         let flaw = flaws.into_iter().find(|flaw| flaw.0);
         flaw.map_or(Ok(()), |flaw| Err(Violation::BadInclusion(id, flaw.1)))
@@ -209,12 +250,16 @@ impl Ledger {
         if block.is_disputed() {
             return Err("a dispute on it is open");
         }
+        self.is_approved(block)
+    }
+
+    fn is_approved(&self, block: &Included) -> Result<(), &'static str> {
         // R7. Its two thirds of votes for the block were counted when it was upheld.
         if block.upheld {
             return Ok(());
         }
         let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
-        let draw = Draw { serial: block.serial, block: header.id(), beacon: *beacon };
+        let draw = Draw { serial: block.serial, block: block.header.id(), beacon: *beacon };
         let tranche = |one: &Assignment| one.tranche(&self.validator_set, &draw);
         let tranches: Vec<_> = block.approvers.values().map(tranche).collect();
         let reached = |(level, &need)| tranches.iter().filter(|&&t| t <= level).count() >= need;
@@ -225,10 +270,10 @@ impl Ledger {
             .ok_or("it has no approval certificate")
     }
 
-    fn descends_from_invalid(&self, header: &Header) -> bool {
+    fn descends_from_dropped(&self, header: &Header) -> bool {
         let dropped = |id: BlockId| {
             let last = self.blocks.iter().rfind(|block| block.header.id() == id);
-            matches!(last.and_then(|b| b.ending), Some(RulingKind::Invalid | RulingKind::Orphaned))
+            last.and_then(|b| b.ending).is_some_and(RulingKind::is_drop)
         };
         dropped(header.parent)
     }

@@ -36,8 +36,8 @@ impl History {
             let stage = match ruling.kind {
                 RulingKind::Final => ExplorerStep::Final,
                 RulingKind::Invalid => ExplorerStep::Invalid,
-                RulingKind::Orphaned => ExplorerStep::Orphaned,
-                RulingKind::Upheld => continue,
+                RulingKind::Orphaned | RulingKind::Lapsed => ExplorerStep::Orphaned,
+                RulingKind::Upheld | RulingKind::Cleared | RulingKind::Convicted => continue,
             };
             let ended_ms = timeline.ended_ms.unwrap_or(timeline.included_ms);
             let wait_ms = ended_ms.saturating_sub(timeline.included_ms);

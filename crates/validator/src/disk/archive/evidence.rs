@@ -5,7 +5,7 @@
 
 use super::{Archive, BlockRecord, key};
 use crate::{Error, wire::Query};
-use lattice_protocol::{Proof, RulingKind, Serial, encode};
+use lattice_protocol::{Proof, Serial, encode};
 use lattice_relay::State;
 use std::collections::BTreeSet;
 
@@ -16,8 +16,7 @@ pub(super) fn serials(state: &State) -> BTreeSet<Serial> {
 
 /// The serial of the block whose dispute `proof` ends, if it ends one.
 pub(super) fn dispute_of(proof: &Proof) -> Option<Serial> {
-    let is_outcome = matches!(proof.ruling.kind, RulingKind::Invalid | RulingKind::Upheld);
-    is_outcome.then_some(proof.ruling.serial)
+    proof.ruling.kind.outcome().map(|_| proof.ruling.serial)
 }
 
 impl Archive {
