@@ -1,4 +1,4 @@
-//! Hashes and signatures, which the validator computes natively. `crates/executor/src/crypto.rs`
+//! Hashes and signatures, which the validator computes natively. `native.rs`
 //! defines each exactly. An input of more than 8 MiB traps.
 
 mod host {

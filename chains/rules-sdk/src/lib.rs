@@ -30,10 +30,8 @@
 #[doc(hidden)]
 pub mod guest;
 
-#[cfg(target_arch = "wasm32")]
+#[cfg_attr(not(target_arch = "wasm32"), path = "native.rs")]
 pub mod crypto;
-#[cfg(not(target_arch = "wasm32"))]
-pub use lattice_executor::crypto;
 
 /// A chain's own commitment to its state.
 pub type Head = [u8; 32];

@@ -67,8 +67,33 @@ fn it_finds_blocks_on_a_phone(page: &mut Browser, final_id: &str) {
     search(page, "absent", "no chain named absent");
     click(page, &format!(".lane a[href=\"#{chain}\"]"));
     reads(page, "#block h2", chain);
+    it_pages_through_a_chain(page, chain);
     let is_cut = "[...document.querySelectorAll('.heading .zone')].some(it => it.scrollWidth > it.clientWidth)";
     assert_eq!(page.eval(is_cut), false);
+}
+
+fn it_pages_through_a_chain(page: &mut Browser, chain: &str) {
+    reads(page, "#chain", "one in 1,000 ms");
+    assert_eq!(page.eval("chains.hidden"), true);
+    reads(page, "#chain nav", "older");
+    page.eval(&format!("location.hash = '{chain}/3'"));
+    reads(page, ".history .chosen", "#3");
+    reads(page, "#block h2", &format!("{chain} #3"));
+    let id = page.eval("block.querySelector('code').textContent");
+    assert_eq!(page.eval("document.querySelector('.history .chosen code').textContent"), id);
+    assert_eq!(count(page, ".history li"), 10);
+    assert_eq!(click(page, "#chain nav a:nth-child(2)"), format!("{chain}/11"));
+    reads(page, ".history .chosen", "#11");
+    assert_eq!(page.eval("document.documentElement.scrollWidth <= innerWidth"), true);
+
+    page.eval("document.querySelector('#chain h2 a').click()");
+    eventually("the lanes are back", || (page.eval("chains.hidden") == false).then_some(()));
+    let typed = "document.forms.search[0]";
+    for (words, lanes) in [(chain, 1), ("", 3)] {
+        let event = "new Event('input', { bubbles: true })";
+        page.eval(&format!("{typed}.value = '{words}'; {typed}.dispatchEvent({event})"));
+        assert_eq!(count(page, "#lanes .lane:not([hidden])"), lanes);
+    }
 }
 
 #[test]

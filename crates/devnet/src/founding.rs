@@ -1,6 +1,6 @@
 //! Founds a devnet, or finds the one that its folder holds.
 
-use super::Options;
+use super::{Options, OwnChain};
 use crate::{
     Toy,
     machine::{Ports, Site},
@@ -13,13 +13,7 @@ use lattice_protocol::{
     ValidatorIndex, ValidatorSet, deal,
 };
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::BTreeSet,
-    fs,
-    net::SocketAddr,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf, sync::Arc};
 
 const VALIDATORS: u16 = 7;
 const TOY_CHAINS: u16 = 3;
@@ -84,7 +78,7 @@ impl Founding {
         ensure!((4..=MAX_VALIDATORS).contains(&size.into()), "a devnet has 4 to 1024 validators");
         let toy_chains = options.toy_chains.unwrap_or(TOY_CHAINS);
         let toys = (0..toy_chains.into()).map(|variant| Ok(toy_chain(variant)));
-        let users = options.chains.iter().map(|(name, rules)| user_chain(name, rules));
+        let users = options.chains.iter().map(user_chain);
         let (chains, seeds): (Vec<_>, Vec<_>) = toys.chain(users).collect::<Result<_>>()?;
         let names: BTreeSet<_> = chains.iter().map(|chain| &chain.name).collect();
         ensure!(names.len() == chains.len(), "two chains have the same name");
@@ -118,7 +112,7 @@ impl Founding {
         ensure!(
             options.validators.is_none_or(|size| usize::from(size) == genesis.validators.len())
                 && options.toy_chains.is_none_or(|toys| usize::from(toys) == manifest.toy_chains)
-                && options.chains.iter().all(|(name, _)| known(name)),
+                && options.chains.iter().all(|own| known(&own.name)),
             "{} holds a devnet with other validators or chains; resume it without these options, \
              or give another --dir",
             site.root.display()
@@ -134,12 +128,15 @@ impl Founding {
             params.block_time_ms,
             params.leader_timeout_ms
         );
-        for (name, file) in &options.chains {
-            let module = user_chain(name, file)?.0.rules.module;
-            let is_same =
-                |chain: &Registration| chain.name == *name && chain.rules.module == module;
+        for own @ OwnChain { name, rules: file, first_head } in &options.chains {
+            let module = user_chain(own)?.0.rules.module;
+            let founded = genesis.chains.iter().find(|chain| chain.name == *name);
             ensure!(
-                genesis.chains.iter().any(is_same),
+                founded.is_some_and(|chain| first_head.is_none_or(|head| head == chain.first_head)),
+                "{name} was founded with another first head, which cannot change; give another --dir"
+            );
+            ensure!(
+                founded.is_some_and(|chain| chain.rules.module == module),
                 "{} is not the rules that {name} was founded with; resume without --chain and use \
                  `lattice chain upgrade`, or give another --dir",
                 file.display()
@@ -205,7 +202,8 @@ fn toy_chain(variant: u64) -> (Registration, Seed) {
     (Toy::new(name, variant, &seed).registration(Limits::default()), seed)
 }
 
-fn user_chain(name: &ChainName, file: &Path) -> Result<(Registration, Seed)> {
+fn user_chain(own: &OwnChain) -> Result<(Registration, Seed)> {
+    let OwnChain { name, rules: file, first_head } = own;
     let limits = Limits::default();
     let read = || {
         let module = lattice_executor::to_binary(&lattice_files::wasm_or_text(&fs::read(file)?)?)?;
@@ -215,7 +213,8 @@ fn user_chain(name: &ChainName, file: &Path) -> Result<(Registration, Seed)> {
     };
     let rules = read().with_context(|| format!("{} cannot be {name}'s rules", file.display()))?;
     let seed = Seed::random(&mut rand::rng());
-    Ok((Registration::new(name.clone(), SigningKey::new(&seed).public(), rules), seed))
+    let chain = Registration::new(name.clone(), SigningKey::new(&seed).public(), rules);
+    Ok((Registration { first_head: first_head.unwrap_or(chain.first_head), ..chain }, seed))
 }
 
 fn sockets(ports: &Ports, validator: ValidatorIndex) -> [SocketAddr; 2] {

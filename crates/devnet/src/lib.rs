@@ -14,7 +14,7 @@ use founding::Founding;
 use lattice_client::blocking;
 use lattice_files as files;
 use lattice_node::keyfile;
-use lattice_protocol::{ChainName, ValidatorSet};
+use lattice_protocol::{ChainName, Head, ValidatorSet};
 use machine::{Fleet, Site, Tuning};
 use serde_json::json;
 use std::{
@@ -36,9 +36,16 @@ pub struct Options {
     /// These three matter only when the devnet is founded.
     pub validators: Option<u16>,
     pub toy_chains: Option<u16>,
-    /// Chains that wait for their users, with the files of their rules.
-    pub chains: Vec<(ChainName, PathBuf)>,
+    pub chains: Vec<OwnChain>,
     pub tuning: Tuning,
+}
+
+/// A chain that waits for its user.
+#[derive(Clone)]
+pub struct OwnChain {
+    pub name: ChainName,
+    pub rules: PathBuf,
+    pub first_head: Option<Head>,
 }
 
 /// The devnet's folder, which one process has at a time. `devnet.json` is there while it runs.

@@ -32,7 +32,6 @@
 mod admit;
 mod caps;
 mod chase;
-pub mod crypto;
 pub mod engine;
 mod growth;
 mod guard;
@@ -48,6 +47,7 @@ pub mod toy;
 pub use admit::{Refused, admit, fits, initial_memory, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use guard::{guarded, is_guarded};
+pub use lattice_rules_sdk::crypto;
 pub use outcome::{Fault, Invalid, Outcome, Trap};
 pub use program::{Program, RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 

@@ -85,3 +85,14 @@ export function drawLanes(chains, chosen) {
   }
   for (const chain of chains) drawLane(lanes.get(chain.name), chain, chosen);
 }
+
+/**
+ * Leaves the lanes whose names hold what is being typed, or all if none does.
+ * @param {string} typed
+ */
+export function filterLanes(typed) {
+  const part = typed.trim().split(/[\s#/]/)[0].toLowerCase();
+  const fits = (/** @type {string} */ name) => name.toLowerCase().includes(part);
+  const isName = [...lanes.keys()].some(fits);
+  for (const [name, { row }] of lanes) row.hidden = isName && !fits(name);
+}

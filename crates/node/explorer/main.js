@@ -1,14 +1,17 @@
 // Polls the validator that served this page, and draws what it says.
 
 import { drawBlock, drawNoBlock } from "./block.js";
+import { drawChain } from "./chain.js";
 import { drawDisputes } from "./disputes.js";
 import { byId, count, fill, html, seconds } from "./dom.js";
-import { drawLanes } from "./lanes.js";
-import { blockAt, placeOf } from "./search.js";
+import { drawLanes, filterLanes } from "./lanes.js";
+import { blockAt, chainAt, placeOf } from "./search.js";
 import { drawValidators } from "./validators.js";
 import { drawWaits } from "./waits.js";
 
 const POLL_MS = 300;
+/** The summary grows with the chains, so among many it is asked for less often. */
+const POLL_MS_PER_CHAIN = 5;
 const PATIENCE_MS = 10_000;
 const STALLED_MS = 10_000;
 
@@ -71,6 +74,7 @@ async function refreshNetwork() {
   drawWaits(view);
   drawValidators(view);
   drawDisputes(view);
+  return view.chains.length * POLL_MS_PER_CHAIN;
 }
 
 async function refreshBlock() {
@@ -91,11 +95,18 @@ async function refreshBlock() {
   }
 }
 
+async function refreshChain() {
+  await drawChain(chainAt(location.hash.slice(1)), get);
+  return 4 * POLL_MS;
+}
+
+/** `refresh` may give a longer pause. */
 async function repeat(refresh) {
+  let pause_ms;
   try {
-    if (!document.hidden) await refresh();
+    if (!document.hidden) pause_ms = await refresh();
   } finally {
-    setTimeout(repeat, POLL_MS, refresh);
+    setTimeout(repeat, Math.max(POLL_MS, pause_ms ?? 0), refresh);
   }
 }
 
@@ -103,7 +114,15 @@ byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = placeOf(new FormData(event.target).get("words"));
   event.target.reset();
+  filterLanes("");
 });
-addEventListener("hashchange", () => byId("block").scrollIntoView({ block: "nearest" }));
+byId("search").addEventListener("input", (event) => filterLanes(event.target.value));
+addEventListener("hashchange", async () => {
+  const place = location.hash.slice(1);
+  await refreshChain();
+  const isWholeChain = !byId("chain").hidden && chainAt(place)?.number === null;
+  if (place) byId(isWholeChain ? "chain" : "block").scrollIntoView({ block: "nearest" });
+});
+repeat(refreshChain);
 repeat(refreshNetwork);
 repeat(refreshBlock);

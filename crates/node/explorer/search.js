@@ -10,6 +10,15 @@ export function placeOf(typed) {
 }
 
 /**
+ * @param {string} place
+ * @returns {{chain: string, number: number | null} | null} Null for an id, which is too long for a name.
+ */
+export function chainAt(place) {
+  const [, chain, number] = place.match(/^([\w-]{1,40})(?:\/(\d+))?$/) ?? [];
+  return chain ? { chain, number: number ? Number(number) : null } : null;
+}
+
+/**
  * A chain without a number stands for its newest final block.
  * @param {string} place
  * @param {(path: string) => Promise<any>} get
@@ -17,9 +26,9 @@ export function placeOf(typed) {
  */
 export async function blockAt(place, get) {
   if (/^[0-9a-f]{64}$/.test(place)) return { id: place, isFixed: true };
-  const [, chain, number] = place.match(/^([\w-]+)(?:\/(\d+))?$/) ?? [];
+  const { chain, number } = chainAt(place) ?? {};
   if (!chain) throw new Error("Give a block's id, a chain's name, or a name and a number.");
-  if (number) {
+  if (number !== null) {
     const proof = await get(`v1/chains/${chain}/final/${number}?hint=true`);
     return { id: proof.ruling.block, isFixed: true };
   }

@@ -2,6 +2,7 @@ mod allowance;
 mod carry;
 mod chain_updates;
 mod check;
+mod new;
 
 use crate::{
     network::{self, Network},
@@ -12,7 +13,7 @@ use lattice_client::wire::{ChainInfo, UploadInfo};
 use lattice_protocol::{ChainName, Limits, Rules};
 use std::{fmt::Write, path::Path};
 
-/// Try a chain's rules, register it, change its producers or limits, upgrade, suspend or show it
+/// Start a chain's project, try its rules, register it, change its producers or limits, upgrade, suspend or show it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -21,6 +22,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    New(new::Args),
     Check(check::Args),
     Register(chain_updates::Register),
     Producers(chain_updates::Producers),
@@ -40,6 +42,7 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
+        Action::New(args) => new::run(args),
         Action::Check(args) => check::run(args),
         Action::Register(args) => args.run(),
         Action::Producers(args) => args.run(),

@@ -19,11 +19,12 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str); 10] = [
+const FILES: [(&str, &str); 11] = [
     ("/", include_str!("../../../explorer/index.html")),
     asset!("style.css"),
     asset!("main.js"),
     asset!("block.js"),
+    asset!("chain.js"),
     asset!("disputes.js"),
     asset!("dom.js"),
     asset!("lanes.js"),

@@ -1,5 +1,5 @@
-//! What the host functions compute. A module imports them from `lattice` under these names, and
-//! `chains/README.md` gives their signatures and prices.
+//! What the host functions compute. A module imports them from `lattice` under these names.
+//! Validators run this code, so it decides verdicts.
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use secp256k1::Message;
