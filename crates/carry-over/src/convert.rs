@@ -66,7 +66,9 @@ pub fn genesis(old: &ValidatorSet, plan: &Plan, opening: Opening) -> Genesis {
         epoch: CARRIED_EPOCH,
         predecessor: old.hash(),
         predecessor_apis: members.iter().map(|member| member.api.clone()).collect(),
+        seats: None,
         opening,
+        records: Default::default(),
     };
     Genesis {
         version: format::GENESIS.version,

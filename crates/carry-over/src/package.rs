@@ -75,6 +75,7 @@ impl Contents {
             time_ms: snapshot.time_ms,
             chains: chains.collect::<anyhow::Result<_>>()?,
             disabled: offenders(old, &snapshot, &self.offences)?,
+            awaited: None,
         };
         let new = ValidatorSet::new(convert::genesis(old, &self.plan, opening))?;
         State::genesis(&new).context("the chains do not fit the plan's settings")?;

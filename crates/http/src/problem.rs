@@ -59,6 +59,8 @@ pub enum Code {
     NotSynced,
     TimedOut,
     Unavailable,
+    /// This epoch has closed, so its answer could be stale. `/v1/change` names its successor.
+    Moved,
 }
 
 impl Code {
@@ -81,7 +83,7 @@ impl Code {
             }
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            NotSynced | TimedOut | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            NotSynced | TimedOut | Unavailable | Moved => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 

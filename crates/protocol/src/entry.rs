@@ -55,6 +55,7 @@ pub enum Entry {
     Candidate(Box<Candidate>),
     Nonce(Signed<Nonce>),
     Late(Signed<Late>),
+    Change(Box<crate::Change>),
 }
 
 #[derive(

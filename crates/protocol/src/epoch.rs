@@ -1,12 +1,15 @@
-//! R18: how a genesis follows another, and how a verifier gets from the one to the other.
+//! R13: how a genesis follows another.
 //!
 //! An epoch is a whole network with its own genesis. Every signature covers the genesis hash, so none
 //! counts in another epoch, even where the keys are the same.
 
-use crate::{Digest, Genesis, GenesisError, Opening, Proof, ProofError, ValidatorSet, format};
+use crate::{
+    Digest, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS, Opening, Proposal, ValidatorIndex,
+    ValidatorSet, chain::hex_blob, decode, format, link::difference,
+};
+use borsh::BorshSerialize;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use utoipa::ToSchema;
 
 /// The epoch of a network that was carried over. A genesis that follows none is epoch 1.
 pub const CARRIED_EPOCH: u32 = 2;
@@ -20,42 +23,117 @@ pub struct Succession {
     pub predecessor: Digest,
     /// The URLs of that epoch's validators. They are only hints, so the genesis hash leaves them out.
     pub predecessor_apis: Vec<String>,
+    /// Absent in a carry-over, which keeps its validators.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seats: Option<Seats>,
+    /// Empty in a *charter*: a genesis that its predecessor has not adopted yet.
     pub opening: Opening,
+    /// The awaited chains with their modules. The opening has their hash, so a client needs none.
+    #[serde(default, skip_serializing_if = "Bytes::is_empty", with = "hex_blob")]
+    pub records: Bytes,
 }
 
-/// All that a verifier needs to compute an epoch's genesis hash from the one before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// How an epoch's validators relate to those before them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Link {
-    pub epoch: u32,
-    /// The digest of all in the genesis that a verifier need not read.
-    pub rest: Digest,
-}
-
-impl Link {
-    /// This layout never changes, so that a verifier need not know later formats of the genesis.
-    pub(crate) fn hash(&self, predecessor: Digest, members: &Genesis) -> Digest {
-        let keys = Vec::from_iter(members.validators.iter().map(|it| (it.identity, it.voting)));
-        Digest::of("epoch", &(self.epoch, predecessor, keys, self.rest))
-    }
+pub struct Seats {
+    pub predecessor_keys: Vec<Keys>,
+    /// For each validator, the earlier one whose punishment it bears. None if it is new or pardoned.
+    pub was: Vec<Option<ValidatorIndex>>,
 }
 
 impl Succession {
+    /// For the charter of the epoch after `predecessor`.
+    pub fn after(predecessor: &ValidatorSet, was: Vec<Option<ValidatorIndex>>) -> Self {
+        let genesis = predecessor.genesis();
+        Self {
+            epoch: predecessor.epoch().saturating_add(1),
+            predecessor: predecessor.hash(),
+            predecessor_apis: genesis.apis(),
+            seats: Some(Seats { predecessor_keys: genesis.keys(), was }),
+            opening: Opening::default(),
+            records: Bytes::new(),
+        }
+    }
+
     pub(crate) fn link(&self, genesis: &Genesis) -> Link {
-        Link { epoch: self.epoch, rest: Digest::of("successor", &(genesis, &self.opening)) }
+        let keys = genesis.keys();
+        let former = self.seats.as_ref().map_or(&keys, |seats| &seats.predecessor_keys);
+        Link {
+            epoch: self.epoch,
+            predecessor: self.predecessor,
+            rest: Digest::of("successor", &(genesis, &self.seats)),
+            opening: self.opening.digest(),
+            left: difference(former, &keys),
+            came: difference(&keys, former),
+            closing: None,
+        }
     }
 
     pub(crate) fn check_shape(&self, genesis: &Genesis) -> Result<(), GenesisError> {
-        let rules = [
+        let (size, opening) = (genesis.validators.len(), &self.opening);
+        let former = self.seats.as_ref().map_or(size, |seats| seats.predecessor_keys.len());
+        let mut rules = vec![
             (genesis.version > format::FIRST_GENESIS.version, "have a version above 1"),
-            (self.epoch == CARRIED_EPOCH, "be of epoch 2"),
             (genesis.chains.is_empty(), "have no chains but those of its opening"),
-            (
-                self.predecessor_apis.len() == genesis.validators.len(),
-                "give one earlier URL for each validator",
-            ),
+            (self.predecessor_apis.len() == former, "give one URL for each earlier validator"),
         ];
+        match &self.seats {
+            None => rules.extend([
+                (self.epoch == CARRIED_EPOCH, "be of epoch 2"),
+                (opening.awaited.is_none(), "have seats if it awaits chains"),
+            ]),
+            Some(Seats { predecessor_keys, was }) => rules.extend([
+                (self.epoch >= 2, "be of epoch 2 or later"),
+                (
+                    (4..=MAX_VALIDATORS).contains(&former)
+                        && predecessor_keys.is_sorted_by(|a, b| a.identity < b.identity),
+                    "list its predecessor's keys in order",
+                ),
+                (
+                    was.len() == size && was.iter().flatten().all(|&it| usize::from(it) < former),
+                    "say of each validator which earlier one it was, if any",
+                ),
+                (
+                    opening.chains.is_empty() && opening.disabled.is_empty(),
+                    "await its chains, unless it was carried over",
+                ),
+            ]),
+        }
         rules.iter().find(|rule| !rule.0).map_or(Ok(()), |bad| Err(GenesisError::Successor(bad.1)))
+    }
+}
+
+impl Genesis {
+    pub fn keys(&self) -> Vec<Keys> {
+        self.validators.iter().map(|it| Keys { identity: it.identity, voting: it.voting }).collect()
+    }
+
+    pub fn apis(&self) -> Vec<String> {
+        self.validators.iter().map(|member| member.api.clone()).collect()
+    }
+
+    /// What the predecessor's validators endorse, if this is a charter.
+    pub fn proposal(&self) -> Option<Proposal> {
+        Some(Proposal {
+            charter: self.follows.as_ref()?.link(self).charter(&self.keys()),
+            beacon_key: self.beacon_key,
+            apis: Proposal::hash_of(&self.apis()),
+        })
+    }
+
+    /// This charter as a genesis. `frozen` is the opening and the records, as an adoption has them.
+    pub fn opened(mut self, frozen: &[u8]) -> Option<Self> {
+        let follows = self.follows.as_mut()?;
+        (follows.opening, follows.records) = decode(frozen).ok()?;
+        Some(self)
+    }
+
+    /// The same genesis, with all that a client needs.
+    pub fn without_records(&self) -> Self {
+        let mut genesis = self.clone();
+        genesis.follows.iter_mut().for_each(|follows| follows.records.clear());
+        genesis
     }
 }
 
@@ -64,44 +142,8 @@ impl ValidatorSet {
         self.genesis().follows.as_ref().map(|follows| &follows.opening)
     }
 
-    /// The epoch before this one, for verifying its signatures and reading from its validators. Only
-    /// its hash, keys and URLs are its own.
-    pub fn predecessor(&self) -> Option<Arc<Self>> {
-        let follows = self.genesis().follows.as_ref()?;
-        Some(Arc::new(self.under(follows.predecessor, &follows.predecessor_apis)))
-    }
-
-    /// Gives `proof` the links that lead to it from the network's first genesis.
-    pub fn linked(&self, proof: Proof) -> Proof {
-        let links = if proof.genesis == self.hash() { self.links().to_vec() } else { Vec::new() };
-        Proof { links, ..proof }
-    }
-
-    /// Runs `check` with the validators of the epoch that `proof` is from, if that is one of this
-    /// network's. A link alone proves nothing: `check` must verify a quorum's signature.
-    pub fn in_epoch_of<T, E: From<ProofError>>(
-        &self,
-        proof: &Proof,
-        check: impl FnOnce(&Self) -> Result<T, E>,
-    ) -> Result<T, E> {
-        let (genesis, links) = (self.genesis(), proof.links.as_slice());
-        if proof.genesis == self.hash() && (links.is_empty() || links == self.links()) {
-            return check(self);
-        }
-        let is_related = match (&genesis.follows, links) {
-            (Some(follows), []) => proof.genesis == follows.predecessor,
-            // Version 1 cannot name a successor, so its own keys vouch for one by signing under it.
-            // Each validator accepts only one, ever.
-            (None, [link]) => {
-                genesis.version == format::FIRST_GENESIS.version
-                    && link.epoch == CARRIED_EPOCH
-                    && proof.genesis == link.hash(self.hash(), genesis)
-            }
-            _ => false,
-        };
-        if !is_related {
-            return Err(ProofError::OtherGenesis.into());
-        }
-        check(&self.under(proof.genesis, &[]))
+    /// Only an epoch to which chains are handed over has them.
+    pub fn seats(&self) -> Option<&Seats> {
+        self.genesis().follows.as_ref()?.seats.as_ref()
     }
 }

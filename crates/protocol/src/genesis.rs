@@ -220,7 +220,7 @@ impl Genesis {
     pub fn hash(&self) -> Digest {
         match &self.follows {
             None => Digest::of("genesis", self),
-            Some(follows) => follows.link(self).hash(follows.predecessor, self),
+            Some(follows) => follows.link(self).hash(self),
         }
     }
 

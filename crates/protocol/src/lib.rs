@@ -11,6 +11,8 @@ mod chain;
 mod chain_info;
 mod chain_proof;
 mod chain_update;
+mod change;
+mod change_info;
 mod digest;
 #[cfg(feature = "engine")]
 mod engine;
@@ -24,6 +26,7 @@ mod genesis;
 pub mod hex_text;
 mod keys;
 mod lately;
+mod link;
 pub mod merkle;
 mod needs;
 mod opening;
@@ -47,17 +50,22 @@ pub use chain::{
 pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
 pub use chain_proof::{ChainProof, StateWitness};
 pub use chain_update::{Allowance, ChainUpdate, FROM_NEXT, PART_BYTES, Part, SignedChainUpdate};
+pub use change::{
+    Arrival, Change, Endorsement, Handover, Leaf, Proposal, READY_HEIGHT, RECEIPT_HEIGHT, Signal,
+};
+pub use change_info::{ArrivalsInfo, ChangeInfo, PhaseInfo};
 pub use digest::{BlockId, Digest, Head, decode, encode};
 #[cfg(feature = "engine")]
 pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
-pub use epoch::{CARRIED_EPOCH, Link, Succession};
+pub use epoch::{CARRIED_EPOCH, Seats, Succession};
 pub use finalization::Finalization;
 pub use founding::{Founded, deal};
 pub use genesis::{Genesis, GenesisError, Member, Params, UNSTATED_CHECKERS};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
+pub use link::{Closing, Keys, Link};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
-pub use opening::{InheritedChain, Offender, Opening};
+pub use opening::{Awaited, InheritedChain, Offender, Opening};
 pub use partials::{Partials, Sifted};
 pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};

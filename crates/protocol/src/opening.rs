@@ -1,27 +1,61 @@
 //! What an epoch inherits from the one before it.
 
 use crate::{Allowance, BlockId, ChainName, Part, Proof, PublicKey, Rules, Tip, ValidatorIndex};
-use borsh::BorshSerialize;
+use crate::{Digest, Link, Signers};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// The chains and the punishments with which a successor starts. No block is pending in it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Opening {
     /// The predecessor's relay block that it was taken from.
     pub height: u64,
     pub time_ms: u64,
+    /// A carry-over has these two, and a handover has `awaited`.
     pub chains: Vec<InheritedChain>,
     pub disabled: Vec<Offender>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<Awaited>,
+}
+
+/// What an adoption freezes (R14). The chains go on in the old epoch, and arrive later.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Awaited {
+    /// The hash of [`Succession::records`](crate::Succession::records).
+    pub records: Digest,
+    /// By the predecessor's indices.
+    pub disabled: Signers,
+    /// How many validators may be absent when the predecessor closes.
+    pub absences: u16,
+    /// Of the predecessor's newest beacon, so that no founder can pick the first leaders.
+    pub randomness: Digest,
+    /// The predecessor's.
+    pub retention_ms: u64,
+    /// Those that lead to the predecessor.
+    pub links: Vec<Link>,
+}
+
+impl Awaited {
+    pub fn hash_of(records: &[u8]) -> Digest {
+        Digest::of("records", records)
+    }
 }
 
 impl Opening {
+    pub fn digest(&self) -> Digest {
+        Digest::of("opening", self)
+    }
+
     pub fn chain(&self, name: &ChainName) -> Option<&InheritedChain> {
         self.chains.iter().find(|chain| chain.name == *name)
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InheritedChain {
     pub name: ChainName,
@@ -46,7 +80,7 @@ pub struct InheritedChain {
 }
 
 /// A validator that an earlier epoch has disabled.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Offender {
     pub validator: ValidatorIndex,

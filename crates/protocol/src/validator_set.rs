@@ -1,8 +1,8 @@
 //! A genesis made ready for use: its hash, its thresholds and its parsed keys.
 
 use crate::{
-    Digest, Genesis, GenesisError, Link, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
-    Thresholds, ValidatorIndex, bls, lately::Lately, probe::Chore,
+    Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
+    Thresholds, ValidatorIndex, bls, lately::Lately, link::Lineage, probe::Chore,
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
@@ -20,7 +20,7 @@ const HASHED: usize = 512;
 pub struct ValidatorSet {
     genesis: Genesis,
     hash: Digest,
-    links: Vec<Link>,
+    pub(crate) lineage: Lineage,
     needs: Needs,
     identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
     voting: Vec<bls::PublicKey>,
@@ -36,14 +36,23 @@ impl ValidatorSet {
     /// See also [`Genesis::check_possession`].
     pub fn new(genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
         genesis.check_shape()?;
+        let (hash, lineage) = (genesis.hash(), Lineage::of(&genesis));
+        Self::assemble(genesis, hash, lineage)
+    }
+
+    pub(crate) fn assemble(
+        genesis: Genesis,
+        hash: Digest,
+        lineage: Lineage,
+    ) -> Result<Arc<Self>, GenesisError> {
         let keys = genesis.validators.iter().enumerate();
         let voting: Vec<_> = keys
             .map(|(index, member)| member.voting.point().ok_or(GenesisError::Key(index)))
             .collect::<Result<_, _>>()?;
         let beacon_key = bls::PublicKey::key_validate(&genesis.beacon_key.0);
         Ok(Arc::new(Self {
-            hash: genesis.hash(),
-            links: genesis.follows.iter().map(|follows| follows.link(&genesis)).collect(),
+            hash,
+            lineage,
             needs: Needs::new(Thresholds::new(voting.len()).faulty(), SOUNDNESS_BITS),
             identities: vec![OnceLock::new(); voting.len()],
             voting_sum: voting.add(),
@@ -62,7 +71,7 @@ impl ValidatorSet {
     pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
         Arc::new(Self {
             genesis: self.genesis.clone(),
-            links: self.links.clone(),
+            lineage: self.lineage.clone(),
             needs: Needs::new(self.thresholds().faulty(), soundness_bits),
             identities: self.identities.clone(),
             voting: self.voting.clone(),
@@ -71,36 +80,6 @@ impl ValidatorSet {
             hashed: Lately::new(),
             ..*self
         })
-    }
-
-    /// The same keys in the epoch with this `hash`, at other URLs if any are given.
-    pub(crate) fn under(&self, hash: Digest, apis: &[String]) -> Self {
-        let Genesis { params, validators, .. } = &self.genesis;
-        let (params, mut validators) = (params.clone(), validators.clone());
-        validators.iter_mut().zip(apis).for_each(|(member, api)| member.api.clone_from(api));
-        Self {
-            genesis: Genesis {
-                params,
-                validators,
-                chains: Vec::new(),
-                follows: None,
-                ..self.genesis
-            },
-            hash,
-            links: Vec::new(),
-            needs: self.needs.clone(),
-            identities: self.identities.clone(),
-            voting: self.voting.clone(),
-            engine_keys: OnceLock::new(),
-            good: Lately::new(),
-            hashed: Lately::new(),
-            ..*self
-        }
-    }
-
-    /// Those that lead here from the network's first genesis.
-    pub(crate) fn links(&self) -> &[Link] {
-        &self.links
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {

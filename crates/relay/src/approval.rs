@@ -11,7 +11,7 @@ use lattice_protocol::{
 impl State {
     /// The heights that included a pending block, and whose beacon is not on the relay chain.
     pub fn awaited_beacons(&self) -> Vec<u64> {
-        self.pending.undrawn().keys().copied().collect()
+        self.awaited_signals().chain(self.pending.undrawn().keys().copied()).collect()
     }
 
     /// The blocks that await the beacon of this height.

@@ -33,6 +33,20 @@ pub enum Event {
         chain: ChainName,
         reason: String,
     },
+    /// The steps of a change of validators (R14 to R16). Each names the successor's genesis hash.
+    Adopted {
+        successor: Digest,
+    },
+    AdoptionLapsed {
+        successor: Digest,
+    },
+    Closed {
+        successor: Digest,
+    },
+    Arrived {
+        chain: ChainName,
+    },
+    Settled,
     Included {
         chain: ChainName,
         id: BlockId,

@@ -16,6 +16,7 @@ pub enum Kind {
     Commitment,
     Certificate,
     Candidate,
+    Change,
     ChainUpdate,
 }
 
@@ -42,6 +43,7 @@ impl Kind {
             Entry::Evidence(_) => Self::Evidence,
             Entry::Certificate(_) => Self::Certificate,
             Entry::Candidate(_) => Self::Candidate,
+            Entry::Change(_) => Self::Change,
             Entry::ChainUpdate(_) => Self::ChainUpdate,
         }
     }
@@ -58,6 +60,7 @@ impl Kind {
             Self::Certificate => terms(0, (30, 0), 128),
             // Enough for the most inclusions, so that a burst of blocks takes one round.
             Self::Candidate => terms(4, (25, 50), 64),
+            Self::Change => terms(1, (1, 1), 16),
             // Room for one of each owner and one of the registrar, so that owners cannot fill it.
             Self::ChainUpdate => terms(1, (1, 2), 2 * MAX_CHAINS),
         }
@@ -105,6 +108,7 @@ impl Name {
             Entry::Evidence(all) | Entry::Certificate(all) => all.serial,
             // A key's holder can sign these two in endless ways, which must not make new names.
             Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),
+            Entry::Change(change) => crate::change::key(change),
             Entry::ChainUpdate(chain_update) => chain_update.body.place().number(),
         };
         Self { kind: Kind::of(entry), key }

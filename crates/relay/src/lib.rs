@@ -8,6 +8,7 @@
 //! |---|---|
 //! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
 //! | what a later epoch starts with | `opening` |
+//! | a change of validators (R14 to R17) | `change` |
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
@@ -25,6 +26,7 @@ mod ballots;
 mod capacity;
 mod chain;
 mod chain_updates;
+mod change;
 mod clock;
 mod commitments;
 mod disputes;

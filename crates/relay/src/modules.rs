@@ -164,7 +164,7 @@ impl State {
     }
 }
 
-type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
+pub(crate) type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
 
 /// The chains as a snapshot has them: each module once, and then the chains that name them.
 pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io::Result<()> {

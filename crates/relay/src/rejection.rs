@@ -7,6 +7,10 @@ use lattice_protocol::{BadSignature, ValidatorIndex};
 pub enum Refusal {
     #[error("no chain of this name is registered")]
     UnknownChain,
+    #[error("this epoch has closed, and its chains move to its successor")]
+    Closed,
+    #[error("the chain has not arrived from the last epoch yet")]
+    Away,
     #[error("this key is not one of the chain's producers")]
     UnknownProducer,
     #[error("the header does not name the rules that are registered for its number")]
@@ -48,7 +52,8 @@ impl Refusal {
         if matches!(self, Self::OnTrial | Self::LapsedAgain { .. }) {
             return Some(4 * RETRY_MS);
         }
-        matches!(self, Self::WindowFull { .. } | Self::AwaitsApproval { .. }).then_some(RETRY_MS)
+        matches!(self, Self::Away | Self::WindowFull { .. } | Self::AwaitsApproval { .. })
+            .then_some(RETRY_MS)
     }
 }
 
@@ -71,6 +76,12 @@ pub enum Rejection {
     TooFast,
     #[error("it comes too late to matter")]
     Obsolete,
+    #[error("no successor is adopted from which this signal is due")]
+    NotAdopted,
+    #[error(
+        "the genesis lacks its chains' records; a charter or a client's copy runs no validator"
+    )]
+    NoRecords,
     #[error("{0} is out of range")]
     OutOfRange(&'static str),
     #[error("there is no validator {0}")]

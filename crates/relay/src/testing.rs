@@ -99,9 +99,16 @@ impl Net {
             upload: Vec::new(),
             invalid: Vec::new(),
         }];
-        let opening = Opening { height: 1, time_ms: 0, chains, disabled: Vec::new() };
+        let opening = Opening { height: 1, time_ms: 0, chains, ..Opening::default() };
         let (predecessor, predecessor_apis) = (first.hash(), vec![String::new(); 4]);
-        genesis.follows = Some(Succession { epoch: 2, predecessor, predecessor_apis, opening });
+        genesis.follows = Some(Succession {
+            epoch: 2,
+            predecessor,
+            predecessor_apis,
+            seats: None,
+            opening,
+            records: Default::default(),
+        });
         net.validator_set = ValidatorSet::new(genesis).expect("a successor");
         net.state = State::genesis(&net.validator_set).expect("a toy chain");
         let tickets = |(v, keys)| Tickets::new(net.validator_set.clone(), keys, v);

@@ -52,7 +52,7 @@ impl Chain {
 
 impl State {
     /// Commits to the whole state. Only parts that changed are hashed again, and the tree above them.
-    pub fn root(&self) -> Digest {
+    pub(crate) fn open_root(&self) -> Digest {
         StateWitness::state_root(self.chain_tree().root(), self.digest())
     }
 

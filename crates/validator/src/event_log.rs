@@ -40,6 +40,10 @@ pub fn write(finalized: &Finalized) {
             Event::Convicted { id, chain, .. } => {
                 warn!(target: TARGET, block = %id, %chain, height, "convicted");
             }
+            Event::Adopted { successor } => info!(%successor, height, "a successor is adopted"),
+            Event::AdoptionLapsed { successor } => warn!(%successor, height, "the adoption lapsed"),
+            Event::Closed { successor } => info!(%successor, height, "this epoch has closed"),
+            Event::Settled => info!(height, "every chain has arrived"),
             _ => {}
         }
     }

@@ -15,6 +15,8 @@ fn timed(code: Code, detail: impl std::fmt::Display, retry_after_ms: Option<u64>
 pub fn refusal(refusal: &Refusal) -> Problem {
     let code = match refusal {
         Refusal::UnknownChain => Code::UnknownChain,
+        Refusal::Closed => Code::Moved,
+        Refusal::Away => Code::Unavailable,
         Refusal::UnknownProducer => Code::UnknownProducer,
         Refusal::Suspended => Code::Suspended,
         Refusal::WrongRules | Refusal::NoRules => Code::WrongRules,
@@ -41,6 +43,8 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
         (Rejection::QueueInTheWay { wait_ms }, _) => {
             return Code::Busy.because(&why).retry_in(*wait_ms);
         }
+        (Rejection::Refused(why @ (Refusal::Closed | Refusal::Away)), _) => return refusal(why),
+        (Rejection::Awaits(_), _) => return Code::Busy.because(why),
         // This very registration may have taken it.
         (Rejection::NameTaken, _) => return Code::Stale.because(why),
         // The network's limits are shared by all chains' allowances.

@@ -40,6 +40,7 @@ impl State {
         if chain_update.is_registrars() && signed.key != validator_set.genesis().registrar {
             return Err(Rejection::Unauthorised("registrar"));
         }
+        self.vet_update_in_change(chain_update)?;
         let chain = || self.ordered_chain(validator_set, signed);
         match chain_update {
             ChainUpdate::Register(registration) => {

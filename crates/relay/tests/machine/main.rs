@@ -4,6 +4,7 @@ mod admission;
 mod approval;
 mod capacity;
 mod chain_updates;
+mod changes;
 mod disputes;
 mod hostile;
 mod inclusion;

@@ -9,7 +9,7 @@ use crate::{
     wire::{Query, Series},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, Opening, Proof, Serial};
+use lattice_protocol::{BlockId, ChainName, Opening, Proof, Serial, Tip};
 use lattice_relay::State;
 use parking_lot::Mutex;
 use std::{
@@ -177,10 +177,12 @@ impl Coverage {
 
     /// Each chain's proofs begin after its tip in `opening`. No validator of this epoch has earlier ones.
     pub fn begin_after(&self, opening: &Opening) {
-        for chain in &opening.chains {
-            self.note_over(&Series::Final(chain.name.clone()), chain.tip.number);
-            self.inner.lock().inherited.insert(chain.tip.id);
-        }
+        opening.chains.iter().for_each(|chain| self.inherit(&chain.name, &chain.tip));
+    }
+
+    fn inherit(&self, chain: &ChainName, tip: &Tip) {
+        self.note_over(&Series::Final(chain.clone()), tip.number);
+        self.inner.lock().inherited.insert(tip.id);
     }
 
     pub fn is_inherited(&self, tip: &BlockId) -> bool {
@@ -188,6 +190,12 @@ impl Coverage {
     }
 
     pub fn follow(&self, state: Arc<State>) {
+        let known = self.state().and_then(|last| last.arrived_tips().map(BTreeMap::len));
+        for (chain, tip) in
+            state.arrived_tips().filter(|all| Some(all.len()) != known).into_iter().flatten()
+        {
+            self.inherit(chain, tip);
+        }
         self.inner.lock().state = Some(state);
     }
 

@@ -1,0 +1,241 @@
+//! R15 and R16: a successor starts with every chain *away*, says when it is ready, and takes each
+//! chain once.
+//!
+//! A chain that is away is not among the state's chains, so nothing can be said or proven of its tip.
+
+use super::{record, scaled_ms};
+use crate::{
+    Event, Rejection, State,
+    draft::Draft,
+    modules::Chains,
+    shared::{Commit, Shared, commit_whole, write},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_protocol::{
+    Arrival, ArrivalsInfo, Awaited, BadSignature, Beacon, ChainName, Closing, Digest, READY_HEIGHT,
+    RECEIPT_HEIGHT, Signal, Signers, Tip, ValidatorIndex, ValidatorSet,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each costs every validator a pairing.
+const ARRIVALS_IN_A_BLOCK: usize = 16;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    /// The hashes of the modules that this version does not admit.
+    refused: BTreeSet<Digest>,
+    is_ready: bool,
+    /// By their heights.
+    signals: [Option<Beacon>; 2],
+    /// From the first arrival.
+    closing: Option<Closing>,
+    /// Where each chain was when it arrived.
+    tips: BTreeMap<ChainName, Tip>,
+    /// In steady time.
+    settled_ms: Option<u64>,
+}
+
+commit_whole!(Progress);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Arrivals {
+    /// As the opening has them.
+    #[borsh(
+        serialize_with = "crate::modules::write_chains",
+        deserialize_with = "crate::modules::read_chains"
+    )]
+    away: Chains,
+    progress: Shared<Progress>,
+}
+
+impl Commit for Arrivals {
+    fn commit(&self, out: &mut Vec<u8>) {
+        let Self { away, progress } = self;
+        write(out, &(away.hash(), progress.hash()));
+    }
+}
+
+/// The validators who bear the punishment of one of the predecessor's `disabled`.
+fn heirs(validator_set: &ValidatorSet, disabled: &Signers) -> Vec<ValidatorIndex> {
+    let seats = (0..).zip(validator_set.seats().into_iter().flat_map(|seats| &seats.was));
+    seats.filter(|(_, was)| was.is_some_and(|was| disabled.contains(was))).map(|it| it.0).collect()
+}
+
+impl State {
+    /// Takes over an opening whose chains are yet to arrive. They must fit this epoch's settings.
+    pub(crate) fn await_chains(&mut self, validator_set: &ValidatorSet) -> Result<(), Rejection> {
+        let follows = validator_set.genesis().follows.as_ref().filter(|it| it.seats.is_some());
+        let Some(follows) = follows else { return Ok(()) };
+        let awaited = follows.opening.awaited.as_ref();
+        let awaited = awaited.filter(|it| it.records == Awaited::hash_of(&follows.records));
+        let awaited = awaited.ok_or(Rejection::NoRecords)?;
+        self.disabled = heirs(validator_set, &awaited.disabled).into_iter().collect();
+        let (disabled, most) = (self.disabled.len(), validator_set.thresholds().faulty());
+        Rejection::at_most("the most disabled validators", disabled as u64, most as u64)?;
+
+        let (away, mut full) = (record::thaw(&follows.records)?, self.clone());
+        for (name, chain) in away.iter() {
+            full.vet_registration(validator_set, &chain.registration())?;
+            full.chains.edit().insert(name.clone(), chain.clone());
+        }
+        let rules = away.values().flat_map(|chain| chain.all_rules());
+        let rules = BTreeMap::from_iter(rules.map(|it| (it.module_hash, it)));
+        let refused = rules
+            .into_iter()
+            .filter(|(_, it)| !it.rules.module.is_empty() && it.admit(None).is_err());
+        let progress =
+            Progress { refused: refused.map(|it| it.0).collect(), ..Progress::default() };
+        self.changes.arrivals = Some(Arrivals { away, progress: Shared::new(progress) });
+        Ok(())
+    }
+
+    fn progress(&self) -> Option<&Progress> {
+        self.changes.arrivals.as_ref().map(|arrivals| &*arrivals.progress)
+    }
+
+    fn edit_progress(&mut self) -> &mut Progress {
+        self.changes.arrivals.as_mut().expect("this epoch awaits chains").progress.edit()
+    }
+
+    pub fn is_away(&self, chain: &ChainName) -> bool {
+        self.changes.arrivals.as_ref().is_some_and(|arrivals| arrivals.away.contains_key(chain))
+    }
+
+    /// Whether this epoch has all its chains.
+    pub fn is_settled(&self) -> bool {
+        self.progress().is_none_or(|progress| progress.settled_ms.is_some())
+    }
+
+    /// How long ago the last chain arrived, without the relay chain's stalls.
+    pub fn settled_age_ms(&self) -> Option<u64> {
+        Some(self.now.steady_ms - self.progress()?.settled_ms?)
+    }
+
+    /// The predecessor's closing, once an arrival has shown it.
+    pub fn closing(&self) -> Option<&Closing> {
+        self.progress()?.closing.as_ref()
+    }
+
+    /// Where each chain was when it arrived. Earlier epochs have proven the blocks up to there.
+    pub fn arrived_tips(&self) -> Option<&BTreeMap<ChainName, Tip>> {
+        self.progress().map(|progress| &progress.tips)
+    }
+
+    /// The newest of ready and the receipt, for the predecessor's relay chain.
+    pub fn signal(&self, validator_set: &ValidatorSet) -> Option<Signal> {
+        let beacon = *self.progress()?.signals.iter().flatten().last()?;
+        let (successor, apis) = (validator_set.hash(), validator_set.genesis().apis());
+        Some(Signal { successor, beacon, apis })
+    }
+
+    /// The heights of the signals that are due. Validators release their shares for no others.
+    pub(crate) fn awaited_signals(&self) -> impl Iterator<Item = u64> {
+        let due = self.progress().into_iter().flat_map(|it| {
+            let due = [(READY_HEIGHT, it.is_ready), (RECEIPT_HEIGHT, it.settled_ms.is_some())];
+            due.into_iter().zip(it.signals).filter(|((_, is_due), made)| *is_due && made.is_none())
+        });
+        due.map(|((height, _), _)| height)
+    }
+
+    pub(crate) fn awaits_signal(&self, beacon: &Beacon) -> bool {
+        self.awaited_signals().any(|height| height == beacon.height)
+    }
+
+    /// A validator shows that it is there by committing to its tickets.
+    fn absent(&self, validator_set: &ValidatorSet) -> Vec<ValidatorIndex> {
+        let all = validator_set.thresholds().indices();
+        all.filter(|&validator| !self.has_ticket(validator, self.next_serial)).collect()
+    }
+
+    pub(super) fn arrivals_info(&self, validator_set: &ValidatorSet) -> Option<ArrivalsInfo> {
+        let Arrivals { away, progress } = self.changes.arrivals.as_ref()?;
+        Some(ArrivalsInfo {
+            absent: if progress.is_ready { Vec::new() } else { self.absent(validator_set) },
+            is_ready: progress.is_ready,
+            away: away.keys().cloned().collect(),
+            settled_age_ms: self.settled_age_ms(),
+        })
+    }
+
+    /// A settled epoch takes none, so retired keys can disable nobody.
+    pub(super) fn vet_arrival(&self, Arrival { leaves, .. }: &Arrival) -> Result<(), Rejection> {
+        let progress = self.progress().filter(|it| it.settled_ms.is_none());
+        let progress = progress.ok_or(Rejection::Obsolete)?;
+        if !leaves.is_sorted_by(|one, next| one.chain < next.chain) {
+            Err(Rejection::OutOfRange("the order of an arrival's chains"))
+        } else if !progress.is_ready {
+            Err(Rejection::Awaits("this epoch to be ready"))
+        } else if progress.closing.is_some() && !leaves.iter().any(|it| self.is_away(&it.chain)) {
+            Err(Rejection::Duplicate)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Draft<'_> {
+    pub fn own_signal(&mut self, beacon: &Beacon) -> Result<(), Rejection> {
+        beacon.check(self.validator_set)?;
+        self.state.edit_progress().signals[beacon.height as usize] = Some(*beacon);
+        Ok(())
+    }
+
+    /// Chains that have arrived before are passed over.
+    pub(super) fn arrive(&mut self, arrival: &Arrival) -> Result<(), Rejection> {
+        self.state.vet_arrival(arrival)?;
+        if self.arrivals == ARRIVALS_IN_A_BLOCK {
+            return Err(Rejection::BlockFull);
+        }
+        if !arrival.is_for(self.validator_set) {
+            return Err(BadSignature("arrival").into());
+        }
+        let state = &mut self.state;
+        let Arrivals { away, progress } = state.changes.arrivals.as_mut().expect("it was vetted");
+        let new = arrival.leaves.iter().filter_map(|leaf| Some((leaf, away.get(&leaf.chain)?)));
+        let chains: Option<Vec<_>> =
+            new.map(|(leaf, awaited)| record::arrived(&leaf.record, awaited)).collect();
+        let chains = chains.ok_or(Rejection::OutOfRange("an arriving chain's record"))?;
+
+        self.arrivals += 1;
+        let progress = progress.edit();
+        progress.closing.get_or_insert_with(|| arrival.closing());
+        for mut chain in chains {
+            // Nobody could judge a block under such a module, and emptying it would let the registrar
+            // install any rules.
+            if chain.all_rules().any(|rules| progress.refused.contains(&rules.module_hash)) {
+                chain.suspended_after = Some(chain.finalized.number);
+            }
+            away.edit().remove(&chain.name);
+            progress.tips.insert(chain.name.clone(), chain.finalized);
+            self.events.push(Event::Arrived { chain: chain.name.clone() });
+            state.chains.edit().insert(chain.name.clone(), Shared::new(chain));
+        }
+        for validator in heirs(self.validator_set, &arrival.handover.disabled) {
+            if state.disabled.insert(validator) {
+                state.ballots.forget(validator);
+                self.events.push(Event::Disabled { validator });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn advance_arrivals(&mut self) {
+        let (state, validator_set) = (&mut self.state, self.validator_set);
+        let Some(Arrivals { away, progress }) = &state.changes.arrivals else { return };
+        let now_ms = state.now.steady_ms;
+        if !progress.is_ready {
+            // Closing cannot be undone, and a bare quorum may hold liars who then fall silent.
+            let awaited = validator_set.opening().and_then(|opening| opening.awaited.as_ref());
+            let has_waited = now_ms >= scaled_ms(validator_set.params(), 120_000, 5000);
+            let allowed = awaited.filter(|_| has_waited).map_or(0, |it| usize::from(it.absences));
+            let thresholds = validator_set.thresholds();
+            let allowed = allowed.min(thresholds.size() - thresholds.quorum());
+            if state.absent(validator_set).len() <= allowed {
+                state.edit_progress().is_ready = true;
+            }
+        } else if progress.settled_ms.is_none() && progress.closing.is_some() && away.is_empty() {
+            state.edit_progress().settled_ms = Some(now_ms);
+            self.events.push(Event::Settled);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! R14 to R17: an epoch founds a successor, and hands its chains over one by one.
+//!
+//! `adoption` and `closing` are the old epoch's part, and `arrival` is the new one's. `record` says
+//! what of a chain crosses. `docs/protocol/epochs.md` has the reasons.
+
+mod adoption;
+mod arrival;
+mod closing;
+mod record;
+#[cfg(feature = "testing")]
+mod testing;
+
+use crate::{
+    Refusal, Rejection, State,
+    draft::Draft,
+    shared::{Commit, Shared, write},
+};
+use adoption::{Adoption, Filed};
+use arrival::Arrivals;
+use borsh::{BorshDeserialize, BorshSerialize};
+use closing::Closed;
+use lattice_protocol::{
+    ChainName, ChainUpdate, Change, ChangeInfo, Digest, Params, PhaseInfo, ValidatorIndex,
+    ValidatorSet,
+};
+use std::collections::BTreeMap;
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// A wait that shrinks with the retention, so that a test network can change in minutes.
+fn scaled_ms(params: &Params, usual_ms: u64, least_ms: u64) -> u64 {
+    (usual_ms * params.retention_ms.min(DAY_MS) / DAY_MS).max(least_ms)
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Phase {
+    /// It may adopt a successor from this steady time on.
+    Open(u64),
+    Adopted(Shared<Adoption>),
+    Closed(Closed),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Changes {
+    endorsements: Shared<BTreeMap<ValidatorIndex, Filed>>,
+    phase: Phase,
+    /// Only in an epoch to which chains are handed over.
+    arrivals: Option<Arrivals>,
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self { endorsements: Shared::default(), phase: Phase::Open(0), arrivals: None }
+    }
+}
+
+impl Commit for Changes {
+    fn commit(&self, out: &mut Vec<u8>) {
+        let Self { endorsements, phase, arrivals } = self;
+        endorsements.commit(out);
+        match phase {
+            Phase::Open(from_ms) => write(out, &(0_u8, from_ms)),
+            Phase::Adopted(adoption) => write(out, &(1_u8, adoption.hash())),
+            Phase::Closed(closed) => write(out, &(2_u8, closed.digest())),
+        }
+        write(out, &arrivals.as_ref().map(Commit::digest));
+    }
+}
+
+/// Orders a pool: signals first, then arrivals, then endorsements, of which liars have no end.
+pub(crate) fn key(change: &Change) -> u64 {
+    match change {
+        Change::Signal(signal) => signal.beacon.height.min(1),
+        Change::Arrival(arrival) => {
+            let first = arrival.leaves.first().map(|leaf| &leaf.chain);
+            2 + (Digest::of("name", &first).number() >> 2)
+        }
+        Change::Endorsement(signed) => 1 << 63 | u64::from(signed.body.validator),
+    }
+}
+
+impl State {
+    pub(crate) fn vet_change(
+        &self,
+        validator_set: &ValidatorSet,
+        change: &Change,
+    ) -> Result<(), Rejection> {
+        match change {
+            Change::Endorsement(signed) => self.vet_endorsement(validator_set, &signed.body),
+            Change::Signal(signal) => self.vet_signal(signal).map(drop),
+            Change::Arrival(arrival) => self.vet_arrival(arrival),
+        }
+    }
+
+    /// The whole check of a change, for answering whoever sent it.
+    pub fn check_change(
+        &self,
+        validator_set: &ValidatorSet,
+        change: &Change,
+    ) -> Result<(), Rejection> {
+        Draft::new(validator_set, self, self.time_ms, crate::Load::MAX).change(change)
+    }
+
+    /// Only one relay chain at a time includes a chain's blocks.
+    pub fn vet_serves(&self, chain: &ChainName) -> Result<(), Refusal> {
+        match self.changes.phase {
+            Phase::Closed(_) => Err(Refusal::Closed),
+            _ if self.is_away(chain) => Err(Refusal::Away),
+            _ => Ok(()),
+        }
+    }
+
+    /// An opening must stay true of the modules and the allowances. And until its chains have all
+    /// arrived, a successor cannot tell what room is left for others.
+    pub(crate) fn vet_update_in_change(&self, update: &ChainUpdate) -> Result<(), Rejection> {
+        use ChainUpdate::{Register, SetAllowance, SetProducers, SetSuspended};
+        self.vet_serves(update.chain())?;
+        let waits = match update {
+            SetProducers { .. } | SetSuspended { .. } => false,
+            Register(_) | SetAllowance { .. } if !self.is_settled() => true,
+            _ => matches!(self.changes.phase, Phase::Adopted(_)),
+        };
+        if waits { Err(Rejection::Awaits("the end of the change of validators")) } else { Ok(()) }
+    }
+
+    pub fn change_info(&self, validator_set: &ValidatorSet) -> ChangeInfo {
+        let now_ms = self.now.steady_ms;
+        let endorsements = self.changes.endorsements.values();
+        ChangeInfo {
+            epoch: validator_set.epoch(),
+            height: self.height(),
+            endorsements: endorsements.map(|filed| filed.endorsement.clone()).collect(),
+            phase: match &self.changes.phase {
+                Phase::Open(ms) => PhaseInfo::Open { adopts_in_ms: ms.saturating_sub(now_ms) },
+                Phase::Adopted(adoption) => adoption.info(now_ms),
+                Phase::Closed(closed) => closed.info(self),
+            },
+            arrivals: self.arrivals_info(validator_set),
+        }
+    }
+}
+
+impl Draft<'_> {
+    pub fn change(&mut self, change: &Change) -> Result<(), Rejection> {
+        match change {
+            Change::Endorsement(signed) => self.endorse(signed),
+            Change::Signal(signal) => self.signal(signal),
+            Change::Arrival(arrival) => self.arrive(arrival),
+        }
+    }
+
+    /// Runs last at each height, once its blocks have ended and their signers are punished.
+    pub fn advance_change(&mut self) {
+        self.advance_arrivals();
+        self.advance_adoption();
+        self.hand_over();
+    }
+}

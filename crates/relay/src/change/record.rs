@@ -1,0 +1,82 @@
+//! What of a chain crosses into the next epoch.
+
+use crate::{
+    Chain, Registered, Rejection, State,
+    modules::{Chains, read_chains, write_chains},
+    shared::Shared,
+};
+use bytes::Bytes;
+use lattice_protocol::{Registration, Rules, decode, encode};
+use std::sync::Arc;
+
+impl Chain {
+    /// The chain as the next epoch gets it. What is not copied here begins anew there: its buckets,
+    /// and all that counts this epoch's time, serials or records.
+    fn handed_over(&self) -> Self {
+        let mut next = Self::new(&self.registration(), self.rules.clone());
+        (next.included, next.finalized) = (self.finalized, self.finalized);
+        (next.sequence, next.registrar_sequence) = (self.sequence, self.registrar_sequence);
+        next.suspended_after = self.suspended_after;
+        next.largest_bundle_bytes = self.largest_bundle_bytes;
+        next.upgrades.clone_from(&self.upgrades);
+        next.outgoing.clone_from(&self.outgoing);
+        next.upload.clone_from(&self.upload);
+        next.invalid.clone_from(&self.invalid);
+        next.lapses.barred.clone_from(&self.lapses.barred);
+        next.suspects.clone_from(&self.suspects);
+        next
+    }
+
+    /// Approvals, disputes and trials end in the epoch where they began.
+    pub(super) fn may_move(&self) -> bool {
+        self.serials.is_empty() && !self.is_on_trial()
+    }
+
+    /// Without a module, since a chain whose quota was cut keeps the modules that it had.
+    pub(super) fn registration(&self) -> Registration {
+        let rules = Rules { module: Bytes::new(), limits: self.limits };
+        Registration {
+            producers: self.producers.clone(),
+            interval_ms: self.interval_ms,
+            burst: self.burst,
+            module_quota: self.module_quota,
+            ..Registration::new(self.name.clone(), self.owner, rules)
+        }
+    }
+
+    /// All the rules that a block of it may still name.
+    pub(super) fn all_rules(&self) -> impl Iterator<Item = &Arc<Registered>> {
+        self.schedule().map(|(_, rules)| rules).chain(self.outgoing.iter().map(|it| &it.rules))
+    }
+}
+
+/// Every chain with its modules, for an opening.
+pub(super) fn freeze(state: &State) -> Bytes {
+    let chains = state.chains().map(|it| (it.name.clone(), Shared::new(it.handed_over())));
+    let mut records = Vec::new();
+    write_chains(&Shared::new(chains.collect()), &mut records).expect("it is written to memory");
+    records.into()
+}
+
+pub(super) fn thaw(mut records: &[u8]) -> Result<Chains, Rejection> {
+    read_chains(&mut records).map_err(|_| Rejection::OutOfRange("the opening's list of chains"))
+}
+
+/// Modules and uploads cannot change after an adoption, so only the opening has them.
+pub(super) fn leaf(chain: &Chain) -> Bytes {
+    let mut chain = chain.handed_over();
+    chain.upload = None;
+    encode(&chain).into()
+}
+
+/// The chain of a `leaf`, with what it lacks taken from the same chain in the opening.
+pub(super) fn arrived(leaf: &[u8], awaited: &Chain) -> Option<Chain> {
+    let mut chain: Chain = decode(leaf).ok().filter(|it: &Chain| it.name == awaited.name)?;
+    let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
+    let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
+    for rules in later.chain(outgoing).chain([&mut chain.rules]) {
+        *rules = awaited.all_rules().find(|whole| whole.hash == rules.hash)?.clone();
+    }
+    chain.upload.clone_from(&awaited.upload);
+    Some(chain)
+}
