@@ -179,6 +179,7 @@ impl Holder {
         let header = &signed.body;
         ctx.state.chain(&header.chain).is_some_and(|chain| {
             chain.producers.contains(&signed.key)
+                && ctx.state.moved_to().is_none()
                 && chain.may_include(header.number)
                 && header.number.saturating_add(chain.window()) > chain.finalized.number
                 && (1..=chain.rules_of(header).rules.limits.bundle_bytes)
