@@ -528,7 +528,7 @@ Each was changed after it failed. Nobody else has read these yet.
 
 ## Two changes that a second reading found less strict
 
-- Four of the gateway's tests demanded a quorum's word for every post, which was [bug 180](bug-180-one-post-for-each-round.md). They now post with `current=true`. A plain post is held to less, and what it can meet is open bug 325.
+- Four of the gateway's tests demanded a quorum's word for every post, which was [bug 180](bug-180-one-post-for-each-round.md). They posted with `current=true` until [bug 325](bug-325-gateways-in-turns.md) was fixed, and are now back in their first form.
 - `accepted_blocks_end_within_a_minute_with_too_little_cpu` is expected to fail since the simulator charges the event loop. `accepted_blocks_end_within_a_minute_if_the_event_loop_is_free` was then added, to hold the old run to its old limits.
 
 ## A last reading

@@ -24,7 +24,7 @@ So a liar can only sit on news, and each one that is drawn in a row costs 0.25 s
 | after a gap | a liar could choose any height that was missed |
 | after a block ends badly | the replacement could lose to the same rival |
 | after it told a reader of an included block that it did not know | it could contradict itself |
-| for a post to an empty queue, if the chain has several keys or it has lately seen another's block | it could sign a sibling of that producer's final block |
+| for a post that is no part of [a burst](bug-325-gateways-in-turns.md) | it could sign a sibling of that producer's final block |
 | before it refuses a post by the terms | a refusal is a promise |
 | for a parent that it does not know, and for `current=true` | the poster may know more than the gateway |
 

@@ -103,10 +103,10 @@ impl Gateway {
         status.ok_or_else(|| in_doubt(&problem, child.parent))
     }
 
-    /// Taking a block promises nothing of its end, so the newest proven terms will do. A refusal is a
-    /// promise, and its poster may just have changed the terms, so that takes current ones.
+    /// Within a burst of posts the newest proven terms will do. A refusal is a promise, and its poster
+    /// may just have changed the terms, so that takes current ones.
     async fn decide_surely(self: &Arc<Self>, post: &Post) -> Result<BlockStatus, Problem> {
-        if post.current || self.ledger.borrow().may_be_overtaken() {
+        if post.current || self.ledger.borrow().may_be_overtaken(post.arrived) {
             self.confirm(post.arrived).await?;
         } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
             // Another producer may just have had it included.

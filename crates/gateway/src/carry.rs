@@ -211,7 +211,7 @@ fn ended(header: &Header, stage: Stage, reason: String) -> BlockStatus {
     BlockStatus { reason: Some(reason), ..BlockStatus::new(header, stage) }
 }
 
-fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
+pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
         Undelivered::Refused(reason) => ended(header, Stage::Refused, reason.clone()),
         // The record outlives these terms, and other gateways have other keys.

@@ -10,9 +10,6 @@ use std::time::{Duration, Instant};
 /// A current look takes no longer while a third and one answer.
 pub(super) const CONFIRM_TIME: Duration = Duration::from_secs(5);
 
-/// For so long after a block that the gateway did not bring, it expects more.
-const COMPANY_TIME: Duration = Duration::from_secs(3600);
-
 pub(super) struct Freshness {
     pub height: u64,
     /// When that height was heard of.
@@ -22,7 +19,6 @@ pub(super) struct Freshness {
     /// When the newest current look began. A pause can fall inside one, so its end says nothing.
     current_at: Option<Instant>,
     doubted_at: Option<Instant>,
-    company_at: Option<Instant>,
 }
 
 impl Freshness {
@@ -30,14 +26,7 @@ impl Freshness {
         // A poll that is held to its end, another that fails, and two leaders who do.
         let patience_ms = 6000 + 2 * u64::from(params.block_time_ms + params.leader_timeout_ms);
         let patience = Duration::from_millis(patience_ms);
-        Self {
-            height: 0,
-            heard_at: None,
-            patience,
-            current_at: None,
-            doubted_at: None,
-            company_at: None,
-        }
+        Self { height: 0, heard_at: None, patience, current_at: None, doubted_at: None }
     }
 
     /// Returns whether the height is new.
@@ -63,14 +52,6 @@ impl Freshness {
 
     pub fn doubt(&mut self) {
         self.doubted_at = Some(Instant::now());
-    }
-
-    pub fn note_company(&mut self) {
-        self.company_at = Some(Instant::now());
-    }
-
-    pub fn has_company(&self) -> bool {
-        self.company_at.is_some_and(|at| at.elapsed() < COMPANY_TIME)
     }
 
     pub fn confirm(&mut self, began: Instant) {

@@ -1,6 +1,6 @@
 //! What the gateway knows. No I/O.
 
-use super::{disk::Found, freshness::Freshness};
+use super::{disk::Found, freshness::Freshness, recover::strays::Strays};
 use lattice_client::ProvenChain;
 use lattice_http::{
     Code, Problem,
@@ -9,12 +9,14 @@ use lattice_http::{
 use lattice_protocol::{BlockId, ChainName, Header, Params, Proof, RulingKind, SignedHeader, Tip};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::task::AbortHandle;
 
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
+/// A post that follows the last within this time goes by the same look at the chain.
+const BURST_GAP: Duration = Duration::from_secs(1);
 
 pub(super) fn terms_are_old() -> Problem {
     Code::Unavailable.because("the gateway has not heard of its chain lately")
@@ -77,6 +79,7 @@ pub(super) struct Ledger {
     pub held: Vec<SignedHeader>,
     /// Those of them that were found invalid. They get no ruling unless they are included.
     pub flawed: BTreeSet<BlockId>,
+    pub strays: Strays,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
     finalized: Option<Tip>,
@@ -99,6 +102,7 @@ impl Ledger {
             spares: Vec::new(),
             held: Vec::new(),
             flawed: BTreeSet::new(),
+            strays: Strays::default(),
             dead: found.dead.into(),
             proofs: VecDeque::new(),
             finalized: found.finalized,
@@ -239,9 +243,6 @@ impl Ledger {
         if !self.freshness.rise(height, at) {
             return Vec::new();
         }
-        if self.is_ahead(info.included) {
-            self.freshness.note_company();
-        }
         let (mut id, mut included) = (info.included.id, Vec::new());
         for (_, block) in self.alive.range(..=info.included.number).rev() {
             if block.id != id || block.stage >= Stage::Included {
@@ -255,11 +256,15 @@ impl Ledger {
         included
     }
 
-    /// Whether another producer may have moved the tip that the next post would be signed on.
-    pub fn may_be_overtaken(&self) -> bool {
-        let Ok(terms) = &self.terms else { return false };
-        let is_shared = terms.producers.len() > 1 || self.freshness.has_company();
-        is_shared && self.alive.range(self.final_number() + 1..).next().is_none()
+    /// Whether somebody else may have moved the tip that a post would be signed on. Anybody may have
+    /// the key, and a proof never shows that it is the newest. So only a block that has just been taken
+    /// here, and is not seen on the relay chain, counts as having no child there.
+    pub fn may_be_overtaken(&self, arrived: Instant) -> bool {
+        let is_new = |block: &Alive| {
+            block.stage < Stage::Saved && arrived.saturating_duration_since(block.since) < BURST_GAP
+        };
+        // In an outage its answer is 503 whatever the tip is.
+        self.freshness.is_moving() && !self.alive.values().next_back().is_some_and(is_new)
     }
 
     pub fn knows(&self, id: BlockId) -> bool {
@@ -329,8 +334,12 @@ impl Ledger {
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's
     /// terms allow.
     pub fn held_children(&self) -> Vec<SignedHeader> {
+        self.children_among(&self.held)
+    }
+
+    pub fn children_among(&self, headers: &[SignedHeader]) -> Vec<SignedHeader> {
         let Ok(terms) = &self.terms else { return Vec::new() };
-        let Some(tip) = self.held.first().and_then(|_| self.newest(terms)) else {
+        let Some(tip) = headers.first().and_then(|_| self.newest(terms)) else {
             return Vec::new();
         };
         let is_child = |SignedHeader { body, key, .. }: &&SignedHeader| {
@@ -341,7 +350,7 @@ impl Ledger {
                 && body.bundle_bytes <= rules.limits.bundle_bytes
                 && self.is_foreign(body.id())
         };
-        self.held.iter().filter(is_child).cloned().collect()
+        headers.iter().filter(is_child).cloned().collect()
     }
 
     pub fn raise(&mut self, tip: Tip) {

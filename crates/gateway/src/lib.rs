@@ -135,6 +135,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
         never = server::serve(door, routes::router(&gateway, token)) => match never {},
         never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
+        never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
         never = gateway.log_bars() => match never {},

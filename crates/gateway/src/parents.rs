@@ -45,7 +45,9 @@ impl Gateway {
         let status = match known {
             Some(status) => status,
             None => match self.client.block(id).await {
-                Ok(status) => status,
+                Ok(status) => self.unless_stranded(status).await.map_err(|denial| {
+                    if denial.code == Code::UnknownBlock { unknown() } else { denial }
+                })?,
                 Err(error) if error.code() == Some(Code::UnknownBlock) => {
                     // It may be an old final block, unless even the first still has its proof.
                     if self.ledger.borrow().final_number() > 0 {

@@ -12,6 +12,7 @@
 //! retired key holds no place, just as when it is dropped.
 
 mod lists;
+pub(crate) mod strays;
 
 use super::{Gateway, accept::Post};
 use futures::{StreamExt, stream::FuturesUnordered};

@@ -100,10 +100,10 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
-    /// Go by all that is final now, and not by the newest relay block that the gateway has seen.
-    // A post that follows a chain update within a round trip can else be signed under the old terms. It
-    // is off because a quorum's word takes up to 2.4 s among 600. Turn it on for the first post after
-    // a chain update. See `journal/bug-180-one-post-for-each-round.md`.
+    /// Go by all that is final now, also within a second of the last post.
+    // It matters only for a post that follows the last within a second, which can else be signed under
+    // old terms. It is off because each post would wait for a quorum, so that no producer made ten a
+    // second. Turn it on just after a chain update. See `journal/bug-180-one-post-for-each-round.md`.
     #[serde(default)]
     current: bool,
 }

@@ -32,6 +32,10 @@ impl Gateway {
         }
         let lists = "a quorum of validators with whole disks to list the blocks that they hold";
         self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
+        self.list_held(terms).await
+    }
+
+    pub(super) async fn list_held(&self, terms: &ChainInfo) -> Vec<SignedHeader> {
         let (thresholds, signed) = (self.client.validator_set().thresholds(), Signed::default());
         let lists = thresholds.indices().map(|at| self.list_at(at, terms, &signed));
         FuturesUnordered::from_iter(lists).take(thresholds.quorum()).count().await;

@@ -16,7 +16,7 @@ async fn it_is_not_ready_while_the_chains_terms_refuse_every_post() {
         *validators.chain.lock() = ChainInfo { sequence: 2 * round, ..usual.clone() };
         until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
         *validators.chain.lock() = ChainInfo { sequence: 2 * round + 1, ..terms };
-        assert_eq!(gateway.patiently("current=true", "one").await.0, 403);
+        assert_eq!(gateway.patiently("", "one").await.0, 403);
         let (status, body) = gateway.get("/readyz").await;
         assert!(status == 503 && body["detail"].to_string().contains(why), "{status} {body}");
     }

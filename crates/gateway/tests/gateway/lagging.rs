@@ -75,14 +75,13 @@ async fn old_terms_refuse_no_post() {
 }
 
 #[tokio::test]
-async fn an_old_tip_takes_no_post_that_asks_to_be_current() {
+async fn an_old_tip_takes_no_post() {
     for count in [4, 13] {
         let validators = Validators::start(count).await;
         let gateway = validators.gateway().await;
         until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
         change_unseen(&validators, |chain| chain.included = FIRST);
-        let (status, body) =
-            gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
+        let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
         assert_ne!(status, 200, "{body}");
         assert_eq!(gateway.patiently("", "next").await.1["parent"], FIRST.id.to_string());
     }
@@ -189,5 +188,19 @@ async fn an_old_tip_takes_no_post_on_a_chain_that_others_produce_too() {
         let newest = Tip { number: 2, id: BlockId([2; 32]), ..FIRST };
         change_unseen(&validators, |chain| (chain.finalized, chain.included) = (newest, newest));
         assert_eq!(gateway.patiently("", "next").await.1["parent"], newest.id.to_string());
+    }
+}
+
+/// Bug 325. The gateway's last block is still in its queue, and another has been built on it elsewhere.
+#[tokio::test]
+async fn an_old_tip_takes_no_post_behind_a_queued_block() {
+    for (pause_ms, query) in [(1100, ""), (0, "current=true")] {
+        let validators = Validators::start(4).await;
+        let gateway = validators.gateway().await;
+        assert_eq!(gateway.patiently("", "own").await.0, 200);
+        let child = Tip { number: 2, ..FIRST };
+        change_unseen(&validators, |chain| chain.included = child);
+        tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
+        assert_eq!(gateway.patiently(query, "next").await.1["parent"], child.id.to_string());
     }
 }

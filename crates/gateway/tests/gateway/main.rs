@@ -16,3 +16,4 @@ mod repeats;
 mod rivals;
 mod slow_rules;
 mod stand_in;
+mod strays;

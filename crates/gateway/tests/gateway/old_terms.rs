@@ -26,7 +26,7 @@ async fn it_signs_no_sibling_of_a_final_block() {
     wait_for_readiness(&gateway, 200).await;
     let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
     change_unseen(&validators, |chain| (chain.finalized, chain.included) = (rival, rival)).await;
-    let (status, body) = gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
+    let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
     assert_eq!(status, 503, "{body}");
     wait_for_readiness(&gateway, 503).await;
     assert_eq!(gateway.post(&format!("parent={ZEROS}"), "a sibling").await.0, 503);
@@ -117,10 +117,10 @@ async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
         let mut chain = validators.chain.lock();
         (chain.finalized, chain.included) = (rival, rival);
     }
-    let (status, body) = gateway.post(&format!("parent={ZEROS}&current=true"), "a sibling").await;
+    let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
     assert_eq!(status, 503, "{body}");
     validators.script(|_, _| None);
-    assert_eq!(gateway.patiently("current=true", "next").await.1["parent"], rival.id.to_string());
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
 }
 
 /// The liars have a genuine proof of a height that the gateway missed, from before the rival.

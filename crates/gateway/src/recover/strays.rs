@@ -1,0 +1,121 @@
+//! Blocks of the gateway's chain that validators know, and that nobody may be carrying.
+//!
+//! The lists at the start miss a block whose backer was slow. Validators then call it `received` for
+//! a day, and its poster would wait that long. So a block that somebody asks about, and that is neither
+//! queued nor included, is taken up if it can be rebuilt. If it cannot, or has lost, the answer says so.
+//!
+//! Such a block was never called saved, so no post waits for any of this.
+
+use crate::{Gateway, carry::own_end};
+use lattice_client::against_final;
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{BlockId, SignedHeader};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// Another producer may be carrying it, so it is left alone for so long. This also paces the lists.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// One block whose holders are silent must not hold up the others for longer.
+const TRY_TIME: Duration = Duration::from_secs(20);
+/// Strays that are tried in one round. The others are asked about again.
+const MOST_STRAYS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Strays {
+    /// Asked about since the last round began.
+    wanted: BTreeSet<BlockId>,
+    /// Those that the last round could not take up.
+    left: BTreeSet<BlockId>,
+}
+
+impl Gateway {
+    /// Takes note of the network's word on a block. Returns whether waiting for it may be in vain.
+    pub(crate) fn note_stray(&self, status: &BlockStatus) -> bool {
+        let id = status.id;
+        let (is_new, is_stuck) = {
+            let ledger = self.ledger.borrow();
+            if status.chain != self.chain || status.stage > Stage::Backed || ledger.knows(id) {
+                return false;
+            }
+            if ledger.has_passed(&status.header) {
+                return true;
+            }
+            let Strays { wanted, left } = &ledger.strays;
+            let is_stuck = left.contains(&id) && status.stage == Stage::Received;
+            (wanted.len() < MOST_STRAYS && !wanted.contains(&id), is_stuck)
+        };
+        if is_new {
+            self.change(|ledger| ledger.strays.wanted.insert(id));
+        }
+        is_stuck
+    }
+
+    /// The network's word, unless the block has lost its place, or too few hold it for it to be saved.
+    pub(crate) async fn unless_stranded(
+        &self,
+        status: BlockStatus,
+    ) -> Result<BlockStatus, Problem> {
+        if !self.note_stray(&status) {
+            return Ok(status);
+        }
+        let header = &status.header;
+        if self.ledger.borrow().has_passed(header) {
+            let number = header.number.min(self.ledger.borrow().final_number());
+            let proof = self.due_proof(number).await.ok();
+            return Ok(match proof.and_then(|proof| against_final(header, proof)) {
+                Some(Ok(proof)) => BlockStatus::ruled(&proof),
+                Some(Err(why)) => own_end(header, &why),
+                None => status,
+            });
+        }
+        let _turn = self.fetches.acquire().await;
+        match timeout(PATIENCE, self.questions.client.bundle(status.id)).await {
+            Ok(Err(error)) if matches!(error.code(), Some(Code::UnknownBlock | Code::NoRecord)) => {
+                Err(error.into())
+            }
+            _ => {
+                self.change(|ledger| ledger.strays.left.remove(&status.id));
+                Ok(status)
+            }
+        }
+    }
+
+    pub(crate) async fn take_up_strays(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.until(Duration::MAX, |ledger| !ledger.strays.wanted.is_empty()).await;
+            let wanted = self.change(|ledger| std::mem::take(&mut ledger.strays.wanted));
+            sleep(PATIENCE).await;
+            let Ok(terms) = self.ledger.borrow().terms.clone() else { continue };
+            let mut listed = timeout(TRY_TIME, self.list_held(&terms)).await.unwrap_or_default();
+            while let Some(child) = self.next_stray(&listed) {
+                listed.retain(|other| *other != child);
+                self.take_up(&child).await;
+            }
+            self.change(|ledger| ledger.strays.left = wanted);
+        }
+    }
+
+    /// What the gateway has dropped stays dropped, and what the start has found is taken up there.
+    fn next_stray(&self, listed: &[SignedHeader]) -> Option<SignedHeader> {
+        let ledger = self.ledger.borrow();
+        let room = lattice_protocol::queue(ledger.terms.as_ref().ok()?.interval_ms);
+        let may_take = ledger.may_sign().is_ok() && (ledger.alive.len() as u64) < room;
+        let is_new = |id| !ledger.knows(id) && !ledger.flawed.contains(&id);
+        ledger.children_among(listed).into_iter().find(|one| may_take && is_new(one.body.id()))
+    }
+
+    async fn take_up(self: &Arc<Self>, child: &SignedHeader) {
+        let Ok(Ok(Some(draft))) = timeout(TRY_TIME, self.try_rebuild(child)).await else { return };
+        let _writing = self.writing.lock().await;
+        if self.next_stray(std::slice::from_ref(child)).is_some() {
+            let (block, number) = (draft.id(), child.body.number);
+            tracing::info!(%block, number, "a block that nobody carried was rebuilt");
+            self.change(|ledger| ledger.resumed = ledger.resumed.max(number));
+            // A failure is logged, and the block's next reader brings another try.
+            let _ = self.enqueue(draft).await;
+        }
+    }
+}
