@@ -19,3 +19,4 @@ No post waits for this, since such a block was never called saved. Otherwise a r
 Listing again on a timer would need no reader, but would cost each idle gateway 1,200 requests a round among 600. Calling the block `dropped` was the first idea. That word says that the terms refused it, and the check from outside holds it to that.
 
 **The tests.** `gateway/tests/gateway/strays.rs`, and `testing/promises/cases.py stranded`. The act `long_queues` had failed by this bug in both its runs.
+The case posts its block while three of four validators are paused, which since [bug 325](bug-325-gateways-in-turns.md) takes `current=false`. Nothing else in it changed.

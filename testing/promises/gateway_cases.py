@@ -183,7 +183,7 @@ def stranded(net: Net) -> bool:
     gateway, (backer, *others) = net.gateway("a"), net.v
     first = post(net, gateway, b"first", "wait=final")["id"]
     each(Server.pause, others)
-    [block] = post_line(net, gateway, first, [b"second"])
+    block = post(net, gateway, b"second", f"parent={first}&current=false")["id"]
     sleep(4)
     if not CONTROL:
         backer.pause()

@@ -33,8 +33,8 @@ pub(super) struct Post {
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
     pub arrived: Instant,
-    /// Whether it must go by all that was final when it arrived.
-    pub current: bool,
+    /// Whether it must go by all that was final when it arrived, if its poster has said.
+    pub current: Option<bool>,
 }
 
 impl Post {
@@ -106,7 +106,7 @@ impl Gateway {
     /// Within a burst of posts the newest proven terms will do. A refusal is a promise, and its poster
     /// may just have changed the terms, so that takes current ones.
     async fn decide_surely(self: &Arc<Self>, post: &Post) -> Result<BlockStatus, Problem> {
-        if post.current || self.ledger.borrow().may_be_overtaken(post.arrived) {
+        if post.current.unwrap_or_else(|| self.ledger.borrow().may_be_overtaken(post.arrived)) {
             self.confirm(post.arrived).await?;
         } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
             // Another producer may just have had it included.

@@ -100,12 +100,11 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
-    /// Go by all that is final now, also within a second of the last post.
-    // It matters only for a post that follows the last within a second, which can else be signed under
-    // old terms. It is off because each post would wait for a quorum, so that no producer made ten a
-    // second. Turn it on just after a chain update. See `journal/bug-180-one-post-for-each-round.md`.
-    #[serde(default)]
-    current: bool,
+    /// Whether to go by all that is final now. By default, unless the last post was within a second.
+    // `true` sees a chain update of the last moment, and is not the default because no producer could
+    // then make ten posts a second. `false` saves a quorum's word, and is not the default because the
+    // post may miss another's block. See `journal/bug-325-gateways-in-turns.md`.
+    current: Option<bool>,
 }
 
 /// Hands in a block. It is on the gateway's disk before the answer.
