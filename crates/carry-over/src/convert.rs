@@ -80,8 +80,20 @@ pub fn genesis(old: &ValidatorSet, plan: &Plan, opening: Opening) -> Genesis {
     }
 }
 
-/// A queued block, signed for the new epoch. Its header is the same, and so is its id.
+/// A queued block, signed for the new epoch. It states no time and has one part, so its id is the same.
 pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queued: Queued) -> Draft {
-    let Queued { header, bundle, chain_updates, .. } = queued;
+    let Queued { header: old, bundle, chain_updates, .. } = queued;
+    let header = lattice_protocol::Header {
+        chain: old.chain,
+        number: old.number,
+        parent: old.parent,
+        parent_head: old.parent_head,
+        head: old.head,
+        rules: old.rules,
+        bundle_bytes: old.bundle_bytes,
+        chunk_root: old.chunk_root,
+        cpu_ms: None,
+        parts: Default::default(),
+    };
     Draft { header: SignedHeader::new(new, key, header), bundle, chain_updates, key: None }
 }

@@ -31,7 +31,7 @@ pub use chain_updates::Basis;
 pub use config::Config;
 pub use connections::{BadAuthorities, connections};
 pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
-pub use draft::{Draft, describes};
+pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};

@@ -1,6 +1,6 @@
-//! A chain as the relay knows it: its name, its rules, its headers and its registration.
+//! A chain as the relay knows it: its name, its rules and its registration.
 
-use crate::{Allowance, BlockId, Digest, Head, KeySigned, PublicKey, Statement};
+use crate::{Allowance, BlockId, Digest, Head, PublicKey};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -178,53 +178,6 @@ pub(crate) mod hex_blob {
         hex::deserialize::<D, Vec<u8>>(from).map(Into::into)
     }
 }
-
-/// What a producer signs for each block. It covers the chunk root (R2).
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    BorshSchema,
-)]
-pub struct Header {
-    pub chain: ChainName,
-    /// A chain's first block is number 1, and its parent's id is zero.
-    pub number: u64,
-    pub parent: BlockId,
-    pub parent_head: Head,
-    pub head: Head,
-    pub rules: Digest,
-    pub bundle_bytes: u32,
-    pub chunk_root: Digest,
-}
-
-impl Header {
-    pub fn id(&self) -> BlockId {
-        BlockId(Digest::of(Self::KIND, self).0)
-    }
-
-    pub fn tip(&self) -> Tip {
-        Tip { number: self.number, id: self.id(), head: self.head }
-    }
-
-    pub fn extends(&self, tip: &Tip) -> bool {
-        self.number.checked_sub(1) == Some(tip.number)
-            && self.parent == tip.id
-            && self.parent_head == tip.head
-    }
-}
-
-impl Statement for Header {
-    const KIND: &'static str = "header";
-}
-
-pub type SignedHeader = KeySigned<Header>;
 
 /// A block as its child needs to know it.
 #[derive(

@@ -23,6 +23,7 @@ mod finalization;
 pub mod format;
 mod founding;
 mod genesis;
+mod header;
 pub mod hex_text;
 mod keys;
 mod lately;
@@ -44,8 +45,8 @@ mod validator_set;
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
-    BadChainName, CREDIT_MS, ChainName, Header, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES,
-    MAX_PRODUCERS, Registration, Rules, SignedHeader, Tip, WINDOW, queue, window,
+    BadChainName, CREDIT_MS, ChainName, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
+    Registration, Rules, Tip, WINDOW, queue, window,
 };
 pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
 pub use chain_proof::{ChainProof, StateWitness};
@@ -62,6 +63,7 @@ pub use epoch::{CARRIED_EPOCH, Seats, Succession};
 pub use finalization::Finalization;
 pub use founding::{Founded, deal};
 pub use genesis::{Genesis, GenesisError, Member, Params, UNSTATED_CHECKERS};
+pub use header::{BadPartCount, Header, MAX_PARTS, PartCount, SignedHeader};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};
 pub use link::{Closing, Keys, Link};
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};

@@ -26,6 +26,8 @@ fn proof(
         rules: Digest([2; 32]),
         bundle_bytes: 3,
         chunk_root: Digest([4; 32]),
+        cpu_ms: None,
+        parts: Default::default(),
     };
     let ruling = |serial| Ruling { block: header.id(), serial, kind, dropped: 0 };
     let tree = Tree::new((0..5).map(|serial| ruling(serial).leaf()).collect());

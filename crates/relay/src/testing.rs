@@ -183,6 +183,8 @@ impl Net {
             rules: self.state.chain(chain).expect("a known chain").rules_at(number).hash,
             bundle_bytes: 1000,
             chunk_root: Digest::of("chunks", &salt),
+            cpu_ms: None,
+            parts: Default::default(),
         }
     }
 

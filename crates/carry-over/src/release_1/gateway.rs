@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use lattice_protocol::{BlockId, ChainName, Digest, Header, decode};
+use lattice_protocol::{BlockId, ChainName, Digest, Head, decode};
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
@@ -11,6 +11,18 @@ use std::{
 
 /// A line break, 64 hex digits and another.
 const CHECKSUM_BYTES: usize = 66;
+
+#[derive(BorshDeserialize)]
+pub struct Header {
+    pub chain: ChainName,
+    pub number: u64,
+    pub parent: BlockId,
+    pub parent_head: Head,
+    pub head: Head,
+    pub rules: Digest,
+    pub bundle_bytes: u32,
+    pub chunk_root: Digest,
+}
 
 /// A block that the gateway accepted, and has not seen end.
 #[derive(BorshDeserialize)]

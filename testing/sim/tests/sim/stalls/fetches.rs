@@ -33,6 +33,8 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
             rules: producer.chain.rules.hash(),
             bundle_bytes: MAX_BUNDLE_BYTES,
             chunk_root: Digest(chunks.root()),
+            cpu_ms: None,
+            parts: Default::default(),
         };
         let has_data =
             |&liar: &u16| thresholds.chunk_of(&header.id(), liar) < thresholds.data_chunks();

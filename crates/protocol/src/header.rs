@@ -1,0 +1,177 @@
+//! What a producer signs for each block, and the block's id.
+
+use crate::{BlockId, ChainName, Digest, Head, KeySigned, Statement, Tip};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{fmt, io, str::FromStr};
+use utoipa::ToSchema;
+
+/// Each part takes a process and a copy of the bundle on every checker.
+pub const MAX_PARTS: u8 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a block has 1 to {MAX_PARTS} parts")]
+pub struct BadPartCount;
+
+/// In how many parts a block is checked. They share its bundle, and can run at the same time.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(try_from = "u8")]
+pub struct PartCount(u8);
+
+impl PartCount {
+    pub const ONE: Self = Self(1);
+
+    pub fn get(self) -> u8 {
+        self.0
+    }
+
+    fn is_one(&self) -> bool {
+        *self == Self::ONE
+    }
+}
+
+impl Default for PartCount {
+    fn default() -> Self {
+        Self::ONE
+    }
+}
+
+impl TryFrom<u8> for PartCount {
+    type Error = BadPartCount;
+
+    fn try_from(count: u8) -> Result<Self, BadPartCount> {
+        (1..=MAX_PARTS).contains(&count).then_some(Self(count)).ok_or(BadPartCount)
+    }
+}
+
+impl FromStr for PartCount {
+    type Err = BadPartCount;
+
+    fn from_str(text: &str) -> Result<Self, BadPartCount> {
+        text.parse::<u8>().map_err(|_| BadPartCount)?.try_into()
+    }
+}
+
+impl BorshDeserialize for PartCount {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        u8::deserialize_reader(reader)?.try_into().map_err(io::Error::other)
+    }
+}
+
+impl fmt::Display for PartCount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a producer signs for each block. It covers the chunk root (R2).
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSchema,
+)]
+pub struct Header {
+    pub chain: ChainName,
+    /// A chain's first block is number 1, and its parent's id is zero.
+    pub number: u64,
+    pub parent: BlockId,
+    pub parent_head: Head,
+    pub head: Head,
+    pub rules: Digest,
+    pub bundle_bytes: u32,
+    pub chunk_root: Digest,
+    /// The CPU time that all its parts take together on the reference core. By default, and at most,
+    /// all that its chain is allowed for a block.
+    // Nothing fills this in from a measurement, or a block that is made again would get another id.
+    // See `journal/declared-time-in-the-header.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_ms: Option<u32>,
+    /// By default one.
+    #[serde(default, skip_serializing_if = "PartCount::is_one")]
+    pub parts: PartCount,
+}
+
+impl Header {
+    /// The last two fields count only if one is stated. So the blocks of the first release, which had
+    /// neither, keep their ids, and their proofs still hold.
+    pub fn id(&self) -> BlockId {
+        let Self { chain, number, parent, parent_head, head, rules, bundle_bytes, .. } = self;
+        let first =
+            (chain, number, parent, parent_head, head, rules, bundle_bytes, self.chunk_root);
+        let is_plain = self.cpu_ms.is_none() && self.parts.is_one();
+        BlockId(
+            if is_plain { Digest::of(Self::KIND, &first) } else { Digest::of(Self::KIND, self) }.0,
+        )
+    }
+
+    /// The time that it declares, if its chain is allowed `allowed_ms` for a block.
+    pub fn time_ms(&self, allowed_ms: u32) -> u32 {
+        self.cpu_ms.map_or(allowed_ms, |stated| stated.min(allowed_ms))
+    }
+
+    pub fn tip(&self) -> Tip {
+        Tip { number: self.number, id: self.id(), head: self.head }
+    }
+
+    pub fn extends(&self, tip: &Tip) -> bool {
+        self.number.checked_sub(1) == Some(tip.number)
+            && self.parent == tip.id
+            && self.parent_head == tip.head
+    }
+}
+
+impl Statement for Header {
+    const KIND: &'static str = "header";
+}
+
+pub type SignedHeader = KeySigned<Header>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Proof, decode, encode};
+
+    fn of_the_first_release() -> Proof {
+        serde_json::from_str(include_str!("../../../golden/release-1/proof.json")).unwrap()
+    }
+
+    #[test]
+    fn the_id_covers_whatever_is_stated_and_is_the_first_releases_otherwise() {
+        let Proof { header: plain, ruling, .. } = of_the_first_release();
+        assert_eq!(plain.id(), ruling.block);
+        let mut ids = std::collections::BTreeSet::new();
+        for cpu_ms in [None, Some(0), Some(1), Some(u32::MAX)] {
+            for parts in (1..=MAX_PARTS).map(PartCount) {
+                let header = Header { cpu_ms, parts, ..plain.clone() };
+                assert!(ids.insert(header.id()));
+                assert_eq!(decode::<Header>(&encode(&header)).unwrap(), header);
+                let json = serde_json::to_value(&header).unwrap();
+                assert_eq!(serde_json::from_value::<Header>(json).unwrap(), header);
+            }
+        }
+    }
+
+    #[test]
+    fn no_header_declares_more_than_its_chain_is_allowed() {
+        let time = |cpu_ms| Header { cpu_ms, ..of_the_first_release().header }.time_ms(800);
+        assert_eq!([None, Some(20), Some(801)].map(time), [800, 20, 800]);
+    }
+
+    #[test]
+    fn no_encoding_gives_a_block_no_parts_or_too_many() {
+        for count in [0, MAX_PARTS + 1] {
+            assert!(decode::<PartCount>(&[count]).is_err());
+            assert!(serde_json::from_value::<PartCount>(count.into()).is_err());
+            assert_eq!(count.to_string().parse::<PartCount>(), Err(BadPartCount));
+        }
+    }
+}
