@@ -1,9 +1,9 @@
 //! What a producer signs for each block, and the block's id.
 
-use crate::{BlockId, ChainName, Digest, Head, KeySigned, Statement, Tip};
+use crate::{BlockId, ChainName, Digest, Head, KeySigned, Statement, Tip, decode};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{fmt, io, str::FromStr};
+use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
 
 /// Each part takes a process and a copy of the bundle on every checker.
@@ -15,16 +15,44 @@ pub struct BadPartCount;
 
 /// In how many parts a block is checked. They share its bundle, and can run at the same time.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSchema,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
-#[serde(try_from = "u8")]
-pub struct PartCount(u8);
+#[serde(try_from = "u8", into = "u8")]
+#[schema(value_type = u8)]
+pub struct PartCount(Count);
+
+/// No other count has an encoding, so no rule has to refuse one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize,
+)]
+enum Count {
+    #[default]
+    One,
+    Two,
+    Three,
+    Four,
+    Five,
+    Six,
+    Seven,
+    Eight,
+}
 
 impl PartCount {
-    pub const ONE: Self = Self(1);
+    pub const ONE: Self = Self(Count::One);
 
     pub fn get(self) -> u8 {
-        self.0
+        self.0 as u8 + 1
     }
 
     fn is_one(&self) -> bool {
@@ -32,9 +60,9 @@ impl PartCount {
     }
 }
 
-impl Default for PartCount {
-    fn default() -> Self {
-        Self::ONE
+impl From<PartCount> for u8 {
+    fn from(count: PartCount) -> Self {
+        count.get()
     }
 }
 
@@ -42,7 +70,7 @@ impl TryFrom<u8> for PartCount {
     type Error = BadPartCount;
 
     fn try_from(count: u8) -> Result<Self, BadPartCount> {
-        (1..=MAX_PARTS).contains(&count).then_some(Self(count)).ok_or(BadPartCount)
+        decode(&[count.wrapping_sub(1)]).map_err(|_| BadPartCount)
     }
 }
 
@@ -54,15 +82,9 @@ impl FromStr for PartCount {
     }
 }
 
-impl BorshDeserialize for PartCount {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        u8::deserialize_reader(reader)?.try_into().map_err(io::Error::other)
-    }
-}
-
 impl fmt::Display for PartCount {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.get().fmt(f)
     }
 }
 
@@ -138,7 +160,7 @@ pub type SignedHeader = KeySigned<Header>;
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Proof, decode, encode};
+    use crate::{Proof, encode};
 
     fn of_the_first_release() -> Proof {
         serde_json::from_str(include_str!("../../../golden/release-1/proof.json")).unwrap()
@@ -150,7 +172,7 @@ mod tests {
         assert_eq!(plain.id(), ruling.block);
         let mut ids = std::collections::BTreeSet::new();
         for cpu_ms in [None, Some(0), Some(1), Some(u32::MAX)] {
-            for parts in (1..=MAX_PARTS).map(PartCount) {
+            for parts in (1..=MAX_PARTS).map(|count| count.try_into().unwrap()) {
                 let header = Header { cpu_ms, parts, ..plain.clone() };
                 assert!(ids.insert(header.id()));
                 assert_eq!(decode::<Header>(&encode(&header)).unwrap(), header);
@@ -169,7 +191,7 @@ mod tests {
     #[test]
     fn no_encoding_gives_a_block_no_parts_or_too_many() {
         for count in [0, MAX_PARTS + 1] {
-            assert!(decode::<PartCount>(&[count]).is_err());
+            assert!(decode::<PartCount>(&[count.wrapping_sub(1)]).is_err());
             assert!(serde_json::from_value::<PartCount>(count.into()).is_err());
             assert_eq!(count.to_string().parse::<PartCount>(), Err(BadPartCount));
         }
