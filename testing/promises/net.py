@@ -29,6 +29,8 @@ DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syn
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 # A tied process dies with the thread that started it, so one lasting thread starts them all.
 STARTER = concurrent.futures.ThreadPoolExecutor(1)
+# The cases register chains at rates that the default machines do not carry.
+AMPLE = ("--cores", 1000, "--link-mbit", 100_000, "--blocks-per-s", 10_000)
 
 
 def at_once(work, items, threads=16):
@@ -380,7 +382,7 @@ class Net:
             card = self.must("keygen", f"h{i}/seed.key", "--validator", f"{host}:{18000 + i}", "--api", f"http://{host}:{api + i}")
             (self.folder / f"h{i}/card").write_text(card)
         self.keys = {name: self.must("keygen", f"{name}.key") for name in ("registrar", "owner", "a", "b")}
-        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *(f"h{i}/card" for i in everyone))
+        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *AMPLE, *(f"h{i}/card" for i in everyone))
         meeting = ("--folder", "shared", "--plan", plan)
         at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"h{i}/seed.key"), everyone, 64)
         genesis = json.loads(self.must("ceremony", "verify", *meeting))

@@ -7,9 +7,11 @@ use crate::{
 use anyhow::Context;
 use lattice_client::Draft;
 use lattice_protocol::{
-    Allowance, CARRIED_EPOCH, Genesis, InheritedChain, Limits, Member, Opening, Part, Proof, Rules,
-    SignedHeader, SigningKey, Succession, Tip, ValidatorSet, format,
+    Allowance, CARRIED_EPOCH, Genesis, InheritedChain, Limits, Member, Opening, Part, Proof,
+    Reservation, Rules, SignedHeader, SigningKey, Succession, Thresholds, Tip, ValidatorSet,
+    format,
 };
+use lattice_relay::usual_reservation;
 
 const OLD_PART_BYTES: usize = 64 << 10;
 
@@ -19,6 +21,7 @@ fn limits(old::Limits { fuel, memory_bytes, bundle_bytes }: old::Limits) -> Limi
 
 /// A sealed chain, with what the seal took from its `former` terms put back.
 pub fn chain(
+    plan: &Plan,
     snapshot: &Snapshot,
     sealed: &old::Chain,
     former: &Terms,
@@ -37,12 +40,22 @@ pub fn chain(
     let old::Chain { interval_ms, burst, module_quota, .. } = *sealed;
     let old::Tip { number, id, head } = sealed.finalized;
     let limits = limits(refuelled(sealed.limits));
+    let usual = Allowance {
+        limits,
+        reservation: Reservation::usual(limits),
+        interval_ms,
+        burst,
+        module_quota,
+    };
+    let reservation = plan.reservations.get(&sealed.name).copied().unwrap_or_else(|| {
+        usual_reservation(Thresholds::new(plan.validators.len()), plan.params.machines, usual)
+    });
     Ok(InheritedChain {
         name: sealed.name.clone(),
         owner: sealed.owner,
         producers: sealed.producers.clone(),
         suspects: sealed.suspects.clone(),
-        allowance: Allowance { limits, interval_ms, burst, module_quota },
+        allowance: Allowance { reservation, ..usual },
         sequence: sealed.sequence,
         registrar_sequence: sealed.registrar_sequence,
         suspended: former.suspended,

@@ -59,6 +59,12 @@ impl Contents {
         self.plan.check(old.genesis())?;
         let snapshot = Snapshot::read(old, &self.snapshot)?;
         snapshot.check_sealed()?;
+        for name in self.plan.reservations.keys() {
+            ensure!(
+                self.terms.contains_key(name),
+                "the plan reserves for {name}, which is no chain"
+            );
+        }
         let chains = snapshot.chains.iter().map(|sealed| {
             let name = &sealed.name;
             let former = self.terms.get(name);
@@ -68,7 +74,7 @@ impl Contents {
                 proof.genesis == old.hash() && proof.verify(old) == Ok(sealed.finalized.id)
             };
             ensure!(proof.iter().all(is_of_tip), "the proof of {name}'s tip does not hold");
-            convert::chain(&snapshot, sealed, former, proof)
+            convert::chain(&self.plan, &snapshot, sealed, former, proof)
         });
         let opening = Opening {
             height: snapshot.height,

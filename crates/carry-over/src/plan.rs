@@ -1,9 +1,9 @@
 //! What the registrar chooses for the successor.
 
 use anyhow::ensure;
-use lattice_protocol::{Genesis, Params};
+use lattice_protocol::{ChainName, Genesis, Params, Reservation};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How far above the old ports the proposed ones are.
 const PORT_STEP: u16 = 100;
@@ -15,6 +15,9 @@ pub struct Plan {
     pub params: Params,
     /// In the genesis's order.
     pub validators: Vec<Place>,
+    /// What chains reserve. One that is not listed gets what a new chain with its limits would.
+    #[serde(default)]
+    pub reservations: BTreeMap<ChainName, Reservation>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,13 +40,17 @@ impl Plan {
             .validators
             .iter()
             .map(|it| Place { address: moved(&it.address), api: moved(&it.api) });
-        Self { params: old.params.clone(), validators: places.collect() }
+        Self {
+            params: old.params.clone(),
+            validators: places.collect(),
+            reservations: BTreeMap::new(),
+        }
     }
 
     pub fn check(&self, old: &Genesis) -> anyhow::Result<()> {
         let (listed, size) = (self.validators.len(), old.validators.len());
         ensure!(listed == size, "the plan has {listed} validators, and the network has {size}");
-        self.params.check_beside(&old.registrar)?;
+        self.params.check()?;
         // It also says for how long reads of old blocks are passed on.
         ensure!(
             self.params.retention_ms >= old.params.retention_ms,

@@ -65,6 +65,11 @@ fn the_successor_starts_with_all_that_the_old_network_had() {
     }
 }
 
+fn reserve(contents: &mut Contents, chain: &str, cpu_ms: u32) {
+    let reservation = lattice_protocol::Reservation::full(cpu_ms);
+    contents.plan.reservations.insert(chain.parse().unwrap(), reservation);
+}
+
 #[test]
 fn a_file_that_was_changed_is_refused() {
     let (old, contents) = sealed();
@@ -72,11 +77,15 @@ fn a_file_that_was_changed_is_refused() {
     assert!(stranger.successor(&old).is_err());
     let package = contents.sign(&old, &registrar()).unwrap();
     type Change = fn(&mut Contents);
-    let changes: [(&str, Change); 11] = [
+    let changes: [(&str, Change); 15] = [
         ("has not signed", |it| it.plan.validators[0].api = "http://localhost:1".into()),
         ("has not signed", |it| it.plan.params.period_heights += 1),
         ("has not signed", |it| it.terms.values_mut().for_each(|terms| terms.suspended = true)),
         ("has not signed", |it| it.proofs.clear()),
+        ("has not signed", |it| reserve(it, "busy", 100)),
+        ("most time for a block", |it| reserve(it, "busy", 5000)),
+        ("is no chain", |it| reserve(it, "bsuy", 100)),
+        ("link in Mbit/s", |it| it.plan.params.machines.link_mbit = 10),
         ("is taken", |it| it.plan.validators[0] = it.plan.validators[1].clone()),
         ("the plan has 1 validators", |it| it.plan.validators.truncate(1)),
         ("retention_ms", |it| it.plan.params.retention_ms -= 1),

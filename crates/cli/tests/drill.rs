@@ -165,7 +165,10 @@ fn a_drill_through_gateways_on_stated_hardware_fails_on_one_class_alone() {
     }
     assert_eq!(report["blocks"]["executed_again"], 10, "{report:#}");
     let settings = &report["settings"];
-    assert!(settings["genesis_fitted"] == false && settings["least_checkers"] == 3, "{settings}");
+    assert!(
+        settings["genesis_fitted"] == false && settings["machines"]["workers"] == 2,
+        "{settings}"
+    );
     assert_eq!(settings["pace_ms"], lattice_protocol::Params::default().block_time_ms);
     #[cfg(target_os = "linux")]
     assert!(report["event_loop_busy"]["mean"].as_f64() > Some(0.0), "{report:#}");
@@ -193,7 +196,7 @@ fn a_drill_on_four_continents_passes_although_one_is_cut_off_for_a_while() {
 #[test]
 fn a_load_that_the_stated_hardware_cannot_carry_fails_before_anything_starts() {
     let dir = tempfile::tempdir().unwrap();
-    let scenario = through_gateways("[hardware]\ncores = 2").replace("= 1500", "= 250");
+    let scenario = through_gateways("[hardware]\ncores = 2").replace("[1, 5]", "[1, 1500]");
     fs::write(dir.path().join("s.toml"), scenario).unwrap();
     let said = expect(lattice(dir.path(), "drill s.toml").output().unwrap(), false);
     assert!(said.contains("must refuse toy-2 of class work, after 2 of 3 chains"), "{said}");

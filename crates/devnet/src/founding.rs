@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use lattice_files as files;
 use lattice_node::{Config, keyfile};
 use lattice_protocol::{
-    ChainName, Founded, Genesis, Limits, MAX_VALIDATORS, Registration, Rules, Seed, SigningKey,
+    ChainName, Founded, Limits, MAX_VALIDATORS, Registration, Rules, Seed, SigningKey,
     ValidatorIndex, ValidatorSet, deal,
 };
 use serde::{Deserialize, Serialize};
@@ -106,7 +106,7 @@ impl Founding {
     fn resume(site: &Site, options: &Options, mut manifest: Manifest) -> Result<Self> {
         let json = lattice_files::read_text(&site.genesis())
             .context("cannot read the devnet's genesis")?;
-        let mut genesis: Genesis = serde_json::from_str(&json)?;
+        let mut genesis = ValidatorSet::from_json(json.as_bytes())?.genesis().clone();
         genesis.check_current()?;
         let known = |name: &ChainName| genesis.chains.iter().any(|chain| chain.name == *name);
         ensure!(

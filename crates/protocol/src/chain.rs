@@ -1,6 +1,6 @@
 //! A chain as the relay knows it: its name, its rules and its registration.
 
-use crate::{Allowance, BlockId, Digest, Head, PublicKey};
+use crate::{Allowance, BlockId, Digest, Head, PublicKey, Reservation};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -216,6 +216,7 @@ pub struct Registration {
     pub owner: PublicKey,
     pub producers: Vec<PublicKey>,
     pub rules: Rules,
+    pub reservation: Reservation,
     pub interval_ms: u32,
     /// How many blocks it may hand in at once after a pause.
     pub burst: u32,
@@ -232,6 +233,7 @@ impl Registration {
             owner: producer,
             producers: vec![producer],
             module_quota: rules.usual_quota(),
+            reservation: Reservation::usual(rules.limits),
             rules,
             interval_ms: 6000,
             burst: 16,
@@ -241,8 +243,8 @@ impl Registration {
 
     /// The limits of its first rules are the most that it is allowed.
     pub fn allowance(&self) -> Allowance {
-        let Self { interval_ms, burst, module_quota, .. } = *self;
-        Allowance { limits: self.rules.limits, interval_ms, burst, module_quota }
+        let Self { reservation, interval_ms, burst, module_quota, .. } = *self;
+        Allowance { limits: self.rules.limits, reservation, interval_ms, burst, module_quota }
     }
 
     /// The parent of the chain's first block.

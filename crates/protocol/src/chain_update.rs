@@ -1,7 +1,7 @@
 //! Chain updates: the signed instructions of the registrar and of chains' owners.
 
 use crate::{
-    ChainName, Digest, KeySigned, Limits, PublicKey, Registration, Rules, Statement,
+    ChainName, Digest, KeySigned, Limits, PublicKey, Registration, Reservation, Rules, Statement,
     chain::hex_blob,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -34,10 +34,21 @@ pub const FROM_NEXT: u64 = 0;
 pub struct Allowance {
     /// The most that its rules may give one block.
     pub limits: Limits,
+    pub reservation: Reservation,
     pub interval_ms: u32,
     pub burst: u32,
     /// Bytes for all its modules together: in force, waiting to start, and being uploaded.
     pub module_quota: u32,
+}
+
+impl Allowance {
+    pub fn mean_cpu_ms(&self) -> u32 {
+        self.reservation.mean_cpu_ms.unwrap_or(u32::MAX).min(self.reservation.cpu_ms)
+    }
+
+    pub fn mean_bundle_bytes(&self) -> u32 {
+        self.reservation.mean_bundle_bytes.unwrap_or(u32::MAX).min(self.limits.bundle_bytes)
+    }
 }
 
 /// A piece of a module. The one at offset zero replaces the chain's earlier upload.

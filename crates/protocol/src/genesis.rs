@@ -2,7 +2,7 @@
 
 use crate::{
     BlsKey, BlsSignature, Digest, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_VALIDATORS,
-    PublicKey, Registration, Succession, bls, format,
+    Machines, PublicKey, Registration, Succession, bls, format,
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
@@ -15,10 +15,6 @@ const MAX_FUEL: u64 = 2_000_000_000;
 /// What the stated load needs: sixty chains of 6 s with the default limits, and three blocks of each
 /// pending, as they are while a third lie.
 const DEFAULT_CHECKERS: u32 = 157;
-
-/// The `least_checkers` of a genesis that has no such field. Its hash leaves that number out. Every
-/// draw follows from that hash, so test networks whose seeds were chosen with it still state it.
-pub const UNSTATED_CHECKERS: u32 = 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
@@ -110,18 +106,9 @@ pub struct Params {
     pub idle_blocks: u32,
     /// The workers for checks that every validator has at least. The relay chain includes no more
     /// work than so many can end in time, and the registrar's allowances must fit them.
-    #[serde(default = "unstated_checkers")]
-    #[borsh(serialize_with = "unless_unstated")]
     pub least_checkers: u32,
-}
-
-fn unstated_checkers() -> u32 {
-    UNSTATED_CHECKERS
-}
-
-/// A genesis from before that setting keeps its hash. See [`Params::check_beside`].
-fn unless_unstated(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
-    if *checkers == UNSTATED_CHECKERS { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
+    /// The registrar grants only what these carry when every block is disputed.
+    pub machines: Machines,
 }
 
 impl Params {
@@ -146,25 +133,12 @@ impl Params {
             retention_ms: 24 * 3600 * 1000,
             caps: Limits { fuel: MAX_FUEL, memory_bytes: 256 << 20, ..Limits::default() },
             module_bytes: MAX_MODULE_BYTES,
-            total_module_bytes: 64 << 20,
+            total_module_bytes: 128 << 20,
             approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
             idle_blocks: 256,
             least_checkers: DEFAULT_CHECKERS,
+            machines: Machines::default(),
         }
-    }
-
-    /// Whether these settings may found a network with this registrar.
-    ///
-    /// A genesis and a plan are hashed with the settings, the registrar and the number of validators
-    /// in a row. Without `least_checkers`, that number is where the key would otherwise end. So a key
-    /// that ends like such a number would let the same bytes be read both ways. One in four million does.
-    pub fn check_beside(&self, registrar: &PublicKey) -> Result<(), GenesisError> {
-        let [.., a, b, c, d] = registrar.0;
-        let ends_like_a_count = u32::from_le_bytes([a, b, c, d]) as usize <= MAX_VALIDATORS;
-        if self.least_checkers != UNSTATED_CHECKERS && ends_like_a_count {
-            return Err(GenesisError::Registrar);
-        }
-        self.check()
     }
 
     /// Whether every setting is in its range.
@@ -179,6 +153,9 @@ impl Params {
                 (1..=MAX_BUNDLE_BYTES).contains(&self.caps.bundle_bytes),
             ),
             ("least_checkers", self.least_checkers > 0),
+            ("machines.workers", self.machines.workers > 0),
+            ("machines.link_mbit", self.machines.link_mbit > 0),
+            ("machines.blocks_per_s", self.machines.blocks_per_s > 0),
             ("module_bytes (1 to 4 MiB)", (1..=MAX_MODULE_BYTES).contains(&self.module_bytes)),
             // A snapshot is one record on the disk.
             ("total_module_bytes (up to 512 MiB)", self.total_module_bytes <= 512 << 20),
@@ -217,6 +194,7 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    /// For a genesis that was read in version 1, ask its [`ValidatorSet`](crate::ValidatorSet).
     pub fn hash(&self) -> Digest {
         match &self.follows {
             None => Digest::of("genesis", self),
@@ -250,7 +228,7 @@ impl Genesis {
         let unsound = |m: &Member| !seen.insert(m.voting) || m.identity.parsed().is_none();
         match self.validators.iter().position(unsound) {
             Some(index) => Err(GenesisError::Key(index)),
-            None => self.params.check_beside(&self.registrar),
+            None => self.params.check(),
         }
     }
 

@@ -35,8 +35,12 @@ pub struct ValidatorSet {
 impl ValidatorSet {
     /// See also [`Genesis::check_possession`].
     pub fn new(genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
+        Self::with_hash(genesis.hash(), genesis)
+    }
+
+    fn with_hash(hash: Digest, genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
         genesis.check_shape()?;
-        let (hash, lineage) = (genesis.hash(), Lineage::of(&genesis));
+        let lineage = Lineage::of(&genesis);
         Self::assemble(genesis, hash, lineage)
     }
 
@@ -83,9 +87,13 @@ impl ValidatorSet {
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
-        crate::format::FIRST_GENESIS
-            .check_json(json)
-            .or_else(|_| crate::format::GENESIS.check_json(json))?;
+        match crate::format::GENESIS.check_json(json) {
+            Err(other) if crate::format::FIRST_GENESIS.check(other.found).is_ok() => {
+                let (hash, genesis) = crate::first_genesis::read(json)?;
+                return Self::with_hash(hash, genesis);
+            }
+            checked => checked?,
+        }
         Self::new(serde_json::from_slice(json)?)
     }
 

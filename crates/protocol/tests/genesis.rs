@@ -1,8 +1,9 @@
-//! A genesis's hash names one genesis, although it leaves out the unstated number of checkers.
+//! The hash of a genesis of version 1 names one genesis, although it leaves out the unstated number of checkers.
 
 use lattice_protocol::*;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
+use serde_json::{Value, json};
 
 const MEMBER_BYTES: usize = 272;
 
@@ -10,37 +11,46 @@ fn take<const N: usize>(bytes: &mut &[u8]) -> [u8; N] {
     bytes.split_off(..N).unwrap().try_into().unwrap()
 }
 
-/// The genesis whose encoding ends with these bytes, from its registrar on.
-fn read(least_checkers: u32, sample: &Genesis, mut bytes: &[u8]) -> Genesis {
+/// A registration of that version.
+type Chain = (ChainName, PublicKey, Vec<PublicKey>, Rules, u32, u32, u32, Head);
+
+/// The genesis file whose encoding ends with these bytes, from its registrar on.
+fn read(least_checkers: u32, mut bytes: &[u8]) -> Value {
+    let mut file: Value =
+        serde_json::from_str(include_str!("../../../golden/release-1/genesis.json")).unwrap();
     let bytes = &mut bytes;
-    let registrar = PublicKey(take(bytes));
-    let validators = (0..u32::from_le_bytes(take(bytes))).map(|_| Member {
-        identity: PublicKey(take(bytes)),
-        voting: BlsKey(take(bytes)),
-        possession: BlsSignature(take(bytes)),
-        beacon: BlsKey(take(bytes)),
-        ..sample.validators[0].clone()
+    file["params"]["least_checkers"] = json!(least_checkers);
+    file["registrar"] = json!(PublicKey(take(bytes)));
+    let validators = (0..u32::from_le_bytes(take(bytes))).map(|_| {
+        json!({"identity": PublicKey(take(bytes)), "voting": BlsKey(take(bytes)),
+            "possession": BlsSignature(take(bytes)), "beacon": BlsKey(take(bytes)),
+            "address": "", "api": ""})
     });
-    let validators = validators.collect();
-    let (beacon_key, chains) = (BlsKey(take(bytes)), decode(bytes).unwrap());
-    let params = Params { least_checkers, ..sample.params.clone() };
-    Genesis { params, registrar, validators, beacon_key, chains, ..sample.clone() }
+    file["validators"] = validators.collect();
+    file["beacon_key"] = json!(BlsKey(take(bytes)));
+    let chains = decode::<Vec<Chain>>(bytes).unwrap().into_iter().map(|it| {
+        json!({"name": it.0, "owner": it.1, "producers": it.2, "rules": it.3, "interval_ms": it.4,
+            "burst": it.5, "module_quota": it.6, "first_head": it.7})
+    });
+    file["chains"] = chains.collect();
+    file
 }
 
 /// The same bytes, read as five validators and no chain, and four bytes later as four and one chain.
 /// The first has its beacon's key where the second has the end of its chain.
-fn twins(sample: &Genesis, members: &[u8], beacon: BlsKey) -> [Genesis; 2] {
-    let mut chain = Registration::new(
-        "a".parse().unwrap(),
-        sample.registrar,
-        Rules { module: vec![0; 159].into(), limits: Limits::default() },
-    );
-    chain.producers.clear();
+fn twins(sample: &Genesis, members: &[u8], beacon: BlsKey) -> [Value; 2] {
+    let rules = Rules { module: vec![0; 159].into(), limits: Limits::default() };
+    let name = "a".parse().unwrap();
+    let chain: Chain = (name, sample.registrar, Vec::new(), rules, 6000, 16, 1 << 18, Head::ZERO);
     let mut bytes = [&[7; 32][..], &5u32.to_le_bytes(), members, &beacon.0].concat();
     bytes.extend(encode(&vec![chain]));
     let end = bytes.len() - 100;
     bytes[end..].copy_from_slice(&[&sample.beacon_key.0[..], &[0; 4]].concat());
-    [read(UNSTATED_CHECKERS, sample, &bytes), read(0x0707_0707, sample, &bytes[4..])]
+    [read(48, &bytes), read(0x0707_0707, &bytes[4..])]
+}
+
+fn hash(file: &Value) -> Option<Digest> {
+    ValidatorSet::from_json(file.to_string().as_bytes()).ok().map(|set| set.hash())
 }
 
 /// Whether there are these keys of a member at the start of `bytes`.
@@ -79,9 +89,8 @@ fn two_genesis_files_with_one_hash_are_not_both_accepted() {
     })
     .flatten()
     .map(|beacon| twins(&sample, &members, beacon))
-    .find(|[first, _]| ValidatorSet::from_json(first.to_json().as_bytes()).is_ok())
+    .find(|[first, _]| hash(first).is_some())
     .unwrap();
-    assert_ne!(first.validators, second.validators);
-    let accepted = ValidatorSet::from_json(second.to_json().as_bytes());
-    assert!(accepted.is_err() || first.hash() != second.hash(), "two networks have one hash");
+    assert_ne!(first["validators"], second["validators"]);
+    assert_ne!(hash(&first), hash(&second), "two networks have one hash");
 }

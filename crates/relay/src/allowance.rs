@@ -2,7 +2,7 @@
 //! ask for less.
 
 use crate::{Chain, Rejection, State};
-use lattice_protocol::{Allowance, ChainName, Limits, Params};
+use lattice_protocol::{Allowance, ChainName, Limits, MAX_CPU_MS, ValidatorSet};
 use std::sync::Arc;
 
 pub const MAX_BURST: u32 = 256;
@@ -29,15 +29,19 @@ impl State {
     /// the others do.
     pub(crate) fn vet_allowance(
         &self,
-        params: &Params,
+        validator_set: &ValidatorSet,
         name: &ChainName,
         new: &Allowance,
         asked: Option<u64>,
     ) -> Result<(), Rejection> {
+        let params = validator_set.params();
         vet_limits(new.limits, params.caps_in_force(), CAPS)?;
         Rejection::at_least("the least interval", new.interval_ms, 1)?;
         Rejection::at_least("the least burst", new.burst, 1)?;
         Rejection::at_most("the largest burst", new.burst, MAX_BURST)?;
+        Rejection::at_least("the least time for a block", new.mean_cpu_ms(), 1)?;
+        Rejection::at_most("the most time for a block", new.reservation.cpu_ms, MAX_CPU_MS)?;
+        self.vet_reservation(validator_set, name, new)?;
         self.vet_capacity(params, name, new, asked)?;
         // A chain whose quota was cut still holds the modules that it had.
         let promised = |chain: &Chain| chain.module_bytes().max(chain.module_quota.into());
@@ -53,12 +57,18 @@ impl State {
 
 impl Chain {
     pub fn allowance(&self) -> Allowance {
-        let Self { limits, interval_ms, burst, module_quota, .. } = *self;
-        Allowance { limits, interval_ms, burst, module_quota }
+        let Self { limits, reservation, interval_ms, burst, module_quota, .. } = *self;
+        Allowance { limits, reservation, interval_ms, burst, module_quota }
     }
 
     pub(crate) fn vet_lowering(&self, new: &Allowance) -> Result<(), Rejection> {
         vet_limits(new.limits, self.limits, ALLOWED)?;
+        let old = self.allowance();
+        let (cpu_ms, old_cpu_ms) = (new.reservation.cpu_ms, old.reservation.cpu_ms);
+        Rejection::at_most("the chain's time for a block", cpu_ms, old_cpu_ms)?;
+        Rejection::at_most("the chain's mean time", new.mean_cpu_ms(), old.mean_cpu_ms())?;
+        let (bytes, old_bytes) = (new.mean_bundle_bytes(), old.mean_bundle_bytes());
+        Rejection::at_most("the chain's mean bundle", bytes, old_bytes)?;
         Rejection::at_least("the chain's interval", new.interval_ms, self.interval_ms)?;
         Rejection::at_most("the chain's burst", new.burst, self.burst)?;
         self.vet_quota(new.module_quota.into())
@@ -119,6 +129,7 @@ impl Chain {
         self.forget_the_past();
         Allowance {
             limits: self.limits,
+            reservation: self.reservation,
             interval_ms: self.interval_ms,
             burst: self.burst,
             module_quota: self.module_quota,

@@ -9,7 +9,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Serial, Tip, window,
+    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Reservation,
+    Serial, Tip, window,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -44,6 +45,7 @@ pub struct Chain {
     pub registrar_sequence: u64,
     /// The most that new rules may give a block.
     pub limits: Limits,
+    pub reservation: Reservation,
     pub module_quota: u32,
     /// While it is suspended, the last block that may still be included.
     pub(crate) suspended_after: Option<u64>,
@@ -90,6 +92,7 @@ impl Chain {
             sequence: 0,
             registrar_sequence: 0,
             limits: registration.rules.limits,
+            reservation: registration.reservation,
             module_quota: registration.module_quota,
             suspended_after: None,
             upload: None,
@@ -234,6 +237,7 @@ impl Commit for Chain {
             sequence,
             registrar_sequence,
             limits,
+            reservation,
             module_quota,
             suspended_after,
             upload,
@@ -260,8 +264,8 @@ impl Commit for Chain {
             out,
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
-        write(out, &(drops, last_forgotten_drop));
         lapses.commit(out);
+        write(out, &(drops, last_forgotten_drop, reservation));
         write(
             out,
             &Vec::from_iter(

@@ -51,11 +51,13 @@ mod pending;
 mod pending_blocks;
 mod pool;
 mod rejection;
+mod reservations;
 mod shared;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod witness;
+mod work;
 
 pub use allowance::MAX_BURST;
 pub use capacity::{calm_pending_ms, checkers_for, make_room, worst_cost_ms};
@@ -74,4 +76,5 @@ pub use offence::{Evidence, Offence, OffenceError, ProvenOffence};
 pub use pending::Pending;
 pub use pool::Pool;
 pub use rejection::{Refusal, Rejection, Standing};
+pub use reservations::{machines_for, usual_reservation};
 pub use state::State;

@@ -59,12 +59,13 @@ impl State {
 
 /// Without a module, since a chain whose quota was cut keeps the modules that it had.
 fn registration_of(old: &InheritedChain) -> Registration {
-    let Allowance { limits, interval_ms, burst, module_quota } = old.allowance;
+    let Allowance { limits, reservation, interval_ms, burst, module_quota } = old.allowance;
     Registration {
         name: old.name.clone(),
         owner: old.owner,
         producers: old.producers.clone(),
         rules: Rules { module: Default::default(), limits },
+        reservation,
         interval_ms,
         burst,
         module_quota,

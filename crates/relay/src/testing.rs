@@ -6,8 +6,8 @@ use lattice_protocol::{
     BlockId, Candidate, ChainInfo, ChainName, ChainProof, ChainUpdate, Digest, Entry,
     FinalityCertificate, Head, Header, KeySigned, Level, Limits, Params, Proof, Registration,
     RelayHeader, Rules, SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey,
-    StateWitness, Tickets, Tip, UNSTATED_CHECKERS, ValidatorIndex, ValidatorKeys, ValidatorSet,
-    Verdict, Votes, WINDOW, deal, finalize_as, merkle::Tree,
+    StateWitness, Tickets, Tip, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+    WINDOW, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -47,8 +47,8 @@ impl Net {
     /// The genesis states enough checkers for each chain to fill its window, whatever `params` say.
     pub fn at_genesis(validators: ValidatorIndex, chains: usize, params: Params) -> Self {
         let needed = crate::checkers_for(chains, rules(0).limits, WINDOW);
-        let least_checkers = needed.max(UNSTATED_CHECKERS);
-        Self::founded(validators, chains, Params { least_checkers, ..params }, rules(0))
+        let (least_checkers, machines) = (needed.max(48), lattice_protocol::Machines::AMPLE);
+        Self::founded(validators, chains, Params { least_checkers, machines, ..params }, rules(0))
     }
 
     pub fn founded(

@@ -78,9 +78,9 @@ pub struct Settings {
     /// The genesis states whatever admits the load, however much that is.
     #[serde(default = "yes")]
     pub genesis_fitted: bool,
-    /// The checkers that the genesis says each validator has.
+    /// What the genesis says that each validator has.
     #[serde(default)]
-    pub least_checkers: u32,
+    pub machines: lattice_protocol::Machines,
 }
 
 fn yes() -> bool {
@@ -110,7 +110,7 @@ impl Settings {
             through: scenario.through,
             hardware: scenario.hardware,
             genesis_fitted: scenario.hardware.is_none(),
-            least_checkers: 0,
+            machines: Default::default(),
         }
     }
 }

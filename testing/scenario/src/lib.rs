@@ -14,7 +14,7 @@ pub use features::Feature;
 pub use regions::Region;
 
 use lattice_adversary::Behaviour;
-use lattice_protocol::{MAX_VALIDATORS, Params};
+use lattice_protocol::{MAX_CPU_MS, MAX_VALIDATORS, Machines, Reservation};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -237,10 +237,16 @@ impl Hardware {
         lattice_policy::default_checkers(self.cores)
     }
 
-    /// A ceremony's defaults, with the checkers that such machines really have.
-    pub fn params(self) -> Params {
-        Params { least_checkers: self.checkers() as u32, ..Params::default() }
+    /// What a ceremony states for them, with these links.
+    pub fn machines(self, links: Option<Links>) -> Machines {
+        let stated = links.and_then(|links| links.mbit_s).map(|rate| rate as u32);
+        Machines::new(self.cores as u32, stated.unwrap_or(Machines::default().link_mbit).max(1))
     }
+}
+
+/// What a chain reserves whose blocks run for up to this long. A producer must leave a margin.
+pub fn reservation_for(most_ms: f64) -> Reservation {
+    Reservation::full(((most_ms * 1.15) as u32 + 10).min(MAX_CPU_MS))
 }
 
 impl Links {

@@ -1,4 +1,4 @@
-use lattice_protocol::Params;
+use lattice_protocol::{Machines, Params};
 
 /// The most that the registrar may allow a chain. They are part of the genesis.
 #[derive(clap::Args)]
@@ -25,6 +25,16 @@ pub struct Caps {
     /// The `checkers` that every validator has at least. All chains' limits must fit them
     #[arg(long, value_name = "N", default_value_t = Params::default().least_checkers)]
     least_checkers: u32,
+    /// The cores that every validator has at least. All chains' reservations must fit them
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..),
+          default_value_t = Machines::default().workers + Machines::SPARE_CORES)]
+    cores: u32,
+    /// The link that every validator has at least, each way
+    #[arg(long, value_name = "MBIT_S", default_value_t = Machines::default().link_mbit)]
+    link_mbit: u32,
+    /// Blocks a second of all chains together
+    #[arg(long, value_name = "N", default_value_t = Machines::default().blocks_per_s)]
+    blocks_per_s: u32,
 }
 
 impl Caps {
@@ -36,6 +46,8 @@ impl Caps {
         params.total_module_bytes = self.total_module_bytes;
         params.idle_blocks = self.idle_blocks;
         params.least_checkers = self.least_checkers;
+        let blocks_per_s = self.blocks_per_s;
+        params.machines = Machines { blocks_per_s, ..Machines::new(self.cores, self.link_mbit) };
         params
     }
 }

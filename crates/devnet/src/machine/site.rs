@@ -64,7 +64,13 @@ pub struct Fitted {
 impl Fitted {
     pub fn params(&self) -> Params {
         let Self { block_time_ms, leader_timeout_ms, retention_ms, .. } = *self;
-        Params { leader_timeout_ms, retention_ms, ..Params::with_block_time(block_time_ms) }
+        let machines = lattice_protocol::Machines::AMPLE;
+        Params {
+            leader_timeout_ms,
+            retention_ms,
+            machines,
+            ..Params::with_block_time(block_time_ms)
+        }
     }
 }
 

@@ -47,7 +47,7 @@ impl Plan {
         if !(4..=MAX_VALIDATORS).contains(&cards.len()) {
             return Err(GenesisError::Size(cards.len()).into());
         }
-        terms.params.check_beside(&terms.registrar)?;
+        terms.params.check()?;
         let voting: BTreeSet<_> = cards.iter().map(|card| card.voting).collect();
         let sound = voting.len() == cards.len()
             && cards.is_sorted_by(|a, b| a.identity < b.identity)

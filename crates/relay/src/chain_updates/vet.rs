@@ -64,7 +64,7 @@ impl State {
             }
             ChainUpdate::SetAllowance { allowance, from_number, .. } => {
                 let chain = chain()?;
-                self.vet_new_allowance(params, chain, allowance, *from_number)?;
+                self.vet_new_allowance(validator_set, chain, allowance, *from_number)?;
                 // An owner's upgrade can overtake it, so this is no fault of its sender.
                 let limited = chain.limited(allowance.limits, *from_number);
                 limited.iter().try_for_each(|(_, rules)| rules.vet_memory())
@@ -76,7 +76,7 @@ impl State {
                 if !chain.limited(allowance.limits, *from_number).is_empty() {
                     vet_upgrade_count(chain.upgrades.len())?;
                 }
-                self.vet_new_allowance(params, chain, allowance, *from_number)
+                self.vet_new_allowance(validator_set, chain, allowance, *from_number)
             }
             ChainUpdate::SetSuspended { .. } => chain().map(drop),
         }?;
@@ -160,13 +160,13 @@ impl State {
 
     fn vet_new_allowance(
         &self,
-        params: &Params,
+        validator_set: &ValidatorSet,
         chain: &Chain,
         allowance: &Allowance,
         from_number: Option<u64>,
     ) -> Result<(), Rejection> {
         chain.vet_start(chain.limits_from(from_number))?;
-        self.vet_allowance(params, &chain.name, allowance, from_number)
+        self.vet_allowance(validator_set, &chain.name, allowance, from_number)
     }
 
     pub(crate) fn vet_registration(
@@ -182,7 +182,7 @@ impl State {
         vet_producers(&new.producers)?;
         vet_module_size(validator_set.params(), bytes)?;
         Rejection::at_most("the chain's module quota", bytes, new.module_quota)?;
-        self.vet_allowance(validator_set.params(), &new.name, &new.allowance(), None)
+        self.vet_allowance(validator_set, &new.name, &new.allowance(), None)
     }
 }
 

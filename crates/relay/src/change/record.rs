@@ -39,6 +39,7 @@ impl Chain {
             producers: self.producers.clone(),
             interval_ms: self.interval_ms,
             burst: self.burst,
+            reservation: self.reservation,
             module_quota: self.module_quota,
             ..Registration::new(self.name.clone(), self.owner, rules)
         }

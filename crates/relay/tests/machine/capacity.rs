@@ -10,7 +10,8 @@ use lattice_relay::{
 /// Its chains have the default limits, so a block counts as 6.53 s.
 fn stating(least_checkers: u32, chains: usize) -> Net {
     let rules = Rules { limits: Limits::default(), ..rules(0) };
-    let mut net = Net::founded(10, chains, Params { least_checkers, ..Params::default() }, rules);
+    let params = Params { least_checkers, machines: Machines::AMPLE, ..Params::default() };
+    let mut net = Net::founded(10, chains, params, rules);
     net.step(&net.commitments_due());
     net
 }
@@ -156,7 +157,7 @@ fn sixty_chains_need_the_checkers_that_the_guide_gives() {
 #[test]
 fn the_default_genesis_admits_the_briefs_sixty_chains_at_their_rate() {
     let rules = Rules { limits: Limits { fuel: 400_000_000, ..Limits::default() }, ..rules(0) };
-    let mut net = Net::founded(10, 60, Params::default(), rules);
+    let mut net = Net::founded(100, 60, Params::default(), rules);
     net.step(&net.commitments_due());
     let blocks = fill(&mut net).len();
     assert!(blocks >= 3, "the default genesis leaves room for {blocks} of a chain's blocks");

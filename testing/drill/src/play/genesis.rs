@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Result, bail, ensure};
 use lattice_devnet::machine::{Fitted, Tuning};
-use lattice_protocol::{Genesis, Params, Registration, UNSTATED_CHECKERS, ValidatorSet};
+use lattice_protocol::{Genesis, Params, Registration, ValidatorSet};
 use lattice_relay::State;
 
 /// What the scenario and the command line leave unsaid is fitted to this machine.
@@ -17,7 +17,7 @@ pub fn tuning(scenario: &Scenario, asked: Tuning) -> Result<Tuning> {
         asked.block_time_ms.or(asked.leader_timeout_ms).is_none() && asked.checkers.is_none(),
         "[hardware] fixes the genesis, so it takes no --pace-ms, --patience-ms or --checkers"
     );
-    let Params { block_time_ms, leader_timeout_ms, .. } = hardware.params();
+    let Params { block_time_ms, leader_timeout_ms, .. } = Params::default();
     Ok(Tuning {
         block_time_ms: Some(block_time_ms),
         leader_timeout_ms: Some(leader_timeout_ms),
@@ -29,11 +29,16 @@ pub fn tuning(scenario: &Scenario, asked: Tuning) -> Result<Tuning> {
 
 pub fn params(plan: &Plan, fitted: &Fitted, chains: &[Registration]) -> Params {
     if let Some(hardware) = plan.hardware {
-        return Params { retention_ms: fitted.retention_ms, ..hardware.params() };
+        let (retention_ms, machines) = (fitted.retention_ms, hardware.machines(plan.links));
+        let mut params = Params { retention_ms, machines, ..Params::default() };
+        lattice_relay::make_room(&mut params, chains, |_| true);
+        return params;
     }
     // The scenarios' limits were set with the room that this gives hostile chains.
-    let mut params = Params { least_checkers: UNSTATED_CHECKERS, ..fitted.params() };
+    let mut params = Params { least_checkers: 48, ..fitted.params() };
     lattice_relay::make_room(&mut params, chains, |chain| plan.chains[chain].is_honest());
+    let allowances = chains.iter().map(Registration::allowance);
+    params.machines = lattice_relay::machines_for(plan.thresholds, allowances);
     let quotas = chains.iter().map(|chain| chain.module_quota).sum();
     params.total_module_bytes = params.total_module_bytes.max(quotas);
     params

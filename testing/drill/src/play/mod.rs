@@ -96,7 +96,7 @@ impl Run {
         let mut run = Self { scenario, settings, net, committed_ms: 0, jobs, busy };
         run.committed_ms = follow::ready(&run.net).await?;
         run.net.gateways.ready().await?;
-        run.settings.least_checkers = run.net.validator_set.params().least_checkers;
+        run.settings.machines = run.net.validator_set.params().machines;
         run.settings.start_up_s = began.elapsed().as_millis() as f64 / 1000.0;
         tracing::info!("the network is finalizing after {:.1} s", run.settings.start_up_s);
         Ok(run)

@@ -9,6 +9,7 @@ use lattice_adversary::{
 use lattice_devnet::Toy;
 use lattice_executor::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, admit, toy};
 use lattice_protocol::{Limits, MAX_BUNDLE_BYTES, PART_BYTES, Params, Registration, Rules};
+use lattice_scenario::reservation_for;
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
 const MOST_ROUNDS_PER_MS: u32 = 400_000;
@@ -57,12 +58,13 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let bundle_bytes = kind.bundle_bytes[1];
+    let (interval_ms, reservation) = (kind.interval_ms, reservation_for(kind.run_ms()[1]));
     if let Some([_, most_ms]) = kind.work_ms {
         let fuel = work::fuel_for(work::steps_for(most_ms), bundle_bytes);
         let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
         let rules = Rules { module: work::module(chain.variant).into(), limits };
         let usual = Registration::new(chain.name.clone(), chain.key.public(), rules);
-        return Registration { interval_ms: kind.interval_ms, ..usual };
+        return Registration { interval_ms, reservation, ..usual };
     }
     let rounds = rounds_for(kind.run_ms()[1], MOST_ROUNDS_PER_MS);
     let fuel = toy::fuel_for(rounds, bundle_bytes as usize);
@@ -70,7 +72,7 @@ pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let caps = Params::default().caps;
     let ample = Limits { fuel: fuel + Limits::default().fuel, ..limits }.capped(caps);
     let memory_bytes = caps.memory_bytes;
-    let usual = Registration { interval_ms: kind.interval_ms, ..chain.registration(limits) };
+    let usual = Registration { interval_ms, reservation, ..chain.registration(limits) };
     let rules = match kind.producer {
         Producer::SlowFuel => costly::chasing(chain.variant, ample, fuel),
         Producer::MemoryHog => {

@@ -57,10 +57,12 @@ impl fmt::Display for Report {
 
 impl Report {
     fn setting_rows(&self) -> Vec<(&'static str, String)> {
-        let stated = self.settings.least_checkers;
+        let lattice_protocol::Machines { workers, link_mbit, .. } = self.settings.machines;
         let genesis = match self.settings.hardware {
             Some(hardware) => format!("the default for machines of {} cores", hardware.cores),
-            None => format!("fitted to the load: it states {stated} checkers for each validator"),
+            None => {
+                format!("fitted to the load: it states {workers} workers and {link_mbit} Mbit/s")
+            }
         };
         let through = self.settings.through.map(|_| ("through", "a gateway for each chain".into()));
         [("genesis", genesis)].into_iter().chain(through).collect()

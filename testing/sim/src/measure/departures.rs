@@ -76,7 +76,10 @@ pub(super) fn of_setup(setup: &Setup) -> Vec<String> {
          event loop are charged for the full size"
     );
     let all = [
-        (setup.least_checkers.is_none(), "the genesis states whatever admits the load"),
+        (
+            setup.machines == lattice_protocol::Machines::AMPLE,
+            "the genesis states whatever admits the load",
+        ),
         (scale > 1, &scaled),
         (setup.quick, "the checker reads no disk, and each valid block is rebuilt once"),
         (setup.is_sharded, "validators run on 16 threads, which adds 2% to each hop"),

@@ -1,6 +1,6 @@
 //! The registrar's hold on a running chain.
 
-use super::{LimitArgs, carry::carry_out, show};
+use super::{LimitArgs, carry::carry_out, reservation::ReservationArgs, show};
 use crate::{network::Network, secrets};
 use anyhow::ensure;
 use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey, window};
@@ -17,6 +17,8 @@ pub struct SetLimits {
     key: PathBuf,
     #[command(flatten)]
     limits: LimitArgs,
+    #[command(flatten)]
+    reservation: ReservationArgs,
     /// The usual time between its blocks
     #[arg(long, value_name = "MS")]
     interval_ms: Option<u32>,
@@ -26,7 +28,7 @@ pub struct SetLimits {
     /// Room for all its modules together
     #[arg(long, value_name = "BYTES")]
     module_quota: Option<u32>,
-    /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
+    /// The first block under new limits on fuel, memory, bundles or time. Blocks from there on that are
     /// made already must be made again [default: the first that cannot be saved yet]
     #[arg(long, value_name = "NUMBER")]
     from: Option<u64>,
@@ -37,7 +39,8 @@ impl SetLimits {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
             let now = client.certain_chain(&self.name).await?;
-            let allowance = Allowance {
+            let mut allowance = Allowance {
+                reservation: self.reservation.or(now.allowance.reservation),
                 limits: self.limits.or(now.allowance.limits),
                 interval_ms: self.interval_ms.unwrap_or(now.interval_ms),
                 burst: self.burst.unwrap_or(now.burst),
@@ -45,6 +48,11 @@ impl SetLimits {
             };
             let (chain, from_number) = (self.name, self.from);
             let chain_update = if key.public() == client.validator_set().genesis().registrar {
+                allowance.reservation = self.reservation.granted(
+                    client.validator_set(),
+                    Some(now.allowance),
+                    allowance,
+                );
                 let sequence = now.registrar_sequence;
                 ChainUpdate::SetAllowance { chain, sequence, allowance, from_number }
             } else {

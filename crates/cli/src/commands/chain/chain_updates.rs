@@ -3,13 +3,15 @@
 use super::{
     LimitArgs,
     carry::{carry_out, is_registered, upgrade},
+    reservation::ReservationArgs,
     show,
 };
 use crate::{network::Network, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Code;
 use lattice_protocol::{
-    ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration, SigningKey,
+    ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration, Reservation,
+    SigningKey,
 };
 use std::path::PathBuf;
 
@@ -44,6 +46,8 @@ pub struct Register {
     module_quota: Option<u32>,
     #[command(flatten)]
     limits: LimitArgs,
+    #[command(flatten)]
+    reservation: ReservationArgs,
 }
 
 impl Register {
@@ -65,11 +69,14 @@ impl Register {
                 owner: self.owner.unwrap_or(self.producer[0]),
                 producers: self.producer,
                 rules: rules.clone(),
+                reservation: Reservation::usual(rules.limits),
                 interval_ms: self.interval_ms,
                 burst: self.burst,
                 module_quota: quota,
                 first_head: self.first_head.unwrap_or(Head::ZERO),
             };
+            registration.reservation =
+                self.reservation.granted(client.validator_set(), None, registration.allowance());
             if bytes > PART_BYTES {
                 registration.rules.module.clear();
             }

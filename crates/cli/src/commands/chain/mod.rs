@@ -3,6 +3,7 @@ mod carry;
 mod chain_updates;
 mod check;
 mod new;
+mod reservation;
 
 use crate::{
     network::{self, Network},
@@ -73,6 +74,10 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
         writeln!(text, "            {}", in_words(rules.limits))?;
     }
     writeln!(text, "  allowed   {}", in_words(chain.allowance.limits))?;
+    let allowance = &chain.allowance;
+    let (mean_ms, mean_bytes) = (allowance.mean_cpu_ms(), allowance.mean_bundle_bytes());
+    writeln!(text, "  time      up to {} ms a block", allowance.reservation.cpu_ms)?;
+    writeln!(text, "  reserved  {mean_ms} ms and {mean_bytes} bytes in each interval")?;
     writeln!(text, "  modules   {} of {} bytes", chain.module_bytes, chain.allowance.module_quota)?;
     if let Some(UploadInfo { module, module_bytes, received }) = chain.upload {
         writeln!(text, "  upload    {module}, {received} of {module_bytes} bytes")?;

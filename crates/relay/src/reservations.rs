@@ -1,0 +1,77 @@
+//! The registrar's rule: all chains' credits together must fit the genesis's machines.
+//!
+//! A chain reserves one mean block in each interval, and may have 30 s of that pending, which is its
+//! *credit*. The machines must work off all credits in those 30 s, even if every block is disputed.
+
+use crate::{Chain, Rejection, State, work::Work};
+use lattice_protocol::{Allowance, ChainName, Machines, Reservation, Thresholds, ValidatorSet};
+
+/// Unless the registrar says otherwise, one chain leaves room for so many like it.
+const USUAL_CHAINS: u64 = 8;
+/// But it always gets its largest block this often.
+const USUAL_INTERVAL_MS: u64 = 6000;
+
+/// The least machines on which a registrar may grant all these.
+pub fn machines_for(
+    thresholds: Thresholds,
+    allowances: impl IntoIterator<Item = Allowance>,
+) -> Machines {
+    allowances.into_iter().map(|it| Work::credit(&it)).sum::<Work>().needs(thresholds)
+}
+
+fn vet_work(validator_set: &ValidatorSet, all: Work) -> Result<(), Rejection> {
+    let (needed, stated) = (all.needs(validator_set.thresholds()), validator_set.params().machines);
+    Rejection::at_most("the genesis's number of workers", needed.workers, stated.workers)?;
+    Rejection::at_most("the genesis's link in Mbit/s", needed.link_mbit, stated.link_mbit)?;
+    let name = "the genesis's number of blocks a second";
+    Rejection::at_most(name, needed.blocks_per_s, stated.blocks_per_s)
+}
+
+/// What a chain with these limits, this time and this interval reserves by default. A fast chain
+/// could take the whole network if every block were its largest, so its mean block may be smaller.
+pub fn usual_reservation(
+    thresholds: Thresholds,
+    machines: Machines,
+    allowance: Allowance,
+) -> Reservation {
+    let full = Reservation::full(allowance.reservation.cpu_ms);
+    let needed = Work::credit(&Allowance { reservation: full, ..allowance });
+    let needed = needed.times(USUAL_CHAINS).needs(thresholds);
+    let mean = |most: u32, needed: u32, stated: u32| {
+        let fitting = u64::from(most) * u64::from(stated) / u64::from(needed.max(1));
+        let least = u64::from(most) * u64::from(allowance.interval_ms) / USUAL_INTERVAL_MS;
+        u32::try_from(fitting.max(least).max(1)).ok().filter(|mean| *mean < most)
+    };
+    let bundle_bytes = allowance.limits.bundle_bytes;
+    Reservation {
+        mean_cpu_ms: mean(full.cpu_ms, needed.workers, machines.workers),
+        mean_bundle_bytes: mean(bundle_bytes, needed.link_mbit, machines.link_mbit),
+        ..full
+    }
+}
+
+impl State {
+    /// The most that a chain can have pending under this allowance. What an earlier one let in, or
+    /// still lets in, counts until it has ended.
+    fn held(&self, chain: &Chain, allowance: &Allowance) -> Work {
+        let scheduled = chain.schedule().map(|(_, kept)| kept);
+        let rules = scheduled.chain(chain.outgoing.iter().map(|it| &it.rules));
+        let bundle_bytes = rules.map(|kept| kept.rules.limits.bundle_bytes).max().unwrap_or(0);
+        let largest = Work::block(chain.reservation.cpu_ms, bundle_bytes);
+        Work::credit(allowance).or_more(largest)
+    }
+
+    /// Whether all credits still fit, once this chain exists and has this allowance. One that takes
+    /// no more than before always fits.
+    pub(crate) fn vet_reservation(
+        &self,
+        validator_set: &ValidatorSet,
+        name: &ChainName,
+        new: &Allowance,
+    ) -> Result<(), Rejection> {
+        let others = self.chains().filter(|chain| chain.name != *name);
+        let others = others.map(|chain| self.held(chain, &chain.allowance()));
+        let own = self.chain(name).map_or(Work::credit(new), |chain| self.held(chain, new));
+        vet_work(validator_set, others.chain([own]).sum())
+    }
+}
