@@ -8,8 +8,9 @@ use lattice_protocol::{Allowance, ChainName, Machines, Reservation, Thresholds, 
 
 /// Unless the registrar says otherwise, one chain leaves room for so many like it.
 const USUAL_CHAINS: u64 = 8;
-/// But it always gets its largest block this often.
+/// But it always gets its largest bundle this often, and half of its interval or this time.
 const USUAL_INTERVAL_MS: u64 = 6000;
+const LEAST_USUAL_MS: u64 = 50;
 
 /// The least machines on which a registrar may grant all these.
 pub fn machines_for(
@@ -27,27 +28,26 @@ fn vet_work(validator_set: &ValidatorSet, all: Work) -> Result<(), Rejection> {
     Rejection::at_most(name, needed.blocks_per_s, stated.blocks_per_s)
 }
 
-/// What a chain with these limits, this time and this interval reserves by default. A fast chain
-/// could take the whole network if every block were its largest, so its mean block may be smaller.
+/// What a chain with the limits and the interval of `allowance` reserves by default. A fast chain
+/// could take the whole network, so it may get less time, and a mean bundle below its largest.
 pub fn usual_reservation(
     thresholds: Thresholds,
     machines: Machines,
     allowance: Allowance,
 ) -> Reservation {
-    let full = Reservation::full(allowance.reservation.cpu_ms);
+    let Allowance { limits, interval_ms, .. } = allowance;
+    let full = Reservation::usual(limits);
     let needed = Work::credit(&Allowance { reservation: full, ..allowance });
     let needed = needed.times(USUAL_CHAINS).needs(thresholds);
-    let mean = |most: u32, needed: u32, stated: u32| {
+    let less = |most: u32, needed: u32, stated: u32, least: u64| {
         let fitting = u64::from(most) * u64::from(stated) / u64::from(needed.max(1));
-        let least = u64::from(most) * u64::from(allowance.interval_ms) / USUAL_INTERVAL_MS;
-        u32::try_from(fitting.max(least).max(1)).ok().filter(|mean| *mean < most)
+        u32::try_from(fitting.max(least)).ok().filter(|less| *less < most)
     };
-    let bundle_bytes = allowance.limits.bundle_bytes;
-    Reservation {
-        mean_cpu_ms: mean(full.cpu_ms, needed.workers, machines.workers),
-        mean_bundle_bytes: mean(bundle_bytes, needed.link_mbit, machines.link_mbit),
-        ..full
-    }
+    let least_ms = u64::from(interval_ms / 2).max(LEAST_USUAL_MS);
+    let least_bytes = u64::from(limits.bundle_bytes) * u64::from(interval_ms) / USUAL_INTERVAL_MS;
+    let cpu_ms = less(full.cpu_ms, needed.workers, machines.workers, least_ms);
+    let bytes = less(limits.bundle_bytes, needed.link_mbit, machines.link_mbit, least_bytes);
+    Reservation { mean_bundle_bytes: bytes, ..cpu_ms.map_or(full, Reservation::full) }
 }
 
 impl State {

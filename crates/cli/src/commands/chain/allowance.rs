@@ -28,7 +28,7 @@ pub struct SetLimits {
     /// Room for all its modules together
     #[arg(long, value_name = "BYTES")]
     module_quota: Option<u32>,
-    /// The first block under new limits on fuel, memory, bundles or time. Blocks from there on that are
+    /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
     /// made already must be made again [default: the first that cannot be saved yet]
     #[arg(long, value_name = "NUMBER")]
     from: Option<u64>,

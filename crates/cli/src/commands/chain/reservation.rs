@@ -3,10 +3,10 @@ use lattice_protocol::{Allowance, Reservation, ValidatorSet};
 /// What a chain reserves of the validators: one mean block in each interval.
 #[derive(clap::Args)]
 pub struct ReservationArgs {
-    /// The most time that one block may take [default: 800 for the default fuel, or as it is now]
+    /// The most time that one block may take [default: 800, or less if the chain is fast; or as it is now]
     #[arg(long, value_name = "MS")]
     cpu_ms: Option<u32>,
-    /// The time of its mean block [default: the most, unless the chain is fast; or as it is now]
+    /// The time that its mean block declares [default: the most, or as it is now]
     #[arg(long, value_name = "MS")]
     mean_cpu_ms: Option<u32>,
     /// The bundle of its mean block [default: the largest, unless the chain is fast; or as it is now]
@@ -33,13 +33,19 @@ impl ReservationArgs {
     ) -> Reservation {
         let usual =
             |it| lattice_relay::usual_reservation(set.thresholds(), set.params().machines, it);
-        let usual_ms = |it: &Allowance| Reservation::usual(it.limits).cpu_ms;
-        let chosen = old.filter(|old| old.reservation.cpu_ms != usual_ms(old));
-        let kept_ms = chosen.map_or(usual_ms(&new), |old| old.reservation.cpu_ms);
-        let cpu_ms = self.cpu_ms.unwrap_or(kept_ms);
-        self.or(match old.filter(|old| old.reservation != usual(*old)) {
-            Some(old) => Reservation { cpu_ms, ..old.reservation },
-            None => usual(Allowance { reservation: Reservation::full(cpu_ms), ..new }),
+        let Some(old) = old else { return self.or(usual(new)) };
+        let (now, was, follows) = (old.reservation, usual(old), usual(new));
+        fn follow<T: PartialEq>(now: T, was: T, follows: T) -> T {
+            if now == was { follows } else { now }
+        }
+        self.or(Reservation {
+            cpu_ms: follow(now.cpu_ms, was.cpu_ms, follows.cpu_ms),
+            mean_bundle_bytes: follow(
+                now.mean_bundle_bytes,
+                was.mean_bundle_bytes,
+                follows.mean_bundle_bytes,
+            ),
+            ..now
         })
     }
 }
