@@ -1,8 +1,8 @@
 //! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approvals, Backing, Beacon, Digest, Late, Nonce, SavedCertificate, Signed, SignedChainUpdate,
-    SignedHeader, TicketCommitment, Votes,
+    Approvals, Attested, Backing, Beacon, Digest, Late, Nonce, SavedCertificate, Signed,
+    SignedChainUpdate, SignedHeader, TicketCommitment, Votes,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ pub enum Entry {
     Nonce(Signed<Nonce>),
     Late(Signed<Late>),
     Change(Box<crate::Change>),
+    /// A tick, a step of the clock or a held record (R3).
+    Attested(Box<Attested>),
 }
 
 #[derive(

@@ -5,6 +5,7 @@
 //! To verify proofs, read a genesis with [`ValidatorSet::from_json`] and call [`Proof::verify`].
 //! That works with `default-features = false`, which leaves out the consensus engine.
 
+mod attestation;
 mod beacon;
 mod bls;
 mod chain;
@@ -44,6 +45,7 @@ mod ticket;
 mod timeline;
 mod validator_set;
 
+pub use attestation::{Attestation, AttestationVote, AttestationVotes, Attested, VOTE_TICKS};
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{

@@ -76,6 +76,7 @@ impl Draft<'_> {
         });
         let ended_ms = kind.is_ending().then_some(self.state.time_ms);
         self.state.dropped += u64::from(kind.is_drop());
+        self.state.record(block.id, true);
         let dropped = self.state.dropped;
         self.ruled.push(Ruled {
             ruling: Ruling { block: block.id, serial: block.serial, kind, dropped },

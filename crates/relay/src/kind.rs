@@ -3,12 +3,14 @@
 //! A new kind needs a variant of [`Kind`], and a line in each `match` of this file.
 
 use crate::{Load, MAX_CHAINS};
-use lattice_protocol::{Digest, Entry, Serial, ValidatorIndex};
+use lattice_protocol::{Attestation, Digest, Entry, Serial, ValidatorIndex};
 
 /// In the order in which they get a block's spare room. Each may rest on those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Nonce,
+    /// With the steps of the clock.
+    Tick,
     Beacon,
     Votes,
     Late,
@@ -17,6 +19,7 @@ pub enum Kind {
     Certificate,
     Candidate,
     Change,
+    Held,
     ChainUpdate,
 }
 
@@ -36,6 +39,8 @@ impl Kind {
     pub fn of(entry: &Entry) -> Self {
         match entry {
             Entry::Nonce(_) => Self::Nonce,
+            Entry::Attested(it) if matches!(it.attestation, Attestation::Held { .. }) => Self::Held,
+            Entry::Attested(_) => Self::Tick,
             Entry::Beacon(_) => Self::Beacon,
             Entry::Votes(_) => Self::Votes,
             Entry::Late(_) => Self::Late,
@@ -52,6 +57,9 @@ impl Kind {
         let terms = |signatures, share, room| Terms { signatures, share, room };
         match self {
             Self::Nonce => terms(1, (1, 2), 1),
+            // A pairing takes as long as about thirty signatures.
+            Self::Tick => terms(30, (1, 2), 8),
+            Self::Held => terms(30, (1, 2), 256),
             Self::Beacon => terms(1, (1, 2), 64),
             Self::Votes => terms(1, (20, 30), 1),
             Self::Late => terms(1, (2, 2), 1),
@@ -98,6 +106,12 @@ impl Name {
         let owned = |number: Serial, owner: ValidatorIndex| number << 16 | u64::from(owner);
         let key = match entry {
             Entry::Nonce(nonce) => nonce.body.validator.into(),
+            Entry::Attested(attested) => match &attested.attestation {
+                Attestation::Tick { number } => *number,
+                // The longest step goes first.
+                Attestation::Clock { to_ms, .. } => !to_ms,
+                Attestation::Held { block, .. } => Digest(block.0).number(),
+            },
             Entry::Beacon(beacon) => beacon.height,
             // A validator's newer votes hold all of its older ones that are still of use.
             Entry::Votes(votes) => votes.body.validator.into(),

@@ -13,6 +13,7 @@
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
 //! | how many blocks each chain may bring | `admission`, `capacity` |
+//! | which chunks are owed, and until when (R3) | `records`, `ticks` |
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
@@ -50,12 +51,14 @@ mod outgoing;
 mod pending;
 mod pending_blocks;
 mod pool;
+mod records;
 mod rejection;
 mod reservations;
 mod shared;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod ticks;
 mod witness;
 mod work;
 
@@ -75,6 +78,8 @@ pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError, ProvenOffence};
 pub use pending::Pending;
 pub use pool::Pool;
+pub use records::{Page, PageLink, Record};
 pub use rejection::{Refusal, Rejection, Standing};
 pub use reservations::{machines_for, usual_reservation};
 pub use state::State;
+pub use ticks::Floor;

@@ -385,3 +385,29 @@ impl Net {
         self.step(&[self.certificate(serial)])
     }
 }
+
+impl Net {
+    /// Signed by just enough validators.
+    pub fn attested(&self, attestation: lattice_protocol::Attestation) -> Entry {
+        let needed = attestation.signers_needed(self.validator_set.thresholds());
+        let mut votes = lattice_protocol::AttestationVotes::new(attestation.clone());
+        for (signer, keys) in (0..).zip(&self.keys[..needed]) {
+            votes.add(signer, attestation.clone().vote(&self.validator_set, keys).signature);
+        }
+        Entry::Attested(Box::new(votes.certify(&self.validator_set).expect("enough have signed")))
+    }
+
+    /// Lets so many ticks pass, with a relay block for each.
+    pub fn tick(&mut self, ticks: u64) {
+        for number in self.state.tick() + 1..=self.state.tick() + ticks {
+            self.step(&[self.attested(lattice_protocol::Attestation::Tick { number })]);
+        }
+    }
+
+    /// Moves the relay chain's clock on.
+    pub fn age(&mut self, ms: u64) {
+        let from_ms = self.state.clock_ms();
+        let step = lattice_protocol::Attestation::Clock { from_ms, to_ms: from_ms + ms };
+        self.step(&[self.attested(step)]);
+    }
+}

@@ -9,9 +9,9 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_protocol::{
-    Approval, Assignment, AvailabilityVote, Backing, BeaconShare, BlockId, Digest, Draw, Level,
-    Nonce, Serial, Signed, SigningKey, TicketCommitment, Tickets, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, Verdict, Votes,
+    Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
+    BlockId, Digest, Draw, Level, Nonce, Serial, Signed, SigningKey, TicketCommitment, Tickets,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
 use lattice_store::{Key, SegmentStore};
@@ -159,6 +159,11 @@ impl Signer {
     /// R3.
     pub fn availability_vote(&self, held: &Held, period: u64, epoch: u32) -> AvailabilityVote {
         AvailabilityVote::in_epoch(&self.validator_set, &self.keys, held.block(), period, epoch)
+    }
+
+    /// R3. No two attestations contradict each other.
+    pub fn attest(&self, attestation: Attestation) -> AttestationVote {
+        attestation.vote(&self.validator_set, &self.keys)
     }
 
     /// Begins a new disk epoch (R3). It lifts no fence.

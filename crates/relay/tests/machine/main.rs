@@ -14,6 +14,7 @@ mod outgoing;
 mod pool;
 mod pool_order;
 mod tenants;
+mod ticks;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
 use lattice_relay::{Applied, Rejection, testing::Net};

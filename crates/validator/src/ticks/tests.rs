@@ -1,0 +1,74 @@
+use super::{timers::steps, *};
+use crate::{harness::Harness, jobs::Job};
+use lattice_protocol::{Attestation, Entry};
+
+/// Takes the votes that were sent, and how many collectors they went to.
+fn votes(h: &mut Harness) -> Vec<(usize, Attestation)> {
+    let of = |(to, message): (Vec<_>, _)| match message {
+        Message::Attest(votes) => votes.into_iter().map(move |vote| (to.len(), vote.attestation)),
+        other => panic!("{other:?}"),
+    };
+    h.sent().into_iter().flat_map(of).collect()
+}
+
+fn pass(h: &mut Harness, ticker: &mut Ticker, ms: u64) -> Vec<(usize, Attestation)> {
+    h.pass(ms);
+    h.age(ms);
+    ticker.on_tick(&mut h.ctx);
+    votes(h)
+}
+
+fn step(h: &mut Harness, ticker: &mut Ticker, attestation: Attestation) {
+    h.net.step(&[h.net.attested(attestation)]);
+    h.follow();
+    ticker.on_tick(&mut h.ctx);
+}
+
+#[test]
+fn a_tick_is_voted_for_only_after_its_time_and_again_only_while_the_relay_chain_moves() {
+    let (mut h, mut ticker) = (Harness::new(20), Ticker::default());
+    let (tick_ms, first) =
+        (h.ctx.validator_set.params().tick_ms(), Attestation::Tick { number: 1 });
+    assert_eq!(pass(&mut h, &mut ticker, 9 * tick_ms), [], "an earlier run may have seen it");
+    assert_eq!(pass(&mut h, &mut ticker, tick_ms - 1), []);
+    assert_eq!(pass(&mut h, &mut ticker, 1), [(3, first.clone())]);
+    assert_eq!(pass(&mut h, &mut ticker, tick_ms), []);
+    h.net.step(&[]);
+    h.follow();
+    assert_eq!(pass(&mut h, &mut ticker, 0), [(6, first.clone())]);
+    step(&mut h, &mut ticker, first);
+    assert_eq!(pass(&mut h, &mut ticker, tick_ms - 1), []);
+    assert_eq!(pass(&mut h, &mut ticker, 1), [(3, Attestation::Tick { number: 2 })]);
+}
+
+#[test]
+fn the_clock_is_never_voted_further_than_time_has_gone() {
+    for grains in (8..5000).chain([1 << 31]) {
+        assert_eq!((steps(grains).next(), steps(grains).last()), (Some(grains), Some(8)));
+        assert!(steps(grains).count() <= 64);
+        for less in 1..(grains - 8).min(9) {
+            let common = steps(grains).find(|step| steps(grains - less).any(|it| it == *step));
+            assert!(common.unwrap() + 4 * less >= grains, "{grains} and {less} less");
+        }
+    }
+}
+
+#[test]
+fn a_collector_sums_the_longest_step_of_a_quorum_and_no_forgery_stops_it() {
+    let (mut h, mut ticker) = (Harness::new(4), Ticker::default());
+    let least_ms = h.ctx.validator_set.params().clock_step_ms();
+    let clock = |steps| Attestation::Clock { from_ms: 0, to_ms: steps * least_ms };
+    // Validator 3 signs with another's key.
+    for (from, key, longest) in [(3, 0, 3), (0, 0, 3), (1, 1, 3), (2, 2, 2)] {
+        let vote = |steps| clock(steps).vote(&h.net.validator_set, &h.net.keys[key]);
+        let votes = (1..=longest).rev().map(vote).collect();
+        ticker.on_message(&mut h.ctx, from, Message::Attest(votes));
+        while let Some(Job::Sum(votes)) = h.jobs().pop() {
+            let result = votes.certify(&h.net.validator_set);
+            ticker.collector.on_summed(&mut h.ctx, votes.attestation, result);
+        }
+    }
+    let submitted = h.submitted();
+    assert!(matches!(&submitted[..], [Entry::Attested(it)] if it.attestation == clock(2)));
+    assert_eq!(h.net.step(&submitted).state.clock_ms(), 2 * least_ms);
+}

@@ -1,0 +1,86 @@
+//! Votes for the next tick, and for the next step of the relay chain's clock.
+//!
+//! Both go by the running time since this run first saw the present value, which was final by then.
+
+use super::collectors;
+use crate::{context::Context, wire::Message};
+use lattice_protocol::{Attestation, VOTE_TICKS};
+use std::collections::BTreeSet;
+
+/// The clock moves by multiples of this part of its least step, so that validators vote alike.
+const GRAINS: u64 = 8;
+/// A step covers only the votes that have lapsed by then. So after a stall it waits until those
+/// from before it have made their records and lapsed, or they would be kept for a stall longer.
+const SETTLING_TICKS: u64 = 2 * VOTE_TICKS + 1;
+
+#[derive(Default)]
+struct Timer {
+    /// `None` until the first state.
+    value: Option<u64>,
+    seen_ms: u64,
+    sends: usize,
+    /// No vote is sent again before this time and this height. In a stall none would be of use.
+    next: (u64, u64),
+    /// The tick from which it votes.
+    from_tick: Option<u64>,
+}
+
+impl Timer {
+    /// For how long `value` has been seen.
+    fn follow(&mut self, ctx: &Context, value: u64) -> u64 {
+        let now_ms = ctx.disk.ages.now_ms();
+        if self.value != Some(value) {
+            *self = Self { value: Some(value), seen_ms: now_ms, ..Self::default() };
+        }
+        now_ms - self.seen_ms
+    }
+
+    /// Each send goes to the collectors of the last one and to some more, so validators who began at
+    /// different times still meet at an honest one.
+    fn send(&mut self, ctx: &mut Context, topic: &str, all: impl Iterator<Item = Attestation>) {
+        if !ctx.synced() || ctx.now < self.next.0 || ctx.state.height() < self.next.1 {
+            return;
+        }
+        self.sends += 1;
+        self.next = (ctx.now + ctx.policy.resend_ms, ctx.state.height() + 1);
+        let votes = all.map(|attestation| ctx.signer.attest(attestation)).collect();
+        ctx.send(collectors(ctx, &(topic, self.value), self.sends), &Message::Attest(votes));
+    }
+}
+
+/// The steps to vote for after `grains`, longest first. Validators that restarted have seen less, so
+/// it rounds down ever more coarsely, and a quorum agrees on the longest that it can.
+pub(super) fn steps(grains: u64) -> impl Iterator<Item = u64> {
+    let rounded = (0..=grains.ilog2()).flat_map(|bit| {
+        let multiple = grains >> bit;
+        [multiple << bit, (multiple - 1) << bit]
+    });
+    BTreeSet::from_iter(rounded.map(|step| step.max(GRAINS))).into_iter().rev()
+}
+
+#[derive(Default)]
+pub struct Timers {
+    tick: Timer,
+    clock: Timer,
+}
+
+impl Timers {
+    pub fn advance(&mut self, ctx: &mut Context) {
+        let (params, tick, from_ms) =
+            (ctx.validator_set.params(), ctx.state.tick(), ctx.state.clock_ms());
+        let (tick_ms, grain_ms) = (params.tick_ms(), params.clock_step_ms().div_ceil(GRAINS));
+        if self.tick.follow(ctx, tick) >= tick_ms {
+            self.tick.send(ctx, "tick", [Attestation::Tick { number: tick + 1 }].into_iter());
+        }
+        let grains = self.clock.follow(ctx, from_ms) / grain_ms;
+        if grains < GRAINS {
+            return;
+        }
+        let was_stalled = (grains - GRAINS) * grain_ms > VOTE_TICKS * tick_ms;
+        let wait = if was_stalled { SETTLING_TICKS } else { 0 };
+        if tick >= *self.clock.from_tick.get_or_insert(tick + wait) {
+            let step = |grains| Attestation::Clock { from_ms, to_ms: from_ms + grains * grain_ms };
+            self.clock.send(ctx, "clock", steps(grains).map(step));
+        }
+    }
+}
