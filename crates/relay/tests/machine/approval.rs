@@ -158,7 +158,9 @@ fn commitments_come_ahead_of_need_and_the_state_stays_small() {
         let checks = serials.map(|serial| net.certificate(serial));
         net.step(&Vec::from_iter(checks.chain(net.commitments_due())));
         net.idle(3000);
-        sizes.push(encode(&net.state).len());
+        let page = net.state.records();
+        assert!(page.records.len() < 128 + 40, "a page of records ends");
+        sizes.push(encode(&net.state).len() - encode(&**page).len());
     }
     assert!(!net.state.has_ticket(0, COMMITMENT_TICKETS), "no pending block needs that commitment");
     assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 900), "{sizes:?}");
