@@ -36,6 +36,24 @@ The first form of that test counted notarizations, and showed no harm. That was 
 
 The harm is less than stallers do today, so the design may still be the best. But it was not played at 600, with large relay blocks, or by the search. Next, give every fifth view after hurried time-outs the full deadline, and measure again once certificates are small.
 
+## Why no timer alone can do both
+
+A second look found that the fault is not in the tuning. All of this is argued and calculated, and none of it was built.
+
+A validator that holds the block and sees no notarization is in one of two worlds. In one, the leader is honest, the liars withhold their votes, and one honest validator is slow. In the other, the leader lies and has kept its block from one honest validator. The two look the same to everybody but that one, and a liar can say whatever that one would. So a rule that ends the second view early also ends the first.
+
+| variant | a stalled turn | turned against honest leaders, with one slow validator |
+|---|---|---|
+| today | 2 s | 2.1 s for each useful view |
+| the hurry, which gives up when half of the views fail | 0.9 s | 4.8 s. Liars fail three honest views in four, and count their own empty ones as successes |
+| it gives up at two fifths | 0.9 s | 2.5 s, but they can choose a gap of 18 s |
+| every third view has the full deadline | 1.2 s | 4.3 s |
+| only those who lack the block hurry, or the hurry ends when views fail whose block has come | 0.9 s for a plain staller, and 2 s for one who leaves a single validator out | no harm |
+
+The last row would pass our scenarios, and stop no attacker who has read it. So it was not built.
+
+What can do both is to take away the second world, by helping the one who was left out. That needs three new parts: a sum of half the validators' complaints, which ends a view; collectors who pass on whatever the leader has signed, so that everybody has the proposal or the proof of two; and pulls that widen at once. A stalled turn would take 0.9 s, and a split one about 1.2 s. A liar could still try a parent that some lack, or a large block. It is about 500 lines in the most delicate crate, so first measure whether `full-target-worst` needs it, once certificates are small.
+
 ## The bridge
 
 Its decisions now take the time as an argument and leave effects, and `engine/driver.rs` has the clock, the disk and the queues. That gains no speed. It lets a test show R10's order without an engine.
