@@ -1,7 +1,9 @@
 # Bug 355: After a jump of the clocks, a carried-over network stops serving old blocks
 
-**Open.** It was found by reading, and has no test yet. Nothing is deleted.
+**Fixed.** It was found by reading. Nothing was deleted.
 
-A successor asks the old validators about blocks that it does not know, until a proof's life has passed. `node/src/api/predecessor.rs` counts that in relay time, which follows most clocks forward and never returns. So after a jump of three days, old bundles and proofs get `no-record`, although the old validators still have them.
+A successor asks the old validators about blocks that it does not know, until a proof's life has passed. `node/src/api/predecessor.rs` counted that in relay time, which follows most clocks forward and never returns. So after a jump of three days, old bundles and proofs got `no-record`, although the old validators still had them.
 
-The fix is to count running time, as retention does.
+It now counts the relay chain's attested clock. A disk's running time was the first thought, but a new disk would then have waited for retired validators for two more days.
+
+**The test.** `the_old_epoch_is_asked_for_a_proofs_life_whatever_the_clocks_say`.

@@ -85,7 +85,7 @@ struct Document;
 pub fn router(validator: Handle, metrics: Metrics) -> Router {
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let api = Arc::new(Api {
-        predecessor: predecessor::Predecessor::new(validator_set, move || own.state().time_ms()),
+        predecessor: predecessor::Predecessor::new(validator_set, move || own.state()),
         validator,
         metrics,
         limits: Default::default(),

@@ -11,7 +11,8 @@ use lattice_http::{
     server::Permits,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Proof, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Params, Proof, ValidatorSet};
+use lattice_relay::State;
 use lattice_validator::proof_life_ms;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -24,7 +25,7 @@ pub struct Predecessor {
     validator_set: Arc<ValidatorSet>,
     /// A first epoch has none.
     client: Option<Client>,
-    relay_ms: Box<dyn Fn() -> u64 + Send + Sync>,
+    state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
     questions: Permits,
     bundles: Permits,
 }
@@ -33,16 +34,21 @@ fn is_absent(problem: &Problem) -> bool {
     matches!(problem.code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
 }
 
+/// Relay time follows most clocks forward and never returns, so this goes by attested time.
+fn has_retired(state: &State, params: &Params) -> bool {
+    state.clock_ms() > proof_life_ms(params)
+}
+
 /// Each read takes this epoch's `own` answer, and replaces it only if that finds nothing.
 impl Predecessor {
     pub fn new(
         validator_set: Arc<ValidatorSet>,
-        relay_ms: impl Fn() -> u64 + Send + Sync + 'static,
+        state: impl Fn() -> Arc<State> + Send + Sync + 'static,
     ) -> Self {
         Self {
             client: validator_set.predecessor().map(Client::new),
             validator_set,
-            relay_ms: Box::new(relay_ms),
+            state: Box::new(state),
             questions: Permits::new("forwarded_reads", 64, Duration::from_secs(1)),
             bundles: Permits::new("forwarded_bundles", 8, Duration::from_secs(5)),
         }
@@ -108,10 +114,10 @@ impl Predecessor {
         own: Problem,
         read: impl FnOnce(&'a Client) -> F,
     ) -> Result<T, Problem> {
-        let old = self.client.as_ref().zip(self.validator_set.opening());
-        let Some((client, opening)) = old.filter(|_| is_absent(&own)) else { return Err(own) };
-        let age_ms = (self.relay_ms)().saturating_sub(opening.time_ms);
-        if age_ms > proof_life_ms(self.validator_set.params()) {
+        let Some(client) = self.client.as_ref().filter(|_| is_absent(&own)) else {
+            return Err(own);
+        };
+        if has_retired(&(self.state)(), self.validator_set.params()) {
             return Err(own);
         }
         // Boxed, or every read of every network would carry the room for a client's survey.
@@ -127,4 +133,18 @@ impl Predecessor {
             )),
         }
     }
+}
+
+/// Bug 355.
+#[cfg(test)]
+#[test]
+fn the_old_epoch_is_asked_for_a_proofs_life_whatever_the_clocks_say() {
+    let mut net = lattice_relay::testing::Net::new(4, 0);
+    let params = net.validator_set.params().clone();
+    net.idle(2 * proof_life_ms(&params));
+    assert!(!has_retired(&net.state, &params));
+    let time =
+        lattice_protocol::Attestation::Clock { from_ms: 0, to_ms: proof_life_ms(&params) + 1 };
+    net.step(&[net.attested(time)]);
+    assert!(has_retired(&net.state, &params));
 }
