@@ -24,6 +24,7 @@ mod sizes;
 mod stages;
 mod status;
 mod survey;
+mod vouchers;
 mod warm;
 mod watch;
 
@@ -47,7 +48,7 @@ use tokio::{sync::Semaphore, time::Instant};
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer. There
 /// are only as many as were in use at once, and with less room each burst would use up ports.
 pub const IDLE_CONNECTIONS: usize = 64;
-pub const IDLE_TIME: Duration = Duration::from_secs(10);
+pub const IDLE_TIME: Duration = Duration::from_secs(15);
 
 /// A pool of connections. It sends a request, within the request's own time limit.
 pub type Carrier = Arc<

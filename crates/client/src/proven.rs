@@ -1,7 +1,7 @@
 //! A chain's tips and terms by proof. Liars can withhold a height, and can make nothing up.
 
 use crate::{Client, Error, blocking, quorum_query::Denials, sizes::Size};
-use lattice_protocol::{ChainInfo, ChainName, ChainProof, Digest};
+use lattice_protocol::{ChainInfo, ChainName, ChainProof, Digest, ValidatorIndex};
 use std::time::Duration;
 use tokio::sync::Mutex;
 
@@ -14,7 +14,7 @@ pub struct ProvenChain {
 
 impl Client {
     /// The chain at a height that misses nothing that was final at this call. One of a third and one
-    /// is honest and has consulted a quorum, so the greatest height among them will do.
+    /// is honest and current, so the greatest height among them will do.
     pub async fn current_chain(&self, name: &ChainName) -> Result<ProvenChain, Error> {
         let (best, path) = (&Mutex::new(None::<ProvenChain>), &format!("/v1/chains/{name}/proof?"));
         let ask = |at| async move {
@@ -47,9 +47,19 @@ impl Client {
         unlike: Option<Digest>,
         wait: Duration,
     ) -> Result<Option<ProvenChain>, Error> {
+        self.chain_above(self.some(1)[0], name, known, unlike, wait).await
+    }
+
+    pub(crate) async fn chain_above(
+        &self,
+        at: ValidatorIndex,
+        name: &ChainName,
+        known: impl Fn() -> u64,
+        unlike: Option<Digest>,
+        wait: Duration,
+    ) -> Result<Option<ProvenChain>, Error> {
         let unlike = unlike.map(|digest| format!("unlike={digest}&")).unwrap_or_default();
         let path = format!("/v1/chains/{name}/proof?hint=true&after={}&{unlike}", known());
-        let at = self.some(1)[0];
         let proven = match self.poll::<ChainProof>(Size::Proof, at, &path, wait).await? {
             proof if proof.height() <= known() => Ok(None),
             proof => self.verified_chain(name, proof).await.map(Some),

@@ -18,10 +18,11 @@ use lattice_protocol::{
     Digest, Entry, FinalityCertificate, RelayBlock, RelayHeader, ValidatorIndex, ValidatorSet,
     decode,
 };
+use lattice_relay::State;
 use lattice_store::SegmentStore;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -65,6 +66,8 @@ pub struct Shared {
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
     pub certified_height: AtomicU64,
+    /// The newest blocks that it may have voted to finalize, with their states if those are known.
+    pub certified: Mutex<BTreeMap<(u64, Digest), Option<Arc<State>>>>,
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
@@ -121,6 +124,7 @@ impl Shared {
             schedule,
             archived,
             certified_height: AtomicU64::new(0),
+            certified: Mutex::default(),
             unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
@@ -197,6 +201,16 @@ impl Consensus {
     /// Since its start, this validator has voted to finalize no block above this height.
     pub fn certified_height(&self) -> u64 {
         self.shared.certified_height.load(Ordering::Relaxed)
+    }
+
+    /// The states of all such blocks above `height`, if each is known.
+    pub fn certified_above(&self, mut height: u64) -> Option<Vec<Arc<State>>> {
+        let certified = self.shared.certified.lock();
+        let states = certified.range((height + 1, Digest::ZERO)..).map(|(&(next, _), state)| {
+            // It may have voted for a block between the two before its start.
+            state.clone().filter(|_| next <= std::mem::replace(&mut height, next) + 1)
+        });
+        states.collect()
     }
 
     /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).

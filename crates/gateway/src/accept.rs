@@ -35,6 +35,8 @@ pub(super) struct Post {
     pub arrived: Instant,
     /// Whether it must go by all that was final when it arrived, if its poster has said.
     pub current: Option<bool>,
+    /// What it is, if the look that it waited for has brought no news.
+    pub prepared: Option<Draft>,
 }
 
 impl Post {
@@ -67,8 +69,8 @@ impl Gateway {
     }
 
     /// Must not be cancelled: the disk and the ledger change together.
-    pub(super) async fn accept(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
-        match self.decide_surely(&post).await {
+    pub(super) async fn accept(self: &Arc<Self>, mut post: Post) -> Result<BlockStatus, Problem> {
+        match self.decide_surely(&mut post).await {
             Err(problem) if problem.code.is_passing() => self.unless_queued(problem, post).await,
             answer => answer,
         }
@@ -105,9 +107,10 @@ impl Gateway {
 
     /// Within a burst of posts the newest proven terms will do. A refusal is a promise, and its poster
     /// may just have changed the terms, so that takes current ones.
-    async fn decide_surely(self: &Arc<Self>, post: &Post) -> Result<BlockStatus, Problem> {
+    async fn decide_surely(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
         if post.current.unwrap_or_else(|| self.ledger.borrow().may_be_overtaken(post.arrived)) {
-            self.confirm(post.arrived).await?;
+            let prepared = async { Ok(self.prepare(post).await) };
+            post.prepared = tokio::try_join!(self.confirm(post.arrived), prepared)?.1;
         } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
             // Another producer may just have had it included.
             let _ = self.confirm(post.arrived).await;
@@ -120,6 +123,23 @@ impl Gateway {
             }
             answer => answer,
         }
+    }
+
+    /// Runs the rules and signs while a post waits for its look. None of that leaves the gateway yet.
+    async fn prepare(&self, post: &Post) -> Option<Draft> {
+        let (terms, parent) = {
+            let ledger = self.ledger.borrow();
+            let terms = ledger.terms.clone().ok()?;
+            let has_room = (ledger.alive.len() as u64) < lattice_protocol::queue(terms.interval_ms);
+            let parent =
+                ledger.newest(&terms).filter(|_| has_room && ledger.readiness().is_ok())?;
+            (terms, parent)
+        };
+        let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes as usize;
+        if post.parent.is_some_and(|named| named != parent.id) || post.bundle.len() > limit {
+            return None;
+        }
+        self.draft(&terms, parent, post.clone()).await.ok()
     }
 
     async fn decide(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
@@ -155,12 +175,14 @@ impl Gateway {
         let may_sign = self.ledger.borrow().may_sign();
         may_sign.map_err(|problem| self.turn_away(problem))?;
         self.may_take(&terms, is_sure, parent, &post)?;
-        let draft = self.draft(&terms, parent, post).await?;
+        let (arrived, draft) = (post.arrived, self.draft(&terms, parent, post).await?);
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
         self.has_place(&draft, parent)?;
+        let interval = Duration::from_millis(terms.interval_ms.into());
+        self.change(|ledger| ledger.rhythm.note(&draft.header.body, arrived, interval));
         self.enqueue(draft).await
     }
 
@@ -282,8 +304,14 @@ impl Gateway {
     }
 
     async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
-        let (number, Post { bundle, head, .. }) = (parent.number + 1, post);
+        let (number, Post { bundle, head, prepared, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
+        let fits = |Draft { header, .. }: &Draft| {
+            header.body.extends(&parent) && header.body.rules == hash
+        };
+        if let Some(draft) = prepared.filter(fits) {
+            return Ok(draft.built_from(terms));
+        }
         let head = match head {
             Some(head) => head,
             None => {

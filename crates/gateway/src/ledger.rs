@@ -1,6 +1,11 @@
 //! What the gateway knows. No I/O.
 
-use super::{disk::Found, freshness::Freshness, recover::strays::Strays};
+use super::{
+    disk::Found,
+    freshness::Freshness,
+    recover::strays::Strays,
+    rhythm::{LEASE, Rhythm},
+};
 use lattice_client::ProvenChain;
 use lattice_http::{
     Code, Problem,
@@ -9,14 +14,12 @@ use lattice_http::{
 use lattice_protocol::{BlockId, ChainName, Header, Params, Proof, RulingKind, SignedHeader, Tip};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::task::AbortHandle;
 
 /// Deaths and proofs that are remembered. The oldest make room.
 const REMEMBERED: usize = 512;
-/// A post that follows the last within this time goes by the same look at the chain.
-const BURST_GAP: Duration = Duration::from_secs(1);
 
 pub(super) fn terms_are_old() -> Problem {
     Code::Unavailable.because("the gateway has not heard of its chain lately")
@@ -86,6 +89,7 @@ pub(super) struct Ledger {
     /// The chain at the newest relay height that is proven here, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
     pub freshness: Freshness,
+    pub rhythm: Rhythm,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
     pub resumed: u64,
     /// Pieces of disk work that have failed, and are being tried again.
@@ -108,6 +112,7 @@ impl Ledger {
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             freshness: Freshness::new(params),
+            rhythm: Rhythm::default(),
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
             unwritten: None,
@@ -256,15 +261,22 @@ impl Ledger {
         included
     }
 
-    /// Whether somebody else may have moved the tip that a post would be signed on. Anybody may have
-    /// the key, and a proof never shows that it is the newest. So only a block that has just been taken
-    /// here, and is not seen on the relay chain, counts as having no child there.
+    pub fn proven_chain(&self) -> Option<ProvenChain> {
+        Some(ProvenChain { height: self.freshness.height, info: self.terms.clone().ok()? })
+    }
+
+    /// Whether a post needs a look of its own, since somebody else may have moved the chain's tip.
+    /// [`Rhythm`] has the two exceptions.
     pub fn may_be_overtaken(&self, arrived: Instant) -> bool {
         let is_new = |block: &Alive| {
-            block.stage < Stage::Saved && arrived.saturating_duration_since(block.since) < BURST_GAP
+            block.stage < Stage::Saved && arrived.saturating_duration_since(block.since) < LEASE
         };
+        let is_burst = self.alive.values().next_back().is_some_and(is_new);
+        let newest = self.terms.as_ref().ok().and_then(|terms| self.newest(terms));
+        let since = newest.and_then(|tip| self.rhythm.needs_look_since(tip.id, arrived));
+        let is_expected = since.is_some_and(|moment| self.freshness.is_current_for(moment));
         // In an outage its answer is 503 whatever the tip is.
-        self.freshness.is_moving() && !self.alive.values().next_back().is_some_and(is_new)
+        self.freshness.is_moving() && !is_burst && !is_expected
     }
 
     pub fn knows(&self, id: BlockId) -> bool {

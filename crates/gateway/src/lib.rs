@@ -18,6 +18,7 @@ mod proofs;
 mod questions;
 mod reads;
 mod recover;
+mod rhythm;
 mod rounds;
 mod routes;
 mod rules;

@@ -98,11 +98,15 @@ impl Gateway {
         // An earlier run, or another producer, may have blocks on the relay chain that are not
         // final.
         let Some(tip) = included.filter(|tip| tip.number >= number) else { return Ok(None) };
+        // The block is proven to exist, so a denial is no answer to the post.
+        let unseen =
+            |error| Code::Unavailable.because(format!("a later block is included: {error}"));
         let mut id = tip.id;
         for _ in number..tip.number {
-            id = self.client.polling().block(id).await?.parent;
+            id = self.client.polling().block(id).await.map_err(unseen)?.parent;
         }
-        Ok(Some(self.client.block(id).await?).filter(|status| !status.stage.is_dead()))
+        Ok(Some(self.client.block(id).await.map_err(unseen)?)
+            .filter(|status| !status.stage.is_dead()))
     }
 
     /// Only the newest block is sure to reach the relay chain: it is alive here, or a third and one

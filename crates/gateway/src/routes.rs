@@ -146,6 +146,7 @@ async fn post_block(
             head: options.head,
             arrived,
             current: options.current,
+            prepared: None,
         },
         gateway.clone(),
     );

@@ -186,6 +186,15 @@ impl BlockStatus {
     }
 }
 
+/// One validator's word that it has helped to finalize no later tips or terms of a chain than these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Voucher {
+    /// A final relay height.
+    pub height: u64,
+    /// The hash of the chain's tips and terms there, if it is registered.
+    pub chain: Option<Digest>,
+}
+
 /// How a validator is doing. A gateway gives what validators lately told it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {

@@ -10,6 +10,7 @@ mod recency;
 mod rules;
 mod sizes;
 mod stages;
+mod vouchers;
 mod words;
 
 use axum::response::{IntoResponse, Response};

@@ -204,3 +204,22 @@ async fn an_old_tip_takes_no_post_behind_a_queued_block() {
         assert_eq!(gateway.patiently(query, "next").await.1["parent"], child.id.to_string());
     }
 }
+
+/// The chain's interval is 6 s. Nobody answers a look from just before the second post on.
+#[tokio::test]
+async fn a_post_that_comes_when_it_is_expected_waits_for_no_look() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    assert_eq!(gateway.patiently("", "first").await.0, 200);
+    change_unseen(&validators, |_| ());
+    let (asked, mut questions) = tokio::sync::watch::channel(0);
+    validators.script(move |_, path| {
+        asked.send_modify(|count| *count += usize::from(is_look(path) && path.len() == 3));
+        None
+    });
+    questions.wait_for(|&count| count >= 4).await.unwrap();
+    validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    assert_eq!(gateway.post("", "second").await.0, 200);
+    assert_eq!(gateway.post("current=true", "third").await.0, 503);
+}

@@ -7,7 +7,7 @@ use axum::{
 };
 use lattice_client::{
     Code, Problem,
-    wire::{ChainInfo, NodeStatus},
+    wire::{ChainInfo, NodeStatus, Voucher},
 };
 use lattice_protocol::{
     ChainProof, Params, Registration, Seed, SignedHeader, SigningKey, Tickets, ValidatorKeys,
@@ -55,6 +55,16 @@ pub fn no(code: Code) -> Option<Response> {
 /// Whether it asks for a chain's tips and terms, with or without their proof.
 pub fn is_look(path: &[&str]) -> bool {
     matches!(path, ["chains", _] | ["chains", _, "proof"])
+}
+
+/// Each validator vouches for the proof that it would give.
+async fn as_voucher(answer: Response) -> Response {
+    if !answer.status().is_success() {
+        return answer;
+    }
+    let json = axum::body::to_bytes(answer.into_body(), usize::MAX).await.unwrap();
+    let of = |it: ChainProof| Voucher { height: it.height(), chain: Some(it.chain.digest()) };
+    Json(serde_json::from_slice(&json).ok().map(of)).into_response()
 }
 
 impl Validators {
@@ -110,7 +120,12 @@ impl Validators {
             if path.last() == Some(&"held") && !server.listed.lock().is_empty() {
                 return server.page(uri.query().unwrap());
             }
-            server.answer(path[1].parse().unwrap(), path.get(3..).unwrap_or_default())
+            match (path[1].parse().unwrap(), path.get(3..).unwrap_or_default()) {
+                (at, ["chains", name, "voucher"]) => {
+                    as_voucher(server.answer(at, &["chains", name, "proof"])).await
+                }
+                (at, path) => server.answer(at, path),
+            }
         };
         tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
         this

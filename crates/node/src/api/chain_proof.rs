@@ -9,6 +9,7 @@ use lattice_consensus::Finalized;
 use lattice_http::{
     Problem,
     server::{Hint, Path, Query, Wait},
+    wire::Voucher,
 };
 use lattice_protocol::{ChainName, ChainProof, Digest};
 use serde::Deserialize;
@@ -56,6 +57,33 @@ pub async fn chain_proof(
         state_witness: newest.state.witness(&name).ok_or_else(problems::not_synced)?,
         finality_certificate: newest.finality_certificate.clone(),
     }))
+}
+
+/// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final.
+#[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path)),
+    responses((status = 200, description = "For its newest final state", body = Voucher)))]
+pub async fn voucher(
+    State(api): State<Arc<Api>>,
+    Path(name): Path<ChainName>,
+) -> Result<Json<Voucher>, Problem> {
+    let of = |state: &lattice_relay::State| Voucher {
+        height: state.height(),
+        chain: state.chain(&name).map(|chain| chain.info().digest()),
+    };
+    // It may have helped to finalize a block, and not been told. After a start it cannot know until
+    // its next such vote, whose block is on top of the earlier ones.
+    let (state, consensus) = (api.state()?, api.validator.consensus());
+    let (own, certified) = (of(&state), consensus.certified_height());
+    if certified == 0 {
+        return Err(problems::not_synced());
+    }
+    let later = consensus.certified_above(own.height);
+    if later.is_some_and(|states| states.iter().all(|state| of(state).chain == own.chain)) {
+        return Ok(Json(own));
+    }
+    let newest = api.newest_that(QUORUM_TIME, |newest| newest.header.height >= certified);
+    let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
+    Ok(Json(of(&newest.state)))
 }
 
 impl Api {

@@ -68,6 +68,7 @@ struct Api {
         records::chains,
         records::held,
         chain_proof::chain_proof,
+        chain_proof::voucher,
         records::block_header,
         records::validators,
         records::disputes,
@@ -108,6 +109,7 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/blocks/{id}/header", get(records::block_header))
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
+        .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))

@@ -1,0 +1,70 @@
+//! A quorum's vouchers make a proven chain current.
+
+use crate::{LIARS, NETWORK, after, network::ROUND_TRIP};
+use axum::{Json, response::IntoResponse};
+use futures::{FutureExt, future::pending};
+use lattice_client::{
+    Client, Code, ProvenChain,
+    wire::{ChainInfo, Voucher},
+};
+use lattice_protocol::{ChainProof, Digest};
+use lattice_relay::testing::chain;
+use std::sync::LazyLock;
+use tokio::time::Instant;
+
+/// The chain at two heights.
+pub static PROOFS: LazyLock<[ChainProof; 2]> = LazyLock::new(|| {
+    let old = ChainInfo { backers: Vec::new(), spare_backers: Vec::new(), ..NETWORK.info.clone() };
+    let new = ChainInfo { included: NETWORK.draft(old.included, 8).tip(), ..old.clone() };
+    [NETWORK.net.chain_proof(&old, 1), NETWORK.net.chain_proof(&new, 2)]
+});
+
+fn voucher(proof: &ChainProof) -> Voucher {
+    Voucher { height: proof.height(), chain: Some(proof.chain.digest()) }
+}
+
+fn proven(proof: &ChainProof) -> ProvenChain {
+    ProvenChain { height: proof.height(), info: proof.chain.clone() }
+}
+
+/// The liars say `lie` at once, or nothing. Honest validators from `informed` on have the new chain.
+fn client(lie: Option<Voucher>, informed: u16) -> Client {
+    NETWORK.bare_client(move |request| {
+        let proof = &PROOFS[usize::from(request.to >= informed)];
+        match (request.to, request.path().last().copied(), lie) {
+            (..LIARS, Some("voucher"), Some(lie)) => after(ROUND_TRIP / 10, Json(lie)),
+            (..LIARS, ..) => pending().boxed(),
+            (at, Some("voucher"), _) if at < informed => {
+                after(ROUND_TRIP / 2, Json(voucher(proof)))
+            }
+            (_, Some("voucher"), _) => after(ROUND_TRIP, Json(voucher(proof))),
+            (at, ..) if at < informed => after(ROUND_TRIP, Code::NotSynced.because("it lags")),
+            _ => after(ROUND_TRIP, Json(proof).into_response()),
+        }
+    })
+}
+
+fn lies() -> [Option<Voucher>; 4] {
+    let invented = Voucher { height: 1 << 60, chain: Some(Digest::ZERO) };
+    [None, Some(voucher(&PROOFS[0])), Some(invented), Some(Voucher { height: 9, chain: None })]
+}
+
+/// Only those honest validators who helped to finalize it have it, and they answer last.
+#[tokio::test(start_paused = true)]
+async fn liars_and_all_who_may_lag_do_not_hide_a_new_tip() {
+    for lie in lies() {
+        for known in [None, Some(proven(&PROOFS[0]))] {
+            let told = client(lie, 2 * LIARS).vouched_chain(&chain(0), known).await;
+            assert_eq!(told, Ok(proven(&PROOFS[1])), "{lie:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_that_has_not_changed_takes_one_round_trip_whatever_a_third_do() {
+    for lie in lies() {
+        let (start, known) = (Instant::now(), proven(&PROOFS[1]));
+        assert_eq!(client(lie, 0).vouched_chain(&chain(0), Some(known.clone())).await, Ok(known));
+        assert!(start.elapsed() < ROUND_TRIP * 3 / 2, "{lie:?}: {:?}", start.elapsed());
+    }
+}
