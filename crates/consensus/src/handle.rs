@@ -53,6 +53,9 @@ pub struct Counters {
     pub sent_entry_bytes: CounterFamily<[(&'static str, &'static str); 1]>,
 }
 
+/// The newest blocks that it may have voted to finalize, by height, with their states if those are known.
+type Certified = BTreeMap<(u64, Digest), Option<Arc<State>>>;
+
 pub struct Shared {
     pub validator_set: Arc<ValidatorSet>,
     pub policy: Arc<lattice_policy::Config>,
@@ -66,8 +69,7 @@ pub struct Shared {
     pub schedule: Mutex<Schedule>,
     pub archived: AtomicU64,
     pub certified_height: AtomicU64,
-    /// The newest blocks that it may have voted to finalize, with their states if those are known.
-    pub certified: Mutex<BTreeMap<(u64, Digest), Option<Arc<State>>>>,
+    pub certified: Mutex<Certified>,
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,

@@ -100,7 +100,7 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
-    /// Whether to go by all that is final now. By default, unless the last post was within a second.
+    /// Whether to go by all that is final now. By default a regular post may go by a second earlier.
     // `true` sees a chain update of the last moment, and is not the default because no producer could
     // then make ten posts a second. `false` saves a quorum's word, and is not the default because the
     // post may miss another's block. See `journal/bug-325-gateways-in-turns.md`.
