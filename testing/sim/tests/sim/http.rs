@@ -30,8 +30,9 @@ async fn warnings(world: &mut World, server: &Server) -> [bool; 2] {
     let (metric, limit) = rule.lines().next().unwrap().split_once(" > ").unwrap();
     let metrics = get(world, server, "/metrics").await;
     let series = metrics.lines().filter(|line| line.starts_with(metric));
-    let highest = series.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).max();
-    let fires = highest.unwrap() > limit.parse::<u64>().unwrap();
+    let highest =
+        series.map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).reduce(f64::max);
+    let fires = highest.unwrap() > limit.parse::<f64>().unwrap();
     [status["lag_s"].as_f64().unwrap() > 30.0, fires]
 }
 
