@@ -69,6 +69,10 @@ pub struct Collector {
     answer_rate: f64,
     /// Everybody is called and they may not suffice, so new assignments are called as they come.
     is_short: bool,
+    /// What one fetch and run of the block should take, with no queue.
+    check_ms: u64,
+    /// This validator has been overloaded meanwhile, so the checkers probably are too.
+    is_patient: bool,
 }
 
 impl Collector {
@@ -86,7 +90,23 @@ impl Collector {
             has_heard: false,
             answer_rate: 1.0,
             is_short: false,
+            check_ms: 0,
+            is_patient: false,
         }
+    }
+
+    /// For a block whose [check](crate::assignment::check_ms) takes this long.
+    pub fn with_check_ms(self, check_ms: u64) -> Self {
+        Self { check_ms, ..self }
+    }
+
+    /// Forgers look like prompt approvers until a sum is checked, and their replacements may too.
+    pub fn on_forgery(&mut self) {
+        self.answer_rate = LEAST_ANSWER_RATE;
+    }
+
+    pub fn on_overload(&mut self) {
+        self.is_patient = true;
     }
 
     /// Whether a call went to this validator, and no approval has come.
@@ -167,6 +187,9 @@ impl Collector {
             }
             Phase::Doubting { took_ms } | Phase::Replacing { took_ms } => {
                 self.await_approvals(config, took_ms, now_ms);
+                // These begin only now, and must not be no-shows before they can answer. Half did
+                // answer within `took_ms`, whatever the block is said to cost.
+                self.due_ms = self.due_ms.max(now_ms + self.check_ms.min(took_ms) * 3 / 2);
                 self.note_no_shows();
                 (self.call_enough(config, needs), Reason::NoShows)
             }
@@ -213,10 +236,16 @@ impl Collector {
         self.due_ms = self.latest_ms.min(now_ms + silence_ms);
     }
 
+    /// Waiting is most of what no-shows cost, so it is short unless more checkers could do harm. A slow
+    /// network gets less than its proportion, because replacements go to the front of every queue.
     fn await_approvals(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
+        let wait_ms =
+            if self.is_patient { 2 * took_ms } else { took_ms * config.no_show_percent / 100 };
+        let wait_ms = wait_ms.min(config.team_ms + took_ms / 4).max(config.no_show_least_ms);
+        let are_queued = self.is_patient || took_ms > config.team_ms + self.check_ms;
         self.phase = Phase::Replacing { took_ms };
-        self.due_ms = now_ms + no_show_ms(config, took_ms);
-        self.latest_ms = now_ms + 2 * took_ms;
+        self.due_ms = now_ms + wait_ms;
+        self.latest_ms = now_ms + if are_queued { 2 * took_ms } else { 0 };
     }
 
     /// While answers keep coming, the missing ones are probably queued behind them.
@@ -278,12 +307,6 @@ impl Collector {
         };
         uncalled.take(count).map(call).collect()
     }
-}
-
-/// How long the second half of the approvals may take, if the first half took `took_ms`. A slow
-/// network gets less than its proportion, because replacements go to the front of every queue.
-fn no_show_ms(config: &Config, took_ms: u64) -> u64 {
-    (2 * took_ms).min(config.team_ms + took_ms / 4).max(config.no_show_least_ms)
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! BLS signatures on one message by many validators: availability votes, beacon shares and votes.
+//! BLS signatures on one message by many validators: availability votes, approvals, beacon shares and votes.
 
 use crate::{
     Digest, ValidatorIndex,

@@ -1,8 +1,8 @@
 //! The relay chain: blocks of small facts. Bundles never enter it.
 
 use crate::{
-    Approvals, Attested, Backing, Beacon, Digest, Late, Nonce, SavedCertificate, Signed,
-    SignedChainUpdate, SignedHeader, TicketCommitment, Votes,
+    ApprovalCertificate, Approvals, Attested, Backing, Beacon, Digest, Late, Nonce,
+    SavedCertificate, Signed, SignedChainUpdate, SignedHeader, TicketCommitment, Votes,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub enum Entry {
     Beacon(Beacon),
     Votes(Signed<Votes>),
     /// Approvals that approve a block (R6).
-    Certificate(Approvals),
+    Certificate(ApprovalCertificate),
     /// Approvals of a block that a dispute is finding invalid (R9).
     Evidence(Approvals),
     Candidate(Box<Candidate>),

@@ -5,6 +5,7 @@
 //! To verify proofs, read a genesis with [`ValidatorSet::from_json`] and call [`Proof::verify`].
 //! That works with `default-features = false`, which leaves out the consensus engine.
 
+mod approval;
 mod attestation;
 mod beacon;
 mod bls;
@@ -21,6 +22,7 @@ mod engine_vote;
 mod entry;
 mod epoch;
 mod finalization;
+mod first_approval;
 mod first_genesis;
 pub mod format;
 mod founding;
@@ -45,6 +47,7 @@ mod ticket;
 mod timeline;
 mod validator_set;
 
+pub use approval::{Approval, ApprovalCertificate, Approvals, LooseApprovals};
 pub use attestation::{Attestation, AttestationVote, AttestationVotes, Attested, VOTE_TICKS};
 pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
@@ -65,6 +68,7 @@ pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
 pub use epoch::{CARRIED_EPOCH, Seats, Succession};
 pub use finalization::Finalization;
+pub use first_approval::{FirstApproval, FirstCommitment, PageNode, Preimage};
 pub use founding::{Founded, deal};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use header::{BadPartCount, Header, MAX_PARTS, PartCount, SignedHeader};
@@ -80,8 +84,7 @@ pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use statements::{Backing, Late, MAX_LATE, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{
-    Approval, Approvals, Assignment, COMMITMENT_PAGES, COMMITMENT_TICKETS, Draw, PAGE_TICKETS,
-    PageNode, Preimage, Serial, TicketCommitment, Tickets,
+    Assignment, COMMITMENT_DRAWS, Draw, Seat, Serial, TicketCommitment, TicketSecret, Tickets,
 };
 pub use timeline::Timeline;
 pub use validator_set::ValidatorSet;

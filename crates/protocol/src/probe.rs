@@ -41,7 +41,7 @@ pub enum Chore {
     Visit,
     /// One found by its key.
     Lookup,
-    /// One of the hashes that a ticket or an approval is made of.
+    /// One of the hashes that a ticket is made of.
     TicketHash,
     /// Adding one validator's key to a sum.
     KeySum,

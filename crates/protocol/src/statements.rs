@@ -122,3 +122,4 @@ macro_rules! by_validator {
 }
 
 by_validator!(Backing => "backing", Votes => "votes", Late => "late", Nonce => "nonce", crate::TicketCommitment => "ticket commitment");
+by_validator!(crate::FirstCommitment => "ticket commitment");

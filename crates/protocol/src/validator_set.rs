@@ -155,8 +155,13 @@ impl ValidatorSet {
         self.voting.get(usize::from(validator))
     }
 
-    /// The sum of the voting keys of `signers`. They are most validators, so subtract the rest.
+    /// The sum of the voting keys of `signers`. If they are most validators, it subtracts the rest.
     pub(crate) fn voting_sum(&self, signers: &Signers) -> bls::PublicKey {
+        if (1..self.voting.len() / 2).contains(&signers.len()) {
+            let keys = Vec::from_iter(signers.iter().map(|index| self.voting[usize::from(index)]));
+            Chore::KeySum.count(keys.len());
+            return keys.add().to_public_key();
+        }
         let absent = self.thresholds().indices().filter(|&index| !signers.contains(index));
         let absent: Vec<_> = absent.map(|index| self.voting[usize::from(index)]).collect();
         Chore::KeySum.count(absent.len());

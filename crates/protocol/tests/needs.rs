@@ -51,6 +51,38 @@ fn chance_of_forgery(faulty: usize, needs: &Needs) -> f64 {
     1.0 - alive.iter().sum::<f64>()
 }
 
+/// A hash stands in for the beacon, which would take a quorum of signatures each time.
+fn draw(height: u64, size: u16, place: u16) -> Draw {
+    let bytes = Digest::of("beacon", &height).0;
+    let beacon =
+        Beacon { height, signature: BlsSignature(std::array::from_fn(|at| bytes[at % 32])) };
+    Draw { serial: 0, block: BlockId::ZERO, seat: Seat { size, place, ..Seat::default() }, beacon }
+}
+
+#[test]
+fn every_seat_has_each_tranche_equally_often_and_nobody_draws_more_than_its_share() {
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    let founded = deal(&mut rng, 4, Params::default(), Vec::new(), |_| Default::default());
+    let validator_set = ValidatorSet::new(founded.genesis).unwrap();
+    let assignment = Assignment { validator: 0, secret: TicketSecret::ZERO };
+    let tranche =
+        |height, size, place| assignment.tranche(&validator_set, &draw(height, size, place));
+    for (size, place) in [(1, 0), (2, 1), (7, 3), (60, 0), (60, 59), (100, 50), (256, 255)] {
+        let mut counts = [0.0_f64; 100];
+        (0..50_000).for_each(|height| counts[usize::from(tranche(height, size, place)) - 1] += 1.0);
+        // Chance exceeds this once in a million times.
+        let chi_square: f64 = counts.iter().map(|count| (count - 500.0).powi(2) / 500.0).sum();
+        assert!(chi_square < 181.0, "{chi_square} at {place} of {size}");
+    }
+    for size in 1..=256 {
+        let tranches = Vec::from_iter((0..size).map(|place| tranche(size.into(), size, place)));
+        for level in 1..=TRANCHES {
+            let drawn = tranches.iter().filter(|&&tranche| tranche <= level).count();
+            assert!((100 * drawn).abs_diff(usize::from(size) * usize::from(level)) < 100);
+        }
+    }
+}
+
 #[test]
 fn with_low_soundness_real_tickets_forge_as_often_as_the_formula_says() {
     let mut rng = ChaCha20Rng::seed_from_u64(1);
@@ -62,24 +94,18 @@ fn with_low_soundness_real_tickets_forge_as_often_as_the_formula_says() {
     let attackers: Vec<_> =
         attackers.map(|(v, k)| Tickets::new(validator_set.clone(), k, v)).collect();
 
-    let (serials, blocks_each) = (20, 2000);
-    let mut forged = 0;
-    for serial in 0..serials {
-        let mut shares = BeaconShares::new(serial);
-        for (v, keys) in (0..).zip(&founded.validators) {
-            shares.add(v, &BeaconShare::new(&validator_set, keys, serial).unwrap());
-        }
-        let beacon = shares.recover(&validator_set).unwrap();
-        let revealed: Vec<_> = attackers.iter().map(|tickets| tickets.assignment(serial)).collect();
-        for block in (0..blocks_each).map(|salt: u64| BlockId(Digest::of("block", &salt).0)) {
-            let draw = Draw { serial, block, beacon };
-            let tranches =
-                revealed.iter().map(|assignment| assignment.tranche(&validator_set, &draw));
-            forged += u32::from(needs.certified(tranches).is_some());
-        }
+    // One block of each draw is counted, since the blocks of one draw are not independent.
+    let (draws, mut forged) = (40_000, 0);
+    let revealed = |draw| Vec::from_iter(attackers.iter().map(|it: &Tickets| it.assignment(&draw)));
+    let revealed = revealed(draw(0, 1, 0));
+    for height in 0..draws {
+        let size = [1, 2, 12, 60, 256][height as usize % 5];
+        let draw = draw(height, size, (height / 5) as u16 % size);
+        let tranches = revealed.iter().map(|assignment| assignment.tranche(&validator_set, &draw));
+        forged += u32::from(needs.certified(tranches).is_some());
     }
 
-    let (tries, chance) = ((serials * blocks_each) as f64, chance_of_forgery(faulty, &needs));
+    let (tries, chance) = (draws as f64, chance_of_forgery(faulty, &needs));
     println!("{forged} forged in {tries} tries; the formula says {:.0}", chance * tries);
     assert!(chance > 0.01 && chance < 0.5f64.powi(bits as i32));
     assert!((f64::from(forged) - chance * tries).abs() < 4.0 * (chance * tries).sqrt());

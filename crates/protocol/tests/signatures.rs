@@ -117,30 +117,46 @@ fn any_quorum_gives_the_same_beacon_and_fewer_give_none() {
 }
 
 #[test]
-fn an_assignment_opens_only_its_own_commitment_at_its_own_serial() {
+fn a_secret_leads_only_to_its_own_commitment_from_its_own_draw() {
     let (validator_set, keys) = network(4, 5);
-    let (tickets, serial) =
-        (Tickets::new(validator_set.clone(), &keys[1], 1), 2 * COMMITMENT_TICKETS + 77);
-    let (commitment, own) = (tickets.commitment(2), tickets.assignment(serial));
-    assert!((serial..serial + 40).all(|one| tickets.assignment(one).opens(
-        &validator_set,
-        one,
-        &commitment
-    )));
-    assert!(!own.opens(&validator_set, serial, &tickets.commitment(1)));
-    assert!(!own.opens(&network(4, 6).0, serial, &commitment));
-    assert!(!own.opens(&validator_set, serial + 1, &commitment));
-    assert!(!Assignment { secret: Preimage::ZERO, ..own.clone() }.opens(
-        &validator_set,
-        serial,
-        &commitment
-    ));
-    let copied = TicketCommitment { validator: 2, ..commitment.clone() };
-    assert!(!Assignment { validator: 2, ..own.clone() }.opens(&validator_set, serial, &copied));
+    let (tickets, first) = (Tickets::new(validator_set.clone(), &keys[1], 1), 2 * COMMITMENT_DRAWS);
+    let secret = |tickets: &Tickets, draw| {
+        let (seat, beacon) =
+            (Seat { draw, ..Seat::default() }, Beacon { height: 1, signature: BlsSignature::ZERO });
+        tickets.assignment(&Draw { serial: 0, block: BLOCK, seat, beacon }).secret
+    };
+    let end = tickets.commitment(2).end;
+    for draw in TicketCommitment::draws(2) {
+        assert_eq!(secret(&tickets, draw).before(&validator_set, 1, first..draw + 1), end);
+    }
+    let own = secret(&tickets, first + 7);
+    assert_ne!(own.before(&validator_set, 2, first..first + 8), end);
+    assert_ne!(own.before(&validator_set, 1, first + 1..first + 9), end);
+    assert_ne!(own.before(&network(4, 6).0, 1, first..first + 8), end);
+    assert_ne!(tickets.commitment(3).end, secret(&tickets, 3 * COMMITMENT_DRAWS - 1));
 
-    assert_eq!(tickets.approval(serial).assignment(&validator_set, serial), own);
-    let guess = Approval { validator: 1, secret: own.secret, path: own.path };
-    assert!(!guess.assignment(&validator_set, serial).opens(&validator_set, serial, &commitment));
+    let after_a_wipe = Tickets::new(validator_set.clone(), &keys[1], 1);
+    assert_eq!(secret(&after_a_wipe, first + 7), own);
+    assert_ne!(secret(&Tickets::new(network(4, 6).0, &keys[1], 1), first + 7), own);
+}
+
+#[test]
+fn a_sum_of_approvals_names_its_forgers_and_holds_without_them() {
+    let (validator_set, keys) = network(7, 5);
+    let mut loose = LooseApprovals::new(0, BLOCK);
+    for (validator, keys) in (0..).zip(&keys) {
+        let block = if validator == 2 { BlockId::ZERO } else { BLOCK };
+        let assignment = Assignment { validator, secret: TicketSecret::ZERO };
+        loose.add(validator, &Approval::new(&validator_set, keys, &block, assignment));
+    }
+    let sifted = loose.sum(&validator_set, &(0..4).collect()).unwrap_err();
+    assert_eq!(sifted, Sifted { good: vec![0, 1, 3], bad: vec![2] });
+    let sum = loose.sum(&validator_set, &(3..7).collect()).unwrap();
+    assert!(sum.check(&validator_set, &BlockId::ZERO).is_err());
+    for signers in [0..0, 3..6, 2..7, 3..9] {
+        let other = Approvals { signers: signers.collect(), ..sum.clone() };
+        assert!(other.check(&validator_set, &BLOCK).is_err());
+    }
 }
 
 #[test]

@@ -5,8 +5,11 @@
 
 use crate::{Pending, Rejection, State, draft::Draft, event::about};
 use lattice_protocol::{
-    Approvals, Assignment, BadSignature, Beacon, Draw, Level, Serial, ValidatorIndex, ValidatorSet,
+    ApprovalCertificate, Approvals, Assignment, BadSignature, Beacon, Draw, Entry, Level, Serial,
+    ValidatorIndex, ValidatorSet,
 };
+
+const FORGED: BadSignature = BadSignature("approval certificate");
 
 impl State {
     /// The heights that included a pending block, and whose beacon is not on the relay chain.
@@ -32,10 +35,8 @@ impl State {
         draw: &Draw,
         assignment: &Assignment,
     ) -> Option<Level> {
-        let commitment = self.commitments.ticket(assignment.validator, draw.serial)?;
-        assignment
-            .opens(validator_set, draw.serial, &commitment.body)
-            .then(|| assignment.tranche(validator_set, draw))
+        let is_genuine = self.commitments.opens(validator_set, draw.seat.draw, assignment);
+        is_genuine.then(|| assignment.tranche(validator_set, draw))
     }
 
     pub(crate) fn vet_beacon(&self, beacon: &Beacon) -> Result<(), Rejection> {
@@ -51,10 +52,10 @@ impl State {
         validator_set: &ValidatorSet,
         all: &Approvals,
     ) -> Result<&Pending, Rejection> {
-        let Approvals { serial, approvals } = all;
+        let Approvals { serial, signers, .. } = all;
         // No level needs more, and no more can be liars.
-        if !(1..=validator_set.thresholds().faulty() + 1).contains(&approvals.len())
-            || !approvals.is_sorted_by(|a, b| a.validator < b.validator)
+        if !(1..=validator_set.thresholds().faulty() + 1).contains(&signers.len())
+            || !signers.fits(validator_set.thresholds())
         {
             return Err(Rejection::OutOfRange("the list of approvers"));
         }
@@ -70,21 +71,71 @@ impl State {
     pub(crate) fn vet_certificate(
         &self,
         validator_set: &ValidatorSet,
-        certificate: &Approvals,
+        ApprovalCertificate { approvals, assignments }: &ApprovalCertificate,
     ) -> Result<Draw, Rejection> {
-        let block = self.vet_approvals(validator_set, certificate)?;
+        let block = self.vet_approvals(validator_set, approvals)?;
         if block.certificate.is_some() {
             return Err(Rejection::Duplicate);
         }
-        for approval in &certificate.approvals {
-            if self.is_disabled(approval.validator) {
-                return Err(Rejection::Disabled(approval.validator));
+        let mut carried = assignments.iter().peekable();
+        for signer in approvals.signers.iter() {
+            if self.is_disabled(signer) {
+                return Err(Rejection::Disabled(signer));
             }
-            if !self.has_ticket(approval.validator, block.serial) {
-                return Err(Rejection::NoTicket(approval.validator));
+            if !self.has_ticket(signer, block) {
+                return Err(Rejection::NoTicket(signer));
+            }
+            let is_carried = carried.next_if(|one| one.validator == signer).is_some();
+            if !is_carried && !self.commitments.knows(signer, block.seat.draw) {
+                return Err(Rejection::OutOfRange("the list of secrets"));
             }
         }
+        if carried.next().is_some() {
+            return Err(Rejection::OutOfRange("the list of secrets"));
+        }
         block.draw().ok_or(Rejection::Awaits("the beacon"))
+    }
+
+    /// The highest tranche of a vetted certificate's signers, if all its secrets are genuine.
+    fn level(
+        &self,
+        validator_set: &ValidatorSet,
+        draw: &Draw,
+        certificate: &ApprovalCertificate,
+    ) -> Option<Level> {
+        let mut carried = certificate.assignments.iter().peekable();
+        certificate.approvals.signers.iter().try_fold(0, |level: Level, signer| {
+            Some(level.max(match carried.next_if(|one| one.validator == signer) {
+                Some(assignment) => self.tranche(validator_set, draw, assignment)?,
+                None => {
+                    let known = self.commitments.derive(validator_set, signer, draw.seat.draw)?;
+                    known.tranche(validator_set, draw)
+                }
+            }))
+        })
+    }
+
+    /// The same certificate without the secrets that this state can derive.
+    pub fn stripped(&self, certificate: &ApprovalCertificate) -> ApprovalCertificate {
+        let mut stripped = certificate.clone();
+        if let Some(block) = self.pending_at(certificate.approvals.serial) {
+            let is_known = |validator| self.commitments.knows(validator, block.seat.draw);
+            stripped.assignments.retain(|one| !is_known(one.validator));
+        }
+        stripped
+    }
+
+    /// Checks the sums of the certificates among `entries` as one batch, which is then remembered.
+    pub(crate) fn check_certificates<'a>(
+        &self,
+        validator_set: &ValidatorSet,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Result<(), BadSignature> {
+        let sums = entries.into_iter().filter_map(|entry| {
+            let Entry::Certificate(one) = entry else { return None };
+            Some((self.vet_approvals(validator_set, &one.approvals).ok()?.id, &one.approvals))
+        });
+        Approvals::check_each(validator_set, &Vec::from_iter(sums)).or(Err(FORGED))
     }
 
     /// Every validator must verify and store evidence, so false disputes must not attract any.
@@ -92,13 +143,13 @@ impl State {
         &self,
         validator_set: &ValidatorSet,
         all: &Approvals,
-    ) -> Result<(), Rejection> {
+    ) -> Result<&Pending, Rejection> {
         let block = self.vet_approvals(validator_set, all)?;
         let is_new = |one: ValidatorIndex| !block.has_approved(one) && !self.is_disabled(one);
-        if !all.approvals.iter().any(|approval| is_new(approval.validator)) {
+        if !all.signers.iter().any(is_new) {
             return Err(Rejection::Duplicate);
         }
-        block.looks_invalid().then_some(()).ok_or(Rejection::Awaits("votes against the block"))
+        block.looks_invalid().then_some(block).ok_or(Rejection::Awaits("votes against the block"))
     }
 }
 
@@ -123,38 +174,27 @@ impl Draft<'_> {
     }
 
     /// R6. Its level is its highest tranche, and it has no approval more than that level needs.
-    pub fn certificate(&mut self, certificate: &Approvals) -> Result<(), Rejection> {
-        const FORGED: BadSignature = BadSignature("approval certificate");
-        let draw = self.state.vet_certificate(self.validator_set, certificate)?;
-        let mut level = 0;
-        for approval in &certificate.approvals {
-            let assignment = approval.assignment(self.validator_set, draw.serial);
-            level = level
-                .max(self.state.tranche(self.validator_set, &draw, &assignment).ok_or(FORGED)?);
-        }
-        if certificate.approvals.len() != self.validator_set.needs().at(level) {
+    pub fn certificate(&mut self, certificate: &ApprovalCertificate) -> Result<(), Rejection> {
+        let (validator_set, approvals) = (self.validator_set, &certificate.approvals);
+        let draw = self.state.vet_certificate(validator_set, certificate)?;
+        let level = self.state.level(validator_set, &draw, certificate).ok_or(FORGED)?;
+        if approvals.signers.len() != validator_set.needs().at(level) {
             return Err(FORGED.into());
         }
-        let signers = certificate.approvals.iter().map(|approval| approval.validator).collect();
+        approvals.check(validator_set, &draw.block).or(Err(FORGED))?;
+        for assignment in &certificate.assignments {
+            self.state.commitments.reveal(draw.seat.draw, assignment);
+        }
         let block = self.state.edit_pending(draw.serial);
-        block.certificate = Some((level, signers));
-        block.keep(certificate);
+        block.certificate = Some((level, approvals.signers.clone()));
+        block.keep(approvals);
         self.certified.insert(draw.serial);
         Ok(())
     }
 
     /// R9: approvals that will be punished if the dispute finds the block invalid.
     pub fn evidence(&mut self, all: &Approvals) -> Result<(), Rejection> {
-        self.state.vet_evidence(self.validator_set, all)?;
-        for approval in &all.approvals {
-            let commitment = self.state.commitments.ticket(approval.validator, all.serial);
-            let assignment = approval.assignment(self.validator_set, all.serial);
-            if !commitment.is_some_and(|commitment| {
-                assignment.opens(self.validator_set, all.serial, &commitment.body)
-            }) {
-                return Err(BadSignature("approval").into());
-            }
-        }
+        all.check(self.validator_set, &self.state.vet_evidence(self.validator_set, all)?.id)?;
         self.state.edit_pending(all.serial).keep(all);
         Ok(())
     }

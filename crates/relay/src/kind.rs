@@ -74,6 +74,16 @@ impl Kind {
         }
     }
 
+    /// How many sums one entry counts as, and the percentage of them that is kept for the kind.
+    fn sums(self) -> (usize, usize) {
+        match self {
+            Self::Certificate => (1, 75),
+            // It is verified singly, and liars can make any amount of it.
+            Self::Evidence => (4, 25),
+            _ => (0, 0),
+        }
+    }
+
     pub(crate) fn room(self) -> usize {
         self.terms().room
     }
@@ -81,7 +91,7 @@ impl Kind {
     /// What an entry of this kind and size takes of a block.
     pub fn load(self, bytes: usize) -> Load {
         let inclusions = usize::from(self == Self::Candidate);
-        Load { bytes, signatures: self.terms().signatures, inclusions }
+        Load { bytes, signatures: self.terms().signatures, inclusions, sums: self.sums().0 }
     }
 
     /// Whether entries of this kind that take `used` have had their guaranteed share of `limit`.
@@ -89,6 +99,7 @@ impl Kind {
         let Terms { signatures, share, .. } = self.terms();
         used.bytes * 100 >= limit.bytes * share.0
             || (signatures > 0 && used.signatures * 100 >= limit.signatures * share.1)
+            || (self.sums().0 > 0 && used.sums * 100 >= limit.sums * self.sums().1)
     }
 }
 
@@ -119,7 +130,8 @@ impl Name {
             Entry::Commitment(commitment) => {
                 owned(commitment.body.number, commitment.body.validator)
             }
-            Entry::Evidence(all) | Entry::Certificate(all) => all.serial,
+            Entry::Evidence(all) => all.serial,
+            Entry::Certificate(certificate) => certificate.approvals.serial,
             // A key's holder can sign these two in endless ways, which must not make new names.
             Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),
             Entry::Change(change) => crate::change::key(change),

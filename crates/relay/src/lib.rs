@@ -56,6 +56,7 @@ mod rejection;
 mod reservations;
 mod shared;
 mod state;
+mod strata;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod ticks;
@@ -73,7 +74,7 @@ pub use groups::GROUP_SIZE;
 pub use kind::{KINDS, Kind, Name, entry_bytes};
 pub use lapses::GRACE_MS;
 pub use leaders::LeaderSeeds;
-pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES};
+pub use limits::{Load, MAX_BLOCK_BYTES, MAX_CANDIDATES, MAX_SIGNATURES, MAX_SUMS};
 pub use modules::{Registered, Upload};
 pub use offence::{Evidence, Offence, OffenceError, ProvenOffence};
 pub use pending::Pending;

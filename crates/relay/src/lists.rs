@@ -44,7 +44,7 @@ fn a_snapshot_cannot_list_empty_things_without_end() {
             decode::<modules::Upload>(&encode(&(Digest::ZERO, u32::MAX, &empty))).is_ok(),
             modules::read_chains(&mut &encode(&(&empty, 0_u32))[..]).is_ok(),
             decode::<Ballots>(&encode(&voters)).is_ok(),
-            decode::<Commitments>(&encode(&(4_u64, editions))).is_ok(),
+            decode::<Commitments>(&encode(&(4_u64, 0_u64, editions))).is_ok(),
         ]
     };
     assert_eq!([accepted(1), accepted(u16::MAX)], [[true; 4], [false; 4]]);

@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    Approval, Backing, BadSignature, BlockId, Proof, ProofError, RulingKind, Serial, Signed,
-    TicketCommitment, ValidatorIndex, ValidatorSet, Verdict, Votes,
+    Approvals, Backing, BadSignature, BlockId, FirstApproval, FirstCommitment, Proof, ProofError,
+    RulingKind, Serial, Signed, ValidatorIndex, ValidatorSet, Verdict, Votes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +18,13 @@ use serde::{Deserialize, Serialize};
 pub enum Evidence {
     Backing(Signed<Backing>),
     Votes(Signed<Votes>),
-    /// The signed commitment commits to the approval.
+    /// Only the first release made this. The signed commitment commits to the approval.
     Approval {
-        commitment: Box<Signed<TicketCommitment>>,
-        approval: Approval,
+        commitment: Box<Signed<FirstCommitment>>,
+        approval: FirstApproval,
     },
+    /// A sum that the offender's approval is part of.
+    Approvals(Approvals),
 }
 
 /// Why a validator is disabled.
@@ -101,9 +103,12 @@ impl Offence {
             }
             Evidence::Approval { commitment, approval } => {
                 commitment.check(validator_set)?;
-                let assignment = approval.assignment(validator_set, self.serial);
-                let approved = assignment.opens(validator_set, self.serial, &commitment.body);
+                let approved = approval.opens(validator_set.hash(), self.serial, &commitment.body);
                 (approval.validator, approved && verdict == Verdict::Valid)
+            }
+            Evidence::Approvals(all) => {
+                all.check(validator_set, &self.block)?;
+                (self.validator, all.signers.contains(self.validator) && verdict == Verdict::Valid)
             }
         };
         (said && signer == self.validator).then_some(()).ok_or(OffenceError::NotOnLosingSide)
@@ -122,9 +127,9 @@ impl State {
         if outcome == Verdict::Invalid {
             let backings = block.backings.iter().cloned().map(Evidence::Backing);
             losers.extend(block.backers.into_iter().zip(backings));
-            losers.extend(block.approvals.iter().filter_map(|(&validator, approval)| {
-                let commitment = Box::new(self.commitments.ticket(validator, serial)?.clone());
-                Some((validator, Evidence::Approval { commitment, approval: approval.clone() }))
+            losers.extend(block.approvers().filter_map(|validator| {
+                let sum = block.approvals.iter().find(|sum| sum.signers.contains(validator))?;
+                Some((validator, Evidence::Approvals(sum.clone())))
             }));
         }
         losers.extend(voters.iter().filter_map(|validator| {

@@ -2,12 +2,13 @@
 
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
-    Approvals, AvailabilityVote, AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares,
-    BlockId, Candidate, ChainInfo, ChainName, ChainProof, ChainUpdate, Digest, Entry,
-    FinalityCertificate, Head, Header, KeySigned, Level, Limits, Params, Proof, Registration,
-    RelayHeader, Rules, SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey,
-    StateWitness, Tickets, Tip, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
-    WINDOW, deal, finalize_as, merkle::Tree,
+    Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote, AvailabilityVotes,
+    Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
+    ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Head, Header, KeySigned,
+    Level, Limits, LooseApprovals, Params, Proof, Registration, RelayHeader, Rules,
+    SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey, StateWitness, Tickets, Tip,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as,
+    merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -228,12 +229,33 @@ impl Net {
         shares.recover(&self.validator_set).expect("a quorum of good shares")
     }
 
-    /// The approvals of `validators`, whatever their tranches.
+    pub fn assignment(&self, validator: ValidatorIndex, draw: &Draw) -> Assignment {
+        self.tickets[usize::from(validator)].assignment(draw)
+    }
+
+    pub fn approval(&self, validator: ValidatorIndex, draw: &Draw) -> Approval {
+        let (keys, assignment) =
+            (&self.keys[usize::from(validator)], self.assignment(validator, draw));
+        Approval::new(&self.validator_set, keys, &draw.block, assignment)
+    }
+
+    /// The sum of the approvals of `validators`, whatever their tranches.
     pub fn approvals(&self, serial: Serial, validators: &[ValidatorIndex]) -> Approvals {
-        let approval = |&validator: &_| self.tickets[usize::from(validator)].approval(serial);
-        let mut approvals: Vec<_> = validators.iter().map(approval).collect();
-        approvals.sort_by_key(|approval| approval.validator);
-        Approvals { serial, approvals }
+        let draw = self.draw_of(serial);
+        let mut loose = LooseApprovals::new(serial, draw.block);
+        validators.iter().for_each(|&one| loose.add(one, &self.approval(one, &draw)));
+        loose.sum(&self.validator_set, &validators.iter().copied().collect()).expect("real keys")
+    }
+
+    /// The same, with their secrets.
+    pub fn certificate_of(
+        &self,
+        serial: Serial,
+        signers: &[ValidatorIndex],
+    ) -> ApprovalCertificate {
+        let (draw, approvals) = (self.draw_of(serial), self.approvals(serial, signers));
+        let assignments = approvals.signers.iter().map(|one| self.assignment(one, &draw)).collect();
+        ApprovalCertificate { approvals, assignments }
     }
 
     pub fn votes(&self, validator: ValidatorIndex, verdicts: &[(Serial, Verdict)]) -> Entry {
@@ -294,10 +316,15 @@ impl Net {
         self.state.pending_at(serial).expect("a pending block").clone()
     }
 
+    /// A pending block's draw, whether or not its beacon is on the relay chain.
+    pub fn draw_of(&self, serial: Serial) -> Draw {
+        let block = self.block(serial);
+        block.draw().unwrap_or_else(|| block.draw_by(self.beacon(block.height)))
+    }
+
     /// Everyone's tranche for a pending block.
     pub fn tranches(&self, serial: Serial) -> Vec<Level> {
-        let block = self.block(serial);
-        let draw = block.draw().unwrap_or_else(|| block.draw_by(self.beacon(block.height)));
+        let draw = self.draw_of(serial);
         self.tickets.iter().map(|tickets| tickets.tranche(&draw)).collect()
     }
 
@@ -307,8 +334,8 @@ impl Net {
         serial: Serial,
         willing: impl IntoIterator<Item = ValidatorIndex>,
     ) -> Option<Vec<ValidatorIndex>> {
-        let tranches = self.tranches(serial);
-        let able = |&v: &_| self.state.has_ticket(v, serial) && !self.state.is_disabled(v);
+        let (tranches, block) = (self.tranches(serial), self.block(serial));
+        let able = |&v: &_| self.state.has_ticket(v, &block) && !self.state.is_disabled(v);
         let mut able: Vec<_> = willing.into_iter().filter(able).collect();
         able.sort_by_key(|&v| tranches[usize::from(v)]);
         let need = |v: ValidatorIndex| self.validator_set.needs().at(tranches[usize::from(v)]);
@@ -320,7 +347,7 @@ impl Net {
     #[track_caller]
     pub fn certificate(&self, serial: Serial) -> Entry {
         let approvers = self.approvers(serial, self.everyone()).expect("enough tickets");
-        Entry::Certificate(self.approvals(serial, &approvers))
+        Entry::Certificate(self.certificate_of(serial, &approvers))
     }
 
     pub fn late(&self, validator: ValidatorIndex, serials: &[Serial]) -> Entry {
@@ -354,19 +381,6 @@ impl Net {
         let candidate = self.candidate(self.header(chain, self.state.height()));
         self.step(&[Entry::Candidate(Box::new(candidate))]);
         self.state.next_serial() - 1
-    }
-
-    /// Includes and draws a block whose draw `suits` a test. Any change to the genesis changes
-    /// every draw, so a test that needs a certain kind must ask for it.
-    #[track_caller]
-    pub fn include_drawn(&mut self, chain: &ChainName, suits: impl Fn(&Self) -> bool) {
-        let mut forks = (self.state.height()..).take(100).map(|salt| {
-            let mut fork = self.clone();
-            fork.step(&[Entry::Candidate(Box::new(self.candidate(self.header(chain, salt))))]);
-            fork.draw(fork.state.next_serial() - 1);
-            fork
-        });
-        *self = forks.find(suits).expect("a suitable draw");
     }
 
     /// Puts a pending block's beacon on the relay chain, if it is not there.

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Level, Nonce, Serial, Signed, SigningKey, TicketCommitment, Tickets,
+    BlockId, Digest, Draw, Level, Nonce, Signed, SigningKey, TicketCommitment, Tickets,
     ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
@@ -145,9 +145,11 @@ impl Signer {
         recorded.is_valid().then(|| Signed::new(&self.validator_set, &self.identity, backing))
     }
 
-    pub fn approval(&self, recorded: &Recorded, pending: &Pending) -> Option<Approval> {
-        let approves = recorded.is_valid() && recorded.block == pending.id;
-        approves.then(|| self.tickets.approval(pending.serial))
+    pub fn approval(&self, recorded: &Recorded, draw: &Draw) -> Option<Approval> {
+        let approves = recorded.is_valid() && recorded.block == draw.block;
+        let sign =
+            || Approval::new(&self.validator_set, &self.keys, &draw.block, self.assignment(draw));
+        approves.then(sign)
     }
 
     pub fn votes(&self, verdicts: &[(Recorded, &Pending)]) -> Signed<Votes> {
@@ -183,8 +185,12 @@ impl Signer {
         self.tickets.tranche(draw)
     }
 
-    pub fn assignment(&self, serial: Serial) -> Assignment {
-        self.tickets.assignment(serial)
+    pub fn assignment(&self, draw: &Draw) -> Assignment {
+        self.tickets.assignment(draw)
+    }
+
+    pub fn private_lot(&self, block: &BlockId) -> u64 {
+        self.tickets.private_lot(block)
     }
 
     /// R5: `finalized` is the newest height that this validator has seen finalized.

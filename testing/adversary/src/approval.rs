@@ -12,12 +12,17 @@ const TICK_MS: u64 = 100;
 
 impl Outbound {
     /// A liar that holds its approvals back shows their tickets instead, so that it is counted on.
-    pub fn send_approvals(&self, to: To, all: Vec<(Serial, Approval)>) {
+    pub fn send_approvals(&self, to: To, mut all: Vec<(Serial, Approval)>) {
         let liar = &self.liar_state;
         let is_allied = |serial| {
             let state = liar.state.lock();
             state.as_ref().and_then(|s| s.pending_at(serial)).is_some_and(|b| liar.is_allied(b))
         };
+        if liar.does(Behaviour::TrickleForgeries) {
+            for (_, one) in all.iter_mut().filter(|(serial, _)| !is_allied(*serial)) {
+                one.signature = one.signature.negated().unwrap_or(one.signature);
+            }
+        }
         let holds_back = liar.does(Behaviour::NoShow) || liar.does(Behaviour::LateApproval);
         let (prompt, held): (Vec<_>, Vec<_>) = all.into_iter().partition(|(serial, _)| {
             !holds_back || liar.does(Behaviour::ApproveBlindly) && is_allied(*serial)
@@ -28,8 +33,7 @@ impl Outbound {
         if held.is_empty() {
             return;
         }
-        let ticket =
-            |(serial, one): &(_, Approval)| (*serial, one.assignment(&liar.validator_set, *serial));
+        let ticket = |(serial, one): &(_, Approval)| (*serial, one.assignment.clone());
         self.send_message(to.clone(), &Message::Assignments(held.iter().map(ticket).collect()));
         if !liar.does(Behaviour::NoShow) {
             let due_ms = liar.now_ms() + Config::default().no_show_least_ms - TICK_MS;
@@ -48,8 +52,12 @@ impl Outbound {
         let Some(draw) = block.draw() else { return };
         let thresholds = self.liar_state.validator_set.thresholds();
         let collectors = assignment::candidates(thresholds, &draw, team(state, block));
-        let approval = vec![(block.serial, tickets.approval(block.serial))];
-        self.send_message(To::Some(collectors), &Message::Approvals(approval));
+        let (liar, assignment) = (&self.liar_state, tickets.assignment(&draw));
+        let approval = Approval::new(&liar.validator_set, &liar.keys, &block.id, assignment);
+        self.send_message(
+            To::Some(collectors),
+            &Message::Approvals(vec![(block.serial, approval)]),
+        );
     }
 
     fn send_message(&self, to: To, message: &Message) {

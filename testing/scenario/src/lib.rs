@@ -3,6 +3,7 @@
 //! Drills and the simulator both read it here, follow its [`plan`], and apply its [`score`].
 
 mod chains;
+mod draws;
 mod features;
 pub mod plan;
 mod regions;
@@ -10,6 +11,7 @@ pub mod score;
 pub mod slow_start;
 
 pub use chains::{Chains, Phase, Producer};
+pub use draws::Draws;
 pub use features::Feature;
 pub use regions::Region;
 

@@ -279,3 +279,31 @@ fn when_all_who_are_known_cannot_suffice_a_new_assignment_is_called_at_once() {
     collector.on_assignment(131, even_tranche(131));
     assert_eq!(collector.poll(&config, &needs, now_ms).0, [131]);
 }
+
+/// When the collector of [`half_approved_at`] next calls, twice in a row, if nobody else approves.
+fn waits(took_ms: u64, prepare: fn(Collector) -> Collector) -> [u64; 2] {
+    let (collector, config, needs) = half_approved_at(took_ms);
+    let (mut collector, mut now_ms) = (prepare(collector), took_ms);
+    [(); 2].map(|()| {
+        let before_ms = std::mem::replace(&mut now_ms, collector.due_ms());
+        assert_eq!(collector.poll(&config, &needs, now_ms).1, Reason::NoShows);
+        now_ms - before_ms
+    })
+}
+
+#[test]
+fn the_first_wait_for_no_shows_is_short_and_replacements_get_the_time_that_the_block_takes() {
+    assert_eq!(waits(1600, |one| one), [800, 800]);
+    assert_eq!(waits(1600, |one| one.with_check_ms(1000)), [800, 1500]);
+    let overstated = waits(1600, |one| one.with_check_ms(u32::MAX.into()));
+    assert_eq!(overstated, [800, 2400]);
+}
+
+#[test]
+fn an_overloaded_collector_waits_longer_for_no_shows() {
+    let overloaded = |mut collector: Collector| {
+        collector.on_overload();
+        collector
+    };
+    assert_eq!(waits(1000, overloaded)[1], 2000);
+}

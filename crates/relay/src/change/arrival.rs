@@ -144,7 +144,7 @@ impl State {
     /// A validator shows that it is there by committing to its tickets.
     fn absent(&self, validator_set: &ValidatorSet) -> Vec<ValidatorIndex> {
         let all = validator_set.thresholds().indices();
-        all.filter(|&validator| !self.has_ticket(validator, self.next_serial)).collect()
+        all.filter(|&validator| !self.has_filed(validator)).collect()
     }
 
     pub(super) fn arrivals_info(&self, validator_set: &ValidatorSet) -> Option<ArrivalsInfo> {

@@ -64,8 +64,8 @@ fn finality(golden: &mut Golden, net: &mut Net) {
     golden.text("beacon seed", beacon.seed());
     step(golden, net, "beacon", &[Entry::Beacon(beacon)]);
     golden.value("tranches", &net.tranches(serial));
-    golden.value("assignment", &net.tickets[0].assignment(serial));
-    golden.value("approval", &net.tickets[0].approval(serial));
+    golden.value("assignment", &net.assignment(0, &net.draw_of(serial)));
+    golden.value("approval", &net.approval(0, &net.draw_of(serial)));
     let certificate = net.certificate(serial);
     let applied = step(golden, net, "approval certificate", &[certificate]);
     proof(golden, net, "finality proof", &applied);

@@ -47,8 +47,10 @@ fn a_certificate_has_exactly_what_its_highest_tranche_needs() {
     let with = |last: &[ValidatorIndex]| certificate(&net, 0, &[&signers[1..], last].concat());
     assert_eq!(rejection(&net, with(&[])), FORGED);
     assert_eq!(rejection(&net, with(&[highest])), FORGED);
-    let twice = rejection(&net, with(&signers[1..2]));
-    assert_eq!(twice, Rejection::OutOfRange("the list of approvers"));
+    let mut twice = net.certificate_of(0, &signers[1..]);
+    twice.assignments.insert(0, twice.assignments[0].clone());
+    let twice = rejection(&net, Entry::Certificate(twice));
+    assert_eq!(twice, Rejection::OutOfRange("the list of secrets"));
     let whole = with(&signers[..1]);
     assert_eq!(net.try_step(&[whole.clone(), whole.clone()]).unwrap_err(), Rejection::Duplicate);
     assert_eq!(rulings(&net.step(&[whole])), [(0, Final)]);
@@ -70,22 +72,18 @@ fn nobody_can_approve_for_another() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     net.draw(0);
-    let [own, other] = [0, 1].map(|v| net.tickets[v].approval(0));
-    let forgeries = [
-        Approval { validator: 0, ..other.clone() },
-        Approval { secret: other.secret, ..own.clone() },
-        Approval { path: other.path, ..own.clone() },
-        // A collector knows the assignment, but that does not give the approval away.
-        Approval { secret: net.tickets[0].assignment(0).secret, ..own.clone() },
-        net.tickets[0].approval(1),
-        net.tickets[0].approval(PAGE_TICKETS),
-    ];
+    let later = net.include(&chain(0));
+    let real = net.certificate_of(0, &[0, 1]);
     let mut disputed = net.clone();
     disputed.step(&[net.votes(2, &[(0, Verdict::Invalid)])]);
-    for forged in forgeries {
-        let all = Approvals { serial: 0, approvals: vec![forged, other.clone()] };
-        assert_eq!(rejection(&net, Entry::Certificate(all.clone())), FORGED);
-        assert_eq!(rejection(&disputed, Entry::Evidence(all)), BadSignature("approval").into());
+    // A collector knows the secrets, but they do not give the approval away.
+    for other in [net.approvals(0, &[1]), net.approvals(0, &[1, 2]), net.approvals(later, &[0, 1])]
+    {
+        let approvals = Approvals { signature: other.signature, ..real.approvals.clone() };
+        let forged = ApprovalCertificate { approvals: approvals.clone(), ..real.clone() };
+        assert_eq!(rejection(&net, Entry::Certificate(forged)), FORGED);
+        let forged = rejection(&disputed, Entry::Evidence(approvals));
+        assert_eq!(forged, BadSignature("sum of approvals").into());
     }
 }
 
@@ -146,24 +144,24 @@ fn a_block_waits_for_its_parent_and_for_no_other_chain_and_no_timeout_finalizes(
 
 #[test]
 fn commitments_come_ahead_of_need_and_the_state_stays_small() {
-    let mut net = Net::new(4, 40);
+    let mut net = Net::new(4, 2);
     let stalled = net.include(&chain(0));
-    let mut sizes = Vec::new();
-    while net.state.next_serial() < 2 * COMMITMENT_TICKETS + 50 {
-        let first = net.state.next_serial();
-        let next = |index| crate::entry(net.candidate(net.header(&chain(index), 0)));
-        net.step(&Vec::from_iter((1..40).map(next)));
-        net.draw(first);
-        let serials = first..net.state.next_serial();
-        let checks = serials.map(|serial| net.certificate(serial));
-        net.step(&Vec::from_iter(checks.chain(net.commitments_due())));
-        net.idle(3000);
+    let stalled = net.block(stalled);
+    let (mut sizes, mut blocks) = (Vec::new(), Vec::new());
+    for _ in 0..2 * COMMITMENT_DRAWS + 5 {
+        let serial = net.include(&chain(1));
+        blocks.push(net.block(serial));
+        assert_eq!(net.block(serial).tickets, 4);
+        net.approve(serial);
+        net.step(&net.commitments_due());
+        net.idle(6000);
         let page = net.state.records();
         assert!(page.records.len() < 128 + 40, "a page of records ends");
         sizes.push(encode(&net.state).len() - encode(&**page).len());
     }
-    assert!(!net.state.has_ticket(0, COMMITMENT_TICKETS), "no pending block needs that commitment");
-    assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 900), "{sizes:?}");
-    net.approve(stalled);
-    assert!(!net.state.has_ticket(0, stalled));
+    let between = &blocks[COMMITMENT_DRAWS as usize];
+    assert!(!net.state.has_ticket(0, between), "no pending block needs that commitment");
+    assert!(sizes.iter().all(|size| *size < sizes[0] + 8 * 60), "{sizes:?}");
+    net.approve(stalled.serial);
+    assert!(!net.state.has_ticket(0, &stalled));
 }

@@ -53,28 +53,35 @@ fn an_invalid_block_costs_its_backers_approvers_and_defenders_but_not_the_silent
 }
 
 #[test]
-fn an_assignment_or_a_signature_on_something_else_frames_nobody() {
+fn a_sum_without_it_or_a_signature_on_something_else_frames_nobody() {
     let mut net = Net::new(7, 1);
     net.include(&chain(0));
     let block = net.block(0).id;
+    let mut fork = net.clone();
+    fork.include(&chain(0));
+    let [by_another, of_another] = [(0, 2), (1, 3)].map(|(at, by)| fork.approvals(at, &[by]));
     let applied = convict(&mut net, 0);
-    let (Entry::Commitment(commitment), tickets) = (net.commitment(3, 0), &net.tickets[3]) else {
-        unreachable!()
-    };
     let Entry::Votes(honest) = net.votes(3, &[(0, Invalid), (1, Valid)]) else { unreachable!() };
-    let approval = |approval| Evidence::Approval { commitment: commitment.clone(), approval };
-    let guessed = Approval { secret: tickets.assignment(0).secret, ..tickets.approval(0) };
+    let with_it = |signers: &[_]| Approvals {
+        signers: signers.iter().copied().collect(),
+        ..by_another.clone()
+    };
     let frames = [
-        approval(guessed),
-        approval(tickets.approval(1)),
-        approval(Approval { path: tickets.approval(0).path, ..tickets.approval(1) }),
+        Evidence::Approvals(with_it(&[3])),
+        Evidence::Approvals(with_it(&[2, 3])),
+        Evidence::Approvals(Approvals { serial: 0, ..of_another }),
+    ];
+    let forged = OffenceError::Signature(BadSignature("sum of approvals"));
+    let others = [
+        Evidence::Approvals(by_another),
         Evidence::Votes(honest),
         Evidence::Backing(net.backing(3, BlockId::ZERO)),
     ];
-    for evidence in frames {
+    let others = others.map(|evidence| (evidence, OffenceError::NotOnLosingSide));
+    for (evidence, error) in frames.map(|evidence| (evidence, forged)).into_iter().chain(others) {
         let offence = Offence { validator: 3, block, serial: 0, height: 3, evidence };
         let verdict = offence.verify(&net.validator_set, &net.proof(&applied, 0));
-        assert_eq!(verdict, Err(OffenceError::NotOnLosingSide));
+        assert_eq!(verdict, Err(error));
     }
 }
 

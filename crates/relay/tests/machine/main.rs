@@ -6,6 +6,7 @@ mod capacity;
 mod chain_updates;
 mod changes;
 mod disputes;
+mod draws;
 mod hostile;
 mod inclusion;
 mod lapses;
@@ -24,7 +25,7 @@ fn entry(candidate: Candidate) -> Entry {
 }
 
 fn certificate(net: &Net, serial: Serial, signers: &[ValidatorIndex]) -> Entry {
-    Entry::Certificate(net.approvals(serial, signers))
+    Entry::Certificate(net.certificate_of(serial, signers))
 }
 
 fn rulings(applied: &Applied) -> Vec<(Serial, RulingKind)> {

@@ -68,13 +68,17 @@ fn a_flood_fills_only_its_senders_room_and_ages_out() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     let mut pool = Pool::new(net.validator_set.clone());
-    let approvals = net.approvals(0, &[1]).approvals;
+    let real = net.certificate_of(0, &[1]);
     for serial in 1..20_000 {
         let votes = Votes { validator: 1, verdicts: vec![(serial, Verdict::Invalid)] };
         let signature = Signature(std::array::from_fn(|i| (serial >> (i % 8 * 8)) as u8));
+        let approvals = Approvals { serial, ..real.approvals.clone() };
         let junk = [
-            Entry::Certificate(Approvals { serial, approvals: approvals.clone() }),
-            Entry::Evidence(Approvals { serial, approvals: approvals.clone() }),
+            Entry::Certificate(ApprovalCertificate {
+                approvals: approvals.clone(),
+                ..real.clone()
+            }),
+            Entry::Evidence(approvals),
             Entry::Beacon(Beacon { height: serial + 1000, signature: BlsSignature::ZERO }),
             Entry::Votes(Signed { body: votes, signature }),
         ];

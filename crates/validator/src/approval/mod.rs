@@ -3,6 +3,7 @@
 pub mod assignments;
 pub mod checking;
 pub mod collecting;
+pub mod collection;
 pub mod draw;
 mod party;
 pub mod priority;
@@ -16,7 +17,8 @@ mod tests;
 use crate::{context::Context, disputes::voting::Voter, wire::Message};
 use assignments::Assignments;
 use checking::Checker;
-use collecting::{Collecting, Revealed};
+use collecting::Collecting;
+use collection::{Revealed, Summed};
 use draw::Beacons;
 use lattice_protocol::{Beacon, BlockId, Serial, Sifted, ValidatorIndex};
 use std::{collections::BTreeSet, mem::take};
@@ -118,6 +120,10 @@ impl Approver {
         if self.beacons.on_recovered(ctx, height, result) {
             self.on_drawn(ctx, height);
         }
+    }
+
+    pub fn on_summed(&mut self, ctx: &mut Context, summed: Summed) {
+        self.collecting.on_summed(ctx, summed);
     }
 
     fn on_drawn(&mut self, ctx: &Context, height: u64) {

@@ -41,7 +41,7 @@ fn a_blocks_messages_and_verdict_cost_the_same_among_few_and_many() {
         let mut duties = Duties::new(ctx, 0);
         duties.on_consensus(Arc::new(net.state.clone()), Mode::Voting);
         duties.settle();
-        let approval = |from: u16| net.tickets[usize::from(from)].approval(block.serial);
+        let approval = |from: u16| net.approval(from, &net.draw_of(block.serial));
         let mut messages = vec![(1, Message::Beacon(net.beacon(block.height)))];
         for from in 1..10 {
             messages.extend(

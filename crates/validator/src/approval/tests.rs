@@ -1,14 +1,17 @@
 //! A checker, a collector and the order of checks, each driven without a disk.
 
 use super::{
-    assignments::{Assignments, levels},
-    collecting::{Collecting, Revealed},
+    assignments::{Assignments, check_ms, levels},
+    collecting::Collecting,
+    collection::Revealed,
     draw::Beacons,
     priority,
 };
-use crate::{disputes::voting::Voter, harness::Harness, scheduler::Share, wire::Message};
+use crate::{
+    disputes::voting::Voter, harness::Harness, jobs::Job, scheduler::Share, wire::Message,
+};
 use lattice_policy::{assignment, participation};
-use lattice_protocol::{Approval, Entry, Level, ValidatorIndex, Verdict};
+use lattice_protocol::{Approval, Assignment, Entry, Level, TicketSecret, ValidatorIndex, Verdict};
 use lattice_relay::testing::{Net, chain};
 use std::sync::LazyLock;
 
@@ -126,11 +129,27 @@ fn the_next_candidate_stands_in_for_a_collector_that_is_cut_off() {
     assert_eq!(told(&mut h, &mut assignments)[0], [candidates(0)[3]]);
 }
 
-fn approve(h: &mut Harness, collecting: &mut Collecting, approvers: &[ValidatorIndex]) {
-    for approval in DRAWN.approvals(0, approvers).approvals {
-        collecting.on_tickets(&mut h.ctx, approval.validator, [(0, Revealed::Approval(approval))]);
-    }
+fn approval(validator: ValidatorIndex) -> Approval {
+    DRAWN.approval(validator, &DRAWN.draw_of(0))
+}
+
+/// Lets the collector act, and does its sums. Gives how many there were.
+fn settle(h: &mut Harness, collecting: &mut Collecting) -> usize {
     collecting.act(&mut h.ctx);
+    let jobs = h.jobs();
+    let count = jobs.len();
+    for job in jobs {
+        let Job::SumApprovals(sum) = job else { panic!("no sum") };
+        collecting.on_summed(&mut h.ctx, sum.run(&DRAWN.validator_set));
+    }
+    if count == 0 { 0 } else { count + settle(h, collecting) }
+}
+
+fn approve(h: &mut Harness, collecting: &mut Collecting, approvers: &[ValidatorIndex]) -> usize {
+    for &approver in approvers {
+        collecting.on_tickets(&mut h.ctx, approver, [(0, Revealed::Approval(approval(approver)))]);
+    }
+    settle(h, collecting)
 }
 
 fn collector(me: ValidatorIndex) -> (Harness, Collecting) {
@@ -144,9 +163,9 @@ fn a_collector_submits_one_certificate_and_counts_no_forged_or_borrowed_approval
     let (mut h, mut collecting) = collector(candidates(0)[0]);
     let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
     approve(&mut h, &mut collecting, &approvers[1..]);
-    let last = DRAWN.tickets[usize::from(approvers[0])].approval(0);
-    let forged =
-        Approval { secret: last.assignment(&DRAWN.validator_set, 0).secret, ..last.clone() };
+    let last = approval(approvers[0]);
+    let assignment = Assignment { secret: TicketSecret::ZERO, ..last.assignment };
+    let forged = Approval { assignment, ..last.clone() };
     collecting.on_tickets(&mut h.ctx, approvers[0], [(0, Revealed::Approval(forged))]);
     collecting.on_tickets(&mut h.ctx, approvers[1], [(0, Revealed::Approval(last))]);
     approve(&mut h, &mut collecting, &[]);
@@ -155,6 +174,78 @@ fn a_collector_submits_one_certificate_and_counts_no_forged_or_borrowed_approval
     assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
     approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
     assert_eq!(h.submitted(), []);
+}
+
+fn forge(h: &mut Harness, collecting: &mut Collecting, forgers: &[ValidatorIndex]) {
+    for &forger in forgers {
+        let real = approval(forger);
+        let forged = Approval { signature: real.signature.negated().unwrap(), ..real };
+        collecting.on_tickets(&mut h.ctx, forger, [(0, Revealed::Approval(forged))]);
+    }
+}
+
+#[test]
+fn forgers_spoil_one_sum_and_are_not_heard_again() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    let lowest = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
+    let (forgers, rest) = lowest.split_at(5);
+    forge(&mut h, &mut collecting, forgers);
+    assert_eq!((approve(&mut h, &mut collecting, rest), h.submitted()), (1, vec![]));
+    forge(&mut h, &mut collecting, forgers);
+    assert_eq!(settle(&mut h, &mut collecting), 0);
+    let honest = Vec::from_iter(DRAWN.everyone().filter(|one| !forgers.contains(one)));
+    approve(&mut h, &mut collecting, &honest);
+    let certificate = DRAWN.certificate_of(0, &DRAWN.approvers(0, honest).unwrap());
+    assert_eq!(h.submitted(), [Entry::Certificate(certificate)]);
+}
+
+#[test]
+fn a_forger_shields_no_other_approver_of_an_invalid_block() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    h.record(DRAWN.block(0).id, Verdict::Invalid);
+    forge(&mut h, &mut collecting, &[3]);
+    approve(&mut h, &mut collecting, &[1, 2]);
+    assert_eq!(h.submitted(), [Entry::Evidence(DRAWN.approvals(0, &[1, 2]))]);
+}
+
+#[test]
+fn no_secret_leaves_before_the_beacon_and_no_approval_for_another_block() {
+    let mut net = Net::new(4, 1);
+    let serials = [0; 2].map(|_| net.include(&chain(0)));
+    let mut h = Harness::of(net, 0);
+    let recorded = h.record(h.net.block(0).id, Verdict::Valid);
+    assert_eq!(told(&mut h, &mut Assignments::default()), NOBODY);
+    let signs = serials.map(|at| h.ctx.signer.approval(&recorded, &h.net.draw_of(at)).is_some());
+    assert_eq!(signs, [true, false]);
+}
+
+/// Whoever has seen all secrets knows every tranche, and can silence the validators in that order.
+#[test]
+fn an_overdue_block_is_checked_by_validators_whom_no_secret_gives_away() {
+    let (h, block) = (Harness::of(DRAWN.clone(), 0), DRAWN.block(0));
+    let due_ms = |one: ValidatorIndex| {
+        let lot = DRAWN.tickets[usize::from(one)].private_lot(&block.id);
+        assignment::volunteer_ms(&h.ctx.policy, check_ms(&h.ctx, &block), lot)
+    };
+    let tranches = DRAWN.tranches(0);
+    let is_hidden = |&one: &ValidatorIndex| tranches[usize::from(one)] > bounds(due_ms(one)).1;
+    let me = DRAWN.everyone().filter(is_hidden).min_by_key(|&one| due_ms(one)).unwrap();
+    for (is_overloaded, is_stalled) in [(false, false), (true, false), (false, true)] {
+        let (mut h, mut assignments) = (Harness::of(DRAWN.clone(), me), Assignments::default());
+        told(&mut h, &mut assignments);
+        h.net.idle(if is_stalled { 0 } else { due_ms(me) });
+        h.follow();
+        h.pass(due_ms(me));
+        if is_overloaded {
+            let now = h.ctx.now;
+            h.ctx.overload.on_sign(now);
+        }
+        assert_eq!(told(&mut h, &mut assignments), NOBODY);
+        let volunteers = !is_overloaded && !is_stalled;
+        assert_eq!(assignments.unmet().count(), usize::from(volunteers));
+        h.record(block.id, Verdict::Valid);
+        assert_eq!(told(&mut h, &mut assignments)[1].len(), 3 * usize::from(volunteers));
+    }
 }
 
 #[test]
@@ -173,7 +264,7 @@ fn tickets_that_come_before_the_beacon_are_kept() {
     h.net = DRAWN.clone();
     h.follow();
     collecting.reconcile(&mut h.ctx, &Beacons::default());
-    collecting.act(&mut h.ctx);
+    settle(&mut h, &mut collecting);
     assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
 }
 
@@ -187,6 +278,7 @@ fn approvals_become_evidence_when_more_than_one_accuses_and_not_before() {
         h.net.step(&[DRAWN.votes(accuser, &[(0, Verdict::Invalid)])]);
         h.follow();
         collecting.reconcile(&mut h.ctx, &Beacons::default());
+        settle(&mut h, &mut collecting);
         assert_eq!(h.submitted(), evidence);
     }
 }
@@ -258,7 +350,7 @@ fn a_collector_that_may_have_restarted_is_told_again() {
 fn a_peer_that_keeps_forging_tickets_is_not_heard_for_a_while() {
     let (mut h, mut collecting) = collector(candidates(0)[0]);
     let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
-    let borrowed = DRAWN.tickets[usize::from(approvers[1])].approval(0);
+    let borrowed = approval(approvers[1]);
     for _ in 0..5 {
         collecting.on_tickets(
             &mut h.ctx,
@@ -279,9 +371,9 @@ fn called(
     collecting: &mut Collecting,
     shown: &[ValidatorIndex],
 ) -> Vec<ValidatorIndex> {
-    for approval in DRAWN.approvals(0, shown).approvals {
-        let assignment = Revealed::Assignment(approval.assignment(&DRAWN.validator_set, 0));
-        collecting.on_tickets(&mut h.ctx, approval.validator, [(0, assignment)]);
+    for &validator in shown {
+        let assignment = Revealed::Assignment(DRAWN.assignment(validator, &DRAWN.draw_of(0)));
+        collecting.on_tickets(&mut h.ctx, validator, [(0, assignment)]);
     }
     collecting.act(&mut h.ctx);
     h.sent().into_iter().flat_map(|(to, _)| to).collect()
@@ -307,7 +399,7 @@ fn a_certificate_whose_signer_is_disabled_is_made_again_without_it() {
     let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
     h.disable(approvers.into_iter().find(|one| !backers.contains(one)).unwrap(), &chain(1));
     collecting.reconcile(&mut h.ctx, &Beacons::default());
-    collecting.act(&mut h.ctx);
+    settle(&mut h, &mut collecting);
     assert_eq!(h.submitted(), [h.net.certificate(0)]);
 }
 

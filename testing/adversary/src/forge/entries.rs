@@ -5,7 +5,7 @@ use crate::outbound::Outbound;
 use lattice_consensus::{Consensus, wire::ConsensusMessage};
 use lattice_net::{Lane, To};
 use lattice_protocol::{
-    Beacon, Entry, PageNode, Signed, TicketCommitment, ValidatorIndex, Verdict, Votes,
+    Beacon, Entry, Signed, TicketCommitment, TicketSecret, ValidatorIndex, Verdict, Votes,
 };
 use lattice_relay::State;
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -28,8 +28,7 @@ pub fn send(outbound: &Outbound, consensus: &Consensus, rng: &mut impl Rng) {
     let due = |&validator: &_| Some((validator, *state.commitments_due(validator).first()?));
     let due: Vec<_> = honest.iter().filter_map(due).collect();
     for &(validator, number) in due.sample(rng, COMMITMENTS) {
-        let pages = std::array::from_fn(|_| PageNode(rng.random()));
-        let body = TicketCommitment { validator, number, pages };
+        let body = TicketCommitment { validator, number, end: TicketSecret(rng.random()) };
         entries.push(Entry::Commitment(Box::new(Signed { body, signature })));
     }
     let real = state.pending().find_map(|block| Some(block.beacon?.signature));

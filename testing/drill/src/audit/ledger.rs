@@ -5,11 +5,12 @@
 
 use crate::record::{DisputeFacts, Included, RelayFacts};
 use lattice_protocol::{
-    Approval, Beacon, Candidate, ChainName, ChainUpdate, Draw, Entry, FinalityCertificate, Level,
-    PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, TicketCommitment, Tip, ValidatorIndex,
-    ValidatorSet, Verdict, Votes, encode,
+    ApprovalCertificate, Approvals, Candidate, ChainName, ChainUpdate, Entry, FinalityCertificate,
+    PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip, ValidatorIndex, ValidatorSet,
+    Verdict, Votes, encode,
 };
 use lattice_relay::{Rejection, Ruled, State};
+use lattice_scenario::Draws;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -21,9 +22,7 @@ pub struct Ledger {
     /// Of every chain, so a block's place in `blocks` is its serial.
     facts: RelayFacts,
     pending: BTreeMap<Serial, Tally>,
-    /// Each with the first serial that it is good for.
-    commitments: BTreeMap<(ValidatorIndex, u64), (TicketCommitment, Serial)>,
-    beacons: BTreeMap<u64, Beacon>,
+    draws: Draws,
     producers: BTreeMap<ChainName, Vec<PublicKey>>,
     finals: BTreeMap<ChainName, Tip>,
     committed_ms: Option<u64>,
@@ -32,7 +31,6 @@ pub struct Ledger {
 /// Who has said what about a pending block.
 #[derive(Default)]
 struct Tally {
-    height: u64,
     approvers: BTreeSet<ValidatorIndex>,
     /// R7 counts votes alone, and neither backings nor approvals.
     valid: BTreeSet<ValidatorIndex>,
@@ -48,8 +46,7 @@ impl Ledger {
             state: State::genesis(&validator_set)?,
             facts: RelayFacts::default(),
             pending: BTreeMap::new(),
-            commitments: BTreeMap::new(),
-            beacons: BTreeMap::new(),
+            draws: Draws::default(),
             producers: chains().map(|c| (c.name.clone(), c.producers.clone())).collect(),
             finals: chains().map(|chain| (chain.name.clone(), chain.origin())).collect(),
             committed_ms: None,
@@ -117,9 +114,7 @@ impl Ledger {
         self.weigh(block);
         let validators = || self.validator_set.thresholds().indices();
         self.facts.disabled = validators().filter(|&v| self.state.is_disabled(v)).collect();
-        if self.committed_ms.is_none()
-            && validators().all(|v| self.commitments.contains_key(&(v, 0)))
-        {
+        if self.committed_ms.is_none() && validators().all(|v| self.draws.has_committed(v)) {
             self.committed_ms = Some(header.time_ms);
         }
         Ok(())
@@ -137,19 +132,9 @@ impl Ledger {
 
     fn enter(&mut self, header: &RelayHeader, entry: &Entry) {
         let validator_set = &self.validator_set;
+        self.draws.read(validator_set, header.height, entry);
         match entry {
             Entry::ChainUpdate(chain_update) => self.chain_update(&chain_update.body),
-            Entry::Commitment(commitment) if commitment.check(validator_set).is_ok() => {
-                let slot =
-                    self.commitments.entry((commitment.body.validator, commitment.body.number));
-                slot.or_insert((commitment.body.clone(), self.facts.blocks.len() as Serial));
-            }
-            // R5: only a later relay block can hold a height's beacon.
-            Entry::Beacon(beacon)
-                if beacon.height < header.height && beacon.check(validator_set).is_ok() =>
-            {
-                self.beacons.insert(beacon.height, *beacon);
-            }
             Entry::Votes(votes) if votes.check(validator_set).is_ok() => {
                 self.vote(header, &votes.body)
             }
@@ -160,12 +145,8 @@ impl Ledger {
                     }
                 }
             }
-            Entry::Certificate(all) => {
-                all.approvals.iter().for_each(|approval| _ = self.approve(all.serial, approval));
-            }
-            Entry::Evidence(all) => {
-                all.approvals.iter().for_each(|approval| _ = self.tranche(all.serial, approval));
-            }
+            Entry::Certificate(certificate) => self.approve(certificate),
+            Entry::Evidence(all) => self.take_side(all),
             Entry::Candidate(candidate) => self.include(header, candidate),
             _ => {}
         }
@@ -196,7 +177,7 @@ impl Ledger {
         let producers = self.producers.get(&header.body.chain);
         let registered = producers.is_some_and(|keys| keys.contains(&header.key));
         let serial = self.facts.blocks.len() as Serial;
-        self.pending.insert(serial, Tally { height: relay.height, ..Tally::default() });
+        self.pending.insert(serial, Tally::default());
         self.facts.blocks.push(Included {
             header: header.body.clone(),
             serial,
@@ -215,28 +196,26 @@ impl Ledger {
         });
     }
 
-    /// The tranche of a genuine approval, which puts its signer on the block's side (R9).
-    fn tranche(&mut self, serial: Serial, approval: &Approval) -> Option<Level> {
-        let allowed = self.in_good_standing(approval.validator);
-        let tally = self.pending.get_mut(&serial)?;
-        let (commitment, good_from) =
-            self.commitments.get(&(approval.validator, TicketCommitment::covering(serial)))?;
-        let assignment = approval.assignment(&self.validator_set, serial);
-        let genuine =
-            *good_from <= serial && assignment.opens(&self.validator_set, serial, commitment);
-        (allowed && genuine).then(|| tally.approvers.insert(approval.validator))?;
-        let block = self.facts.blocks[serial as usize].header.id();
-        let draw = Draw { serial, block, beacon: *self.beacons.get(&tally.height)? };
-        Some(assignment.tranche(&self.validator_set, &draw))
+    /// A genuine approval puts its signer on the block's side (R9).
+    fn take_side(&mut self, all: &Approvals) {
+        let mut approvers = self.draws.approvers(&self.validator_set, all);
+        approvers.retain(|&one| self.in_good_standing(one));
+        if let Some(tally) = self.pending.get_mut(&all.serial) {
+            tally.approvers.extend(approvers);
+        }
     }
 
-    fn approve(&mut self, serial: Serial, approval: &Approval) -> Option<()> {
-        let tranche = self.tranche(serial, approval)?;
-        let block = &mut self.facts.blocks[serial as usize];
-        (!block.approvers.contains(&approval.validator)).then(|| {
-            block.approvers.push(approval.validator);
-            block.approvals.push(tranche);
-        })
+    fn approve(&mut self, certificate: &ApprovalCertificate) {
+        self.take_side(&certificate.approvals);
+        let serial = certificate.approvals.serial;
+        for (approver, tranche) in self.draws.tranches(&self.validator_set, certificate) {
+            let counts = self.in_good_standing(approver) && self.pending.contains_key(&serial);
+            let block = &mut self.facts.blocks[serial as usize];
+            if counts && !block.approvers.contains(&approver) {
+                block.approvers.push(approver);
+                block.approvals.push(tranche);
+            }
+        }
     }
 
     fn vote(&mut self, header: &RelayHeader, &Votes { validator, ref verdicts }: &Votes) {

@@ -4,7 +4,8 @@ use crate::record::Testimony;
 use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
 use lattice_net::Lane;
 use lattice_protocol::{
-    Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict, decode,
+    ApprovalCertificate, Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict,
+    decode,
 };
 use lattice_validator::wire::Message;
 use std::{collections::BTreeMap, sync::Arc};
@@ -61,7 +62,9 @@ impl Witness {
         if lane == Lane::Duty
             && let Ok(Message::Approvals(all)) = decode(message)
         {
-            for (serial, _) in all.iter().filter(|(_, approval)| approval.validator == sender) {
+            for (serial, _) in
+                all.iter().filter(|(_, approval)| approval.assignment.validator == sender)
+            {
                 self.verdict(sender, *serial, Verdict::Valid);
             }
         }
@@ -98,9 +101,10 @@ impl Witness {
     /// An entry counts against a validator only if that is known to be its author.
     fn entry(&mut self, entry: &Entry, is_author: impl Fn(ValidatorIndex) -> bool) {
         match entry {
-            Entry::Certificate(all) | Entry::Evidence(all) => {
-                for approval in all.approvals.iter().filter(|one| is_author(one.validator)) {
-                    self.verdict(approval.validator, all.serial, Verdict::Valid);
+            Entry::Certificate(ApprovalCertificate { approvals: all, .. })
+            | Entry::Evidence(all) => {
+                for signer in all.signers.iter().filter(|&one| is_author(one)) {
+                    self.verdict(signer, all.serial, Verdict::Valid);
                 }
             }
             Entry::Votes(votes)
@@ -111,11 +115,10 @@ impl Witness {
                 }
             }
             Entry::Commitment(commitment) if is_author(commitment.body.validator) => {
-                let pages = Digest::of("pages", &commitment.body.pages);
                 self.answer(
                     commitment.body.validator,
                     Question::Commitment(commitment.body.number),
-                    pages,
+                    Digest(commitment.body.end.0),
                 );
             }
             _ => {}

@@ -314,8 +314,13 @@ fn the_witness_notices_contradictions_and_nothing_else() {
     }
     for (validator, sender) in [(4, 4), (5, 6)] {
         // Anybody can make up an approval in another's name.
+        let assignment = lattice_protocol::Assignment {
+            validator,
+            secret: lattice_protocol::TicketSecret::ZERO,
+        };
+        let signature = lattice_protocol::PartialSignature::ZERO;
         let approvals =
-            Message::Approvals(vec![(0, net.tickets[usize::from(validator)].approval(0))]);
+            Message::Approvals(vec![(0, lattice_protocol::Approval { assignment, signature })]);
         witness.overhear(sender, lattice_net::Lane::Duty, &lattice_protocol::encode(&approvals));
         let votes = ConsensusMessage::Entries(vec![net.votes(validator, &[(0, Verdict::Invalid)])]);
         witness.overhear(sender, lattice_net::Lane::Log, &votes.encode());

@@ -3,9 +3,10 @@
 
 use super::Violation;
 use lattice_protocol::{
-    Approvals, Assignment, Beacon, BlockId, Candidate, ChainName, Draw, Entry, Header, Level,
-    Ruling, RulingKind, Serial, TicketCommitment, Tip, ValidatorIndex, ValidatorSet, Verdict,
+    ApprovalCertificate, BlockId, Candidate, ChainName, Entry, Header, Level, Ruling, RulingKind,
+    Serial, Tip, ValidatorIndex, ValidatorSet, Verdict,
 };
+use lattice_scenario::Draws;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -14,9 +15,7 @@ use std::{
 /// What the relay chain says about one included block.
 pub struct Included {
     pub header: Header,
-    serial: Serial,
-    height: u64,
-    approvers: BTreeMap<ValidatorIndex, Assignment>,
+    approvers: BTreeMap<ValidatorIndex, Level>,
     /// A double voter is here twice, so these counts are upper bounds.
     votes: BTreeSet<(ValidatorIndex, Verdict)>,
     pub accuser: Option<ValidatorIndex>,
@@ -48,9 +47,7 @@ pub struct Ledger {
     needs: Vec<usize>,
     /// By serial.
     pub blocks: Vec<Included>,
-    /// Each commitment, and the first serial for which it came in time.
-    commitments: BTreeMap<(ValidatorIndex, u64), (TicketCommitment, Serial)>,
-    beacons: BTreeMap<u64, Beacon>,
+    draws: Draws,
     finalized: BTreeMap<ChainName, Tip>,
     pub disabled: BTreeSet<ValidatorIndex>,
     /// Accusations at this height that must open a dispute.
@@ -66,8 +63,7 @@ impl Ledger {
             needs: (1..=100).map(|level| need(faulty, level, soundness_bits)).collect(),
             validator_set,
             blocks: Vec::new(),
-            commitments: BTreeMap::new(),
-            beacons: BTreeMap::new(),
+            draws: Draws::default(),
             disabled: BTreeSet::new(),
             accusations: Vec::new(),
         }
@@ -76,17 +72,9 @@ impl Ledger {
     /// Notes an entry. One that is not genuine counts for nothing.
     pub fn read(&mut self, height: u64, entry: &Entry) -> Result<(), Violation> {
         let validator_set = self.validator_set.clone();
+        self.draws.read(&validator_set, height, entry);
         match entry {
-            Entry::Candidate(candidate) => return self.include(height, candidate),
-            Entry::Commitment(commitment) if commitment.check(&validator_set).is_ok() => {
-                let dated = (commitment.body.clone(), self.blocks.len() as Serial);
-                self.commitments
-                    .entry((commitment.body.validator, commitment.body.number))
-                    .or_insert(dated);
-            }
-            Entry::Beacon(beacon) if beacon.check(&validator_set).is_ok() => {
-                self.beacons.insert(beacon.height, *beacon);
-            }
+            Entry::Candidate(candidate) => return self.include(candidate),
             Entry::Late(late) if late.check(&validator_set).is_ok() => {
                 for &serial in &late.body.serials {
                     if let Some(block) = self.blocks.get_mut(serial as usize) {
@@ -174,7 +162,7 @@ impl Ledger {
         (2 * self.validator_set.genesis().validators.len()).div_ceil(3)
     }
 
-    fn include(&mut self, height: u64, candidate: &Candidate) -> Result<(), Violation> {
+    fn include(&mut self, candidate: &Candidate) -> Result<(), Violation> {
         let Candidate { header, backings, saved } = candidate;
         let (validator_set, id) = (&self.validator_set, header.body.id());
         let backed =
@@ -196,8 +184,6 @@ impl Ledger {
         ];
         self.blocks.push(Included {
             header: header.body.clone(),
-            serial: self.blocks.len() as Serial,
-            height,
             approvers: BTreeMap::new(),
             votes: BTreeSet::new(),
             accuser: None,
@@ -211,19 +197,12 @@ impl Ledger {
         flaw.map_or(Ok(()), |flaw| Err(Violation::BadInclusion(id, flaw.1)))
     }
 
-    fn approve(&mut self, &Approvals { serial, ref approvals }: &Approvals) {
-        let Some(block) = self.blocks.get_mut(serial as usize) else { return };
-        for approval in approvals {
-            let assignment = approval.assignment(&self.validator_set, serial);
-            let commitment =
-                self.commitments.get(&(approval.validator, TicketCommitment::covering(serial)));
-            let genuine = commitment.is_some_and(|(commitment, from)| {
-                *from <= serial && assignment.opens(&self.validator_set, serial, commitment)
-            });
-            if genuine && !self.disabled.contains(&approval.validator) {
-                block.approvers.insert(approval.validator, assignment);
-            }
-        }
+    fn approve(&mut self, certificate: &ApprovalCertificate) {
+        let Some(block) = self.blocks.get_mut(certificate.approvals.serial as usize) else {
+            return;
+        };
+        let tranches = self.draws.tranches(&self.validator_set, certificate).into_iter();
+        block.approvers.extend(tranches.filter(|(approver, _)| !self.disabled.contains(approver)));
     }
 
     fn vote(&mut self, voter: ValidatorIndex, serial: Serial, verdict: Verdict) {
@@ -258,10 +237,7 @@ impl Ledger {
         if block.upheld {
             return Ok(());
         }
-        let beacon = self.beacons.get(&block.height).ok_or("it was never drawn")?;
-        let draw = Draw { serial: block.serial, block: block.header.id(), beacon: *beacon };
-        let tranche = |one: &Assignment| one.tranche(&self.validator_set, &draw);
-        let tranches: Vec<_> = block.approvers.values().map(tranche).collect();
+        let tranches: Vec<_> = block.approvers.values().copied().collect();
         let reached = |(level, &need)| tranches.iter().filter(|&&t| t <= level).count() >= need;
         (1..=100)
             .zip(&self.needs)

@@ -1,0 +1,140 @@
+//! Approvals (R6). Each is a BLS signature on the block's id, so any number of them add up to one.
+//!
+//! Every voting key has a proof of possession, so a sum that holds is evidence against each of its
+//! signers (R9).
+
+use crate::{
+    Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, Serial, Sifted,
+    Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+};
+use blst::MultiPoint;
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+fn message(validator_set: &ValidatorSet, block: &BlockId) -> bls::Hashed {
+    validator_set.hashed("approval", block)
+}
+
+/// "I checked the block, and it is valid." It carries its ticket, without which it would not count.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, BorshSchema)]
+pub struct Approval {
+    pub assignment: Assignment,
+    pub signature: PartialSignature,
+}
+
+impl Approval {
+    /// A validator does this only through its signer (R10).
+    pub fn new(
+        validator_set: &ValidatorSet,
+        keys: &ValidatorKeys,
+        block: &BlockId,
+        assignment: Assignment,
+    ) -> Self {
+        let signature = bls::sign(&keys.seed.voting(), &message(validator_set, block)).into();
+        Self { assignment, signature }
+    }
+}
+
+/// The approvals that a collector holds for one block.
+#[derive(Clone, Debug)]
+pub struct LooseApprovals {
+    serial: Serial,
+    block: BlockId,
+    pub signatures: Partials,
+}
+
+impl LooseApprovals {
+    pub fn new(serial: Serial, block: BlockId) -> Self {
+        Self { serial, block, signatures: Partials::default() }
+    }
+
+    pub fn serial(&self) -> Serial {
+        self.serial
+    }
+
+    pub fn add(&mut self, signer: ValidatorIndex, approval: &Approval) {
+        self.signatures.add(signer, approval.signature);
+    }
+
+    /// Adds up those of `signers` and checks the sum. If it does not hold, says which are good.
+    pub fn sum(
+        &self,
+        validator_set: &ValidatorSet,
+        signers: &Signers,
+    ) -> Result<Approvals, Sifted> {
+        let others = validator_set.thresholds().indices().filter(|&one| !signers.contains(one));
+        let wanted = (signers.len().max(1), &others.collect());
+        let key = |signer| validator_set.voting_key(signer).copied();
+        self.signatures.combine(&message(validator_set, &self.block), key, wanted, |parts| {
+            let sum = Vec::from_iter(parts.iter().map(|part| part.1)).add().to_signature();
+            let sum =
+                Approvals { serial: self.serial, signers: signers.clone(), signature: sum.into() };
+            sum.check(validator_set, &self.block).is_ok().then_some(sum)
+        })
+    }
+}
+
+/// The sum of some validators' approvals of one block.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
+pub struct Approvals {
+    pub serial: Serial,
+    pub signers: Signers,
+    pub signature: BlsSignature,
+}
+
+impl Approvals {
+    pub fn check(&self, validator_set: &ValidatorSet, block: &BlockId) -> Result<(), BadSignature> {
+        Self::check_each(validator_set, &[(*block, self)])
+    }
+
+    /// Checks many at once, with weights: in a plain sum a leader could shift value from one to
+    /// another, and neither would be evidence. Good ones are remembered.
+    pub fn check_each(
+        validator_set: &ValidatorSet,
+        all: &[(BlockId, &Self)],
+    ) -> Result<(), BadSignature> {
+        const BAD: BadSignature = BadSignature("sum of approvals");
+        let subject = |one: &(BlockId, &Self)| validator_set.message("approvals", one);
+        let unknown =
+            Vec::from_iter(all.iter().filter(|one| !validator_set.recalls(&subject(one))));
+        let mut groups = Vec::new();
+        for (block, Self { signers, signature, .. }) in &unknown {
+            if signers.is_empty() || !signers.fits(validator_set.thresholds()) {
+                return Err(BAD);
+            }
+            let signed = (message(validator_set, block), signature.point().ok_or(BAD)?);
+            groups.push((validator_set.voting_sum(signers), vec![signed]));
+        }
+        bls::verify_each(&groups).then_some(()).ok_or(BAD)?;
+        unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
+        Ok(())
+    }
+}
+
+/// Approvals that approve a block (R6).
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    BorshSchema,
+)]
+pub struct ApprovalCertificate {
+    pub approvals: Approvals,
+    /// The signers' secrets, in their order. A leader leaves out those that the state can derive.
+    pub assignments: Vec<Assignment>,
+}

@@ -1,0 +1,212 @@
+//! One block's tickets and approvals at one of its collectors.
+//!
+//! An approval is not checked as it comes. Once they seem to make a certificate, a worker checks
+//! their sum, and only if that fails does it look for the forgers.
+
+use super::assignments::{check_ms, levels};
+use crate::{context::Context, jobs::Job};
+use lattice_policy::collector::{Collector, Reason};
+use lattice_protocol::{
+    Approval, ApprovalCertificate, Approvals, Assignment, Draw, Entry, Level, LooseApprovals,
+    Serial, Sifted, Signers, ValidatorIndex, ValidatorSet, Verdict,
+};
+use lattice_relay::Pending;
+use std::collections::BTreeMap;
+
+/// What a validator reveals to a collector.
+pub enum Revealed {
+    Assignment(Assignment),
+    Approval(Approval),
+}
+
+impl Revealed {
+    fn assignment(&self) -> &Assignment {
+        match self {
+            Self::Assignment(assignment) | Self::Approval(Approval { assignment, .. }) => {
+                assignment
+            }
+        }
+    }
+}
+
+/// Approvals for a worker to add up and check.
+pub struct Sum {
+    approvals: LooseApprovals,
+    signers: Signers,
+    is_evidence: bool,
+}
+
+pub struct Summed {
+    pub serial: Serial,
+    pub result: Result<Approvals, Sifted>,
+    is_evidence: bool,
+}
+
+impl Sum {
+    pub fn run(self, validator_set: &ValidatorSet) -> Summed {
+        let result = self.approvals.sum(validator_set, &self.signers);
+        Summed { serial: self.approvals.serial(), result, is_evidence: self.is_evidence }
+    }
+}
+
+pub struct Collection {
+    collector: Collector,
+    tickets: BTreeMap<ValidatorIndex, (Level, Assignment)>,
+    approvals: LooseApprovals,
+    approvers: Signers,
+    /// The signers of the certificate that is with a worker, or was submitted.
+    certified: Option<Signers>,
+    /// How many approvals there were when they were last summed as evidence.
+    reported: usize,
+    is_reporting: bool,
+    has_news: bool,
+}
+
+impl Collection {
+    pub fn new(ctx: &Context, pending: &Pending, drawn_ms: u64, forgers: &Signers) -> Self {
+        let is_live = |&one: &ValidatorIndex| {
+            ctx.peers.is_present(one)
+                && !ctx.state.is_disabled(one)
+                && !forgers.contains(one)
+                && ctx.state.has_ticket(one, pending)
+        };
+        let live = ctx.thresholds().indices().filter(is_live).count();
+        let collector = Collector::new(ctx.thresholds(), levels(ctx, pending), live, drawn_ms);
+        Self {
+            collector: collector.with_check_ms(check_ms(ctx, pending)),
+            tickets: BTreeMap::new(),
+            approvals: LooseApprovals::new(pending.serial, pending.id),
+            approvers: Signers::default(),
+            certified: None,
+            reported: 0,
+            is_reporting: false,
+            has_news: false,
+        }
+    }
+
+    /// `None` for a forged ticket.
+    pub fn tranche(
+        &self,
+        ctx: &Context,
+        draw: &Draw,
+        from: ValidatorIndex,
+        revealed: &Revealed,
+    ) -> Option<Level> {
+        let assignment = Some(revealed.assignment()).filter(|one| one.validator == from)?;
+        match self.tickets.get(&from) {
+            Some((tranche, known)) => (known == assignment).then_some(*tranche),
+            None => ctx.state.tranche(&ctx.validator_set, draw, assignment),
+        }
+    }
+
+    /// Whether the sender must be called again, because it has restarted.
+    pub fn add(&mut self, from: ValidatorIndex, tranche: Level, revealed: Revealed) -> bool {
+        self.tickets.insert(from, (tranche, revealed.assignment().clone()));
+        self.has_news = true;
+        match revealed {
+            Revealed::Assignment(_) => self.collector.on_assignment(from, tranche),
+            Revealed::Approval(approval) => {
+                self.approvals.add(from, &approval);
+                self.approvers.insert(from);
+                self.collector.on_approval(from, tranche);
+            }
+        }
+        self.collector.was_called(from, tranche)
+    }
+
+    /// When [`Self::act`] has something to do.
+    pub fn due_ms(&self) -> u64 {
+        match (&self.certified, self.has_news) {
+            (Some(_), _) => u64::MAX,
+            (None, true) => 0,
+            (None, false) => self.collector.due_ms(),
+        }
+    }
+
+    /// Gives those who are to be called.
+    pub fn act(&mut self, ctx: &mut Context, pending: &Pending) -> Vec<ValidatorIndex> {
+        self.has_news = false;
+        self.report(ctx, pending);
+        if let Some(signers) = self.collector.certificate(ctx.validator_set.needs()) {
+            let signers = self.certified.insert(Signers::from_iter(signers)).clone();
+            let approvals = self.approvals.clone();
+            ctx.job(Job::SumApprovals(Sum { approvals, signers, is_evidence: false }));
+            return Vec::new();
+        }
+        if ctx.is_overloaded() {
+            self.collector.on_overload();
+        }
+        let (checkers, reason) =
+            self.collector.poll(&ctx.policy, ctx.validator_set.needs(), ctx.now);
+        if !checkers.is_empty() {
+            tracing::debug!(block = %pending.id, count = checkers.len(), ?reason, "calling checkers");
+            ctx.meters.done(match reason {
+                Reason::First => "called",
+                Reason::Stalled => "called_after_stall",
+                Reason::NoShows => "called_for_no_shows",
+            });
+        }
+        checkers
+    }
+
+    pub fn on_summed(&mut self, ctx: &mut Context, pending: &Pending, summed: Summed) {
+        match (summed.result, summed.is_evidence) {
+            (Ok(approvals), true) => {
+                ctx.meters.done("reported_approvals");
+                ctx.submit(Entry::Evidence(approvals));
+            }
+            (Ok(approvals), false) if self.certified.as_ref() == Some(&approvals.signers) => {
+                let tickets = approvals.signers.iter().filter_map(|one| self.tickets.get(&one));
+                let assignments = tickets.map(|(_, assignment)| assignment.clone()).collect();
+                ctx.meters.done("collected");
+                ctx.submit(Entry::Certificate(ApprovalCertificate { approvals, assignments }));
+            }
+            // A signer has been forgotten meanwhile.
+            (Ok(_), false) => {}
+            // Good approvals fail as a sum only if liars' keys cancel, and would do so for ever.
+            (Err(sifted), _) if !self.approvals.signatures.learn(&sifted) => {}
+            (Err(_), true) => self.reported = 0,
+            (Err(_), false) => (self.certified, self.has_news) = (None, true),
+        }
+        self.is_reporting &= !summed.is_evidence;
+        self.report(ctx, pending);
+    }
+
+    /// The relay chain refuses a certificate that has a disabled signer, so another is made.
+    pub fn forget(&mut self, is_out: impl Fn(ValidatorIndex) -> bool) -> bool {
+        let is_any = self.tickets.keys().any(|&one| is_out(one));
+        if is_any {
+            self.tickets.retain(|&one, _| !is_out(one));
+            self.approvers = self.approvers.iter().filter(|&one| !is_out(one)).collect();
+            self.collector.remove(&is_out);
+            self.certified.take_if(|signers| signers.iter().any(&is_out));
+            (self.reported, self.has_news) = (0, true);
+        }
+        is_any
+    }
+
+    pub fn forget_forgers(&mut self, forgers: &Signers) {
+        if self.forget(|one| forgers.contains(one)) {
+            self.collector.on_forgery();
+        }
+    }
+
+    /// R9: submits the approvals of a block that this validator, or more than a lone accuser, found
+    /// invalid. A short dispute may be over in one relay block, so its own verdict is enough.
+    pub fn report(&mut self, ctx: &mut Context, pending: &Pending) {
+        if self.is_reporting || self.approvers.len() == self.reported {
+            return;
+        }
+        let accusers = pending.dispute.as_ref().map_or(0, |dispute| dispute.invalid.len());
+        let own = ctx.signer.recall(pending.id).map(|recorded| recorded.verdict());
+        if own.map_or(accusers > 1 && pending.looks_invalid(), |own| own == Verdict::Invalid) {
+            (self.reported, self.is_reporting) = (self.approvers.len(), true);
+            let signers = self.approvers.iter().take(ctx.thresholds().faulty()).collect();
+            ctx.job(Job::SumApprovals(Sum {
+                approvals: self.approvals.clone(),
+                signers,
+                is_evidence: true,
+            }));
+        }
+    }
+}
