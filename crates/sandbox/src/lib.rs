@@ -17,6 +17,7 @@ mod folder;
 #[cfg_attr(not(target_os = "linux"), path = "os/other.rs")]
 mod os;
 mod pool;
+mod process;
 mod run;
 mod serve;
 mod wire;
@@ -37,13 +38,17 @@ use std::{
 /// What a worker is called, in its arguments and in the list of processes.
 pub const WORKER_NAME: &str = "lattice-worker";
 
+/// The process of which workers are copies.
+pub const STARTER_NAME: &str = "lattice-starter";
+
 static OWN: OnceLock<Sandbox> = OnceLock::new();
 
 /// In a worker, this serves runs and never returns. Anywhere else it makes [`Sandbox::own`] exist.
 /// Without a compiler, rules are only interpreted.
 pub fn enter(compiler: Option<Compiler>) {
-    if env::args_os().next().is_some_and(|name| name == WORKER_NAME) {
-        serve::serve(compiler);
+    let called = env::args_os().next().unwrap_or_default();
+    if let Some(name) = [WORKER_NAME, STARTER_NAME].into_iter().find(|name| called == *name) {
+        serve::serve(name, compiler);
     }
     OWN.get_or_init(|| Sandbox::new(os::own_program()));
 }

@@ -7,6 +7,8 @@
 //! does not let an owner forge other chains' verdicts.
 
 use crate::{
+    os,
+    process::{Piped, Process, Starter},
     wire::Form,
     worker::{Held, Worker},
 };
@@ -106,10 +108,24 @@ fn is_native(worker: &Worker) -> bool {
     matches!(worker.holds, Some((_, Form::Native)))
 }
 
+/// A copy of the starter. While there is none, the program is loaded anew.
+fn start(program: &Path, starter: &mut Option<Starter>) -> io::Result<Piped> {
+    match starter.as_mut().map(Starter::worker) {
+        Some(Ok(Some(copy))) => return Ok(copy),
+        Some(Ok(None)) => {}
+        Some(Err(_)) | None if os::COPIES => *starter = Starter::spawn(program).ok(),
+        Some(Err(_)) | None => {}
+    }
+    Process::worker(program)
+}
+
 fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
+    let mut starter = None;
     loop {
         match chores.recv_timeout(NATIVE_IDLE_LIFE / 4) {
-            Ok(Chore::Start(reply)) => _ = reply.send(Worker::spawn(program)),
+            Ok(Chore::Start(reply)) => {
+                _ = reply.send(start(program, &mut starter).and_then(Worker::new))
+            }
             Ok(Chore::End(worker)) => drop(worker),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,

@@ -1,7 +1,7 @@
 //! A worker, from the inside.
 
 use crate::{
-    os,
+    STARTER_NAME, os,
     wire::{Answer, Form, Order, RunOrder},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,21 +12,34 @@ use lattice_executor::{
 use rustix::process::{Resource, Rlimit, setrlimit};
 use std::{
     io::{self, Read, Write},
-    panic, process, thread,
+    panic, process,
+    sync::Barrier,
+    thread,
 };
 
 /// Carries out orders until the parent goes away.
-pub(crate) fn serve(compiler: Option<Compiler>) -> ! {
+pub(crate) fn serve(name: &'static str, compiler: Option<Compiler>) -> ! {
     panic::set_hook(Box::new(|panic| {
         _ = send::<()>(Err(Fault::new(panic)), None);
         process::exit(1);
     }));
     _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
-    os::become_worker();
-    let serve = move || Server { compiler, unconfined: os::confine().err(), kept: None }.serve();
+    os::become_child(name);
+    // Past this the main thread takes no lock, which a copy could never get.
+    static STARTED: Barrier = Barrier::new(2);
+    let serve = move || {
+        STARTED.wait();
+        if name == STARTER_NAME {
+            os::copy_on_request();
+        }
+        _ = Server { compiler, unconfined: os::confine().err(), kept: None }.serve();
+        process::exit(0)
+    };
     let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES).spawn(serve);
-    _ = thread.expect("the worker cannot start its thread").join();
-    process::exit(0)
+    let thread = thread.expect("the worker cannot start its thread");
+    STARTED.wait();
+    _ = thread.join();
+    process::exit(1)
 }
 
 struct Server {

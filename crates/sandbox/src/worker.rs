@@ -1,6 +1,10 @@
 //! A worker, from the outside. Nothing that it does or omits can hold up the caller.
 
-use crate::{WORKER_NAME, os, wire::Form};
+use crate::{
+    os,
+    process::{Piped, Process},
+    wire::Form,
+};
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use rustix::{
@@ -9,10 +13,7 @@ use rustix::{
 };
 use std::{
     collections::VecDeque,
-    io::{self, ErrorKind, Read},
-    os::unix::process::CommandExt,
-    path::Path,
-    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+    io::{self, ErrorKind, PipeReader, PipeWriter, Read},
     time::{Duration, Instant},
 };
 
@@ -24,11 +25,11 @@ const LEAST_SHARE: u32 = 50;
 /// The hash of some rules, and the form that a worker has them in.
 pub(crate) type Held = ([u8; 32], Form);
 
-/// Dropping it kills the process, and waits for its end.
+/// Dropping it kills the process and waits for its end, before anything that it was lent is freed.
 pub(crate) struct Worker {
-    child: Child,
-    input: ChildStdin,
-    output: ChildStdout,
+    child: Process,
+    input: PipeWriter,
+    output: PipeReader,
     /// The pipe points at these bytes. If they were freed while it still held some, the worker could
     /// read whatever took their place.
     lent: Vec<Bytes>,
@@ -43,14 +44,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    /// The worker ends with the calling thread, and has its priority.
-    pub fn spawn(program: &Path) -> io::Result<Self> {
-        let mut command = Command::new(program);
-        // In the parent's group, a terminal's signals would end or resume it.
-        command.arg0(WORKER_NAME).env_clear().current_dir("/").process_group(0);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-        let mut child = command.spawn()?;
-        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    pub fn new((child, input, output): Piped) -> io::Result<Self> {
         let (lent, unsent, received, most_answer_bytes, clock, awaited, holds) = Default::default();
         let worker = Self {
             child,
@@ -70,11 +64,11 @@ impl Worker {
     }
 
     pub fn is_alive(&mut self) -> bool {
-        matches!(self.child.try_wait(), Ok(None))
+        self.child.is_alive()
     }
 
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        Ok(rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal)?)
+        self.child.signal(signal)
     }
 
     /// The CPU time that its order has taken, with its own start if that is its first.
@@ -90,7 +84,7 @@ impl Worker {
     pub fn ask(&mut self, pieces: Vec<Bytes>, memory_bytes: u64, most_answer_bytes: usize) {
         (self.clock.0, self.awaited) = (self.clock.1, Duration::ZERO);
         self.most_answer_bytes = most_answer_bytes;
-        os::limit_memory(&self.child, memory_bytes);
+        os::limit_memory(self.child.pid, memory_bytes);
         self.unsent = pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
         self.lent = pieces;
     }
@@ -100,8 +94,9 @@ impl Worker {
         let began = Instant::now();
         let answer = self.exchange(began + time);
         self.awaited += time;
-        self.clock.1 =
-            os::cpu_time(&self.child).unwrap_or(self.clock.1 + began.elapsed()).max(self.clock.1);
+        self.clock.1 = os::cpu_time(self.child.pid)
+            .unwrap_or(self.clock.1 + began.elapsed())
+            .max(self.clock.1);
         answer
     }
 
@@ -161,18 +156,7 @@ impl Worker {
             Ok(read) if read as u64 == room => {
                 Err(io::Error::other("its worker's answer is too long"))
             }
-            Ok(_) => Err(io::Error::other(format!("its worker ended with {}", self.end()?))),
+            Ok(_) => Err(io::Error::other(format!("its worker ended with {}", self.child.end()?))),
         }
-    }
-
-    fn end(&mut self) -> io::Result<std::process::ExitStatus> {
-        self.child.kill()?;
-        self.child.wait()
-    }
-}
-
-impl Drop for Worker {
-    fn drop(&mut self) {
-        _ = self.end();
     }
 }

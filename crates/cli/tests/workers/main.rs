@@ -8,7 +8,7 @@ mod compiled;
 
 use common::{Network, Running, eventually, free_address, lattice};
 use lattice_executor::{Invalid, Limits, Outcome, to_binary, toy};
-use lattice_sandbox::{Rules, Sandbox, WORKER_NAME};
+use lattice_sandbox::{Rules, STARTER_NAME, Sandbox, WORKER_NAME};
 use std::{fs, process::Command, sync::Mutex, thread, time::Duration};
 
 const LIMITS: Limits = Limits { fuel: 1 << 50, memory_bytes: 64 << 20 };
@@ -18,7 +18,8 @@ static ALONE: Mutex<()> = Mutex::new(());
 
 fn with_a_sandbox(test: impl FnOnce(&Sandbox)) {
     let _alone = ALONE.lock();
-    eventually("no worker is left", || own_workers().is_empty().then_some(()));
+    let are_gone = || own_workers().is_empty() && own_starters().is_empty();
+    eventually("no worker is left", || are_gone().then_some(()));
     test(&Sandbox::new(env!("CARGO_BIN_EXE_lattice").into()));
 }
 
@@ -37,11 +38,19 @@ fn status(pid: u32, field: &str) -> Option<String> {
 }
 
 fn workers_of(parent: u32) -> Vec<u32> {
+    children_of(parent, WORKER_NAME)
+}
+
+fn own_starters() -> Vec<u32> {
+    children_of(std::process::id(), STARTER_NAME)
+}
+
+fn children_of(parent: u32, name: &str) -> Vec<u32> {
     let all = fs::read_dir("/proc").unwrap().flatten();
     let pids = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let has = |pid, field, value: &str| status(pid, field).is_some_and(|found| found == value);
     let children = pids.filter(|&pid| has(pid, "PPid:", &parent.to_string()));
-    children.filter(|&pid| has(pid, "Name:", WORKER_NAME)).collect()
+    children.filter(|&pid| has(pid, "Name:", name)).collect()
 }
 
 fn own_workers() -> Vec<u32> {
@@ -68,6 +77,38 @@ fn assert_runs_the_toy(sandbox: &Sandbox, (variant, rules): (u64, &Rules), bytes
     assert!(matches!(outcome, Ok(Outcome::Head { head, .. }) if head == expected), "{outcome:?}");
 }
 
+fn assert_holds_nothing(worker: u32) {
+    let filters = |pid| status(pid, "Seccomp_filters:").unwrap().parse::<u32>().unwrap();
+    assert_eq!(filters(worker), filters(std::process::id()) + 1);
+    assert_eq!(fs::read(format!("/proc/{worker}/environ")).unwrap(), b"");
+    let files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap();
+    let kind = |file: fs::DirEntry| fs::read_link(file.path()).unwrap().display().to_string();
+    let kinds =
+        Vec::from_iter(files.flatten().map(|file| kind(file).replace(char::is_numeric, "")));
+    assert_eq!(kinds, ["pipe:[]", "pipe:[]", "/dev/null"]);
+}
+
+#[test]
+fn copies_of_the_starter_hold_nothing_either_and_a_dead_starter_is_replaced() {
+    with_a_sandbox(|sandbox| {
+        let (mut variant, mut seen) = (0, Vec::new());
+        let mut copy = || {
+            variant += 1;
+            let toy = rules(toy::module(variant), LIMITS);
+            sandbox.compile(&toy).unwrap();
+            assert_runs_the_toy(sandbox, (variant, &toy), 70_000);
+            let new = own_workers().into_iter().find(|pid| !seen.contains(pid)).unwrap();
+            seen.push(new);
+            let called = fs::read(format!("/proc/{new}/cmdline")).unwrap();
+            called.starts_with(STARTER_NAME.as_bytes()).then_some(new)
+        };
+        for _ in 0..2 {
+            assert_holds_nothing(eventually("a worker is a copy", &mut copy));
+            own_starters().into_iter().for_each(kill);
+        }
+    });
+}
+
 #[test]
 fn one_worker_serves_chain_after_chain_and_holds_nothing() {
     with_a_sandbox(|sandbox| {
@@ -83,14 +124,7 @@ fn one_worker_serves_chain_after_chain_and_holds_nothing() {
             assert!(matches!(run.finish(), Ok(Outcome::Invalid(Invalid::Trap(_)))));
         }
         let [worker] = own_workers()[..] else { panic!("{:?}", own_workers()) };
-        let filters = |pid| status(pid, "Seccomp_filters:").unwrap().parse::<u32>().unwrap();
-        assert_eq!(filters(worker), filters(std::process::id()) + 1);
-        assert_eq!(fs::read(format!("/proc/{worker}/environ")).unwrap(), b"");
-        let files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap();
-        let kind = |file: fs::DirEntry| fs::read_link(file.path()).unwrap().display().to_string();
-        let kinds =
-            Vec::from_iter(files.flatten().map(|file| kind(file).replace(char::is_numeric, "")));
-        assert_eq!(kinds, ["pipe:[]", "pipe:[]", "/dev/null"]);
+        assert_holds_nothing(worker);
     });
 }
 
@@ -174,6 +208,7 @@ fn validators_and_gateways_outlive_their_workers_and_take_them_along() {
         assert!(!each[4].is_empty() && workers.len() >= 3, "{each:?}");
     }
     for parent in &mut parents {
+        workers.extend(children_of(parent.0.id(), STARTER_NAME));
         assert_eq!(parent.0.try_wait().unwrap(), None);
         parent.0.kill().unwrap();
     }

@@ -12,6 +12,7 @@ pub(crate) use book::MOST_TIME;
 use crate::{
     Rules,
     folder::Folder,
+    process::Process,
     wire::{Answer, Order},
     worker::Worker,
 };
@@ -122,7 +123,7 @@ impl Compiled {
     /// The worker serves nothing else, since the module may have taken it over. It does not come from
     /// the pool, whose workers all get the priority of the thread that asks for the first.
     fn in_a_worker(&self, module: &Bytes, time: Duration) -> io::Result<Result<Vec<u8>, Fault>> {
-        let mut worker = Worker::spawn(&self.program)?;
+        let mut worker = Worker::new(Process::worker(&self.program)?)?;
         let order = borsh::to_vec(&Order::Compile { module_bytes: module.len() })?;
         let memory_bytes = (128 << 20) + 192 * module.len().min(MAX_CODE_BYTES) as u64;
         worker.ask(vec![order.into(), module.clone()], memory_bytes, MOST_CODE_BYTES);

@@ -1,5 +1,6 @@
 //! The system calls that measure processes.
 
+use lattice_sandbox::{STARTER_NAME, WORKER_NAME};
 use std::{collections::HashMap, io};
 
 /// Each process's CPU seconds so far and its resident bytes, with its workers'.
@@ -26,7 +27,7 @@ fn usage(pid: u32) -> Option<(u32, f64, u64)> {
     let fields = Vec::from_iter(fields.split(' '));
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     let (mut payer, mut ticks, mut pages) = (pid, field(14)? + field(15)?, field(24)?);
-    if name.ends_with(lattice_sandbox::WORKER_NAME) {
+    if [WORKER_NAME, STARTER_NAME].iter().any(|child| name.ends_with(child)) {
         // The pages of the program's file are its parent's too.
         let shared = read("statm")?.split(' ').nth(2)?.parse().ok()?;
         (payer, pages) = (field(4)? as u32, pages.saturating_sub(shared));
