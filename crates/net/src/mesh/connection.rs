@@ -18,12 +18,13 @@ use std::{
     io,
     pin::Pin,
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     task::coop::unconstrained,
+    time::Instant,
 };
 
 /// What a connection reads, or writes, before the others get a turn.
@@ -66,6 +67,8 @@ pub struct Connection<'a> {
     owes_probe: bool,
     probes_heard: u32,
     has_heard: bool,
+    heard_at: Instant,
+    sent_at: Instant,
     since: Instant,
 }
 
@@ -93,6 +96,8 @@ impl<'a> Connection<'a> {
             owes_probe: false,
             probes_heard: 0,
             has_heard: true,
+            heard_at: Instant::now(),
+            sent_at: Instant::now(),
             since: Instant::now(),
         }
     }
@@ -105,6 +110,11 @@ impl<'a> Connection<'a> {
     /// Whether anything has come from the peer since this was last asked. The handshake counts.
     pub fn take_heard(&mut self) -> bool {
         std::mem::take(&mut self.has_heard)
+    }
+
+    /// For how long nothing has gone in one of its directions.
+    pub fn silence(&self) -> Duration {
+        self.heard_at.min(self.sent_at).elapsed()
     }
 
     /// Does one turn's work. Ready once the connection has broken.
@@ -130,7 +140,7 @@ impl<'a> Connection<'a> {
             if fresh.filled().is_empty() {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }
-            self.has_heard = true;
+            (self.has_heard, self.heard_at) = (true, Instant::now());
             turn_bytes += fresh.filled().len();
             self.shared.metrics.received_bytes.inc_by(fresh.filled().len() as u64);
             self.take_bytes(fresh.filled_mut())?;
@@ -262,6 +272,7 @@ impl<'a> Connection<'a> {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(more) => written += more,
             }
+            self.sent_at = Instant::now();
             self.shared.metrics.writes.inc();
         }
         self.shared.metrics.sent_bytes.inc_by(written as u64);
