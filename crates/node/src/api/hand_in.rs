@@ -24,7 +24,7 @@ use lattice_protocol::{
     BlockId, Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
     ValidatorIndex, decode,
 };
-use lattice_relay::Standing;
+use lattice_relay::{Chain, Standing};
 use lattice_validator::{Declined, HandIn};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -202,8 +202,9 @@ fn admit(
     if declared.is_some_and(|declared| declared != u64::from(length)) {
         return Err(Code::WrongBundle.because(format!("the header says {length} bytes")));
     }
+    let window = api.validator.state().chain(&header.body.chain).map_or(0, Chain::window);
     let (waiting, upload) = match sender {
-        Sender::Producer => api.hand_ins.take(&header.body.chain)?,
+        Sender::Producer => api.hand_ins.take(&header.body.chain, window)?,
         Sender::Anybody => api.hand_ins.take_without_pass(&header.body.chain)?,
     };
     // Beyond its chain's equal share, the connection is like any other from its address.

@@ -5,7 +5,7 @@
 
 use lattice_http::wire::{BlockStatus, Stage, rate_in_words};
 use lattice_protocol::{BlockId, Candidate, ChainName, Entry, ValidatorSet, WINDOW};
-use lattice_relay::{Standing, State};
+use lattice_relay::{Chain, Standing, State};
 use std::collections::BTreeMap;
 
 /// A saved block whose producer has not handed it in again for this long is forgotten.
@@ -48,11 +48,12 @@ impl Saved {
     pub fn note(&mut self, state: &State, candidate: Candidate) {
         let header = &candidate.header.body;
         let blocks = self.0.entry(header.chain.clone()).or_default();
+        let window = state.chain(&header.chain).map_or(WINDOW, Chain::window);
         let now_ms = state.time_ms();
         let key = (header.number, header.id());
         let due_ms = blocks.get(&key).and_then(|earlier| earlier.due_ms);
         blocks.insert(key, Block { candidate, handed_in_ms: now_ms, due_ms, offered_again: false });
-        if blocks.len() > WINDOW as usize {
+        if blocks.len() as u64 > window {
             blocks.pop_last();
         }
     }
