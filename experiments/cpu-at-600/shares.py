@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 
 CURVE = re.compile(r"mulx?_|sqrx?_|_mont|_384|_mod_|blst|POINTon|_fp\d*$|_fp\d+_|miller|final_exp|line_")
-CALL = re.compile(r"__x64_sys_(\w+)|asm_(exc_page_fault)|asm_sysvec_(\w+)")
+CALL = re.compile(r"(?:_sys|ksys)_(\w+)|asm_(exc_page_fault)|asm_sysvec_(\w+)|(exit_to_user|ret_from_fork)")
 
 
 def short(symbol: str) -> str:
