@@ -16,16 +16,16 @@ mod transfer;
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_rules_sdk::{Head, crypto, export_rules};
+use lattice_rules_sdk::{Head, Part, crypto, export_rules};
 
 pub use accounts::{Account, Accounts, Address};
 pub use state::State;
 pub use transfer::Transfer;
 
 #[cfg(not(feature = "v2"))]
-export_rules!(validate);
+export_rules!(parts: validate_part);
 #[cfg(feature = "v2")]
-export_rules!(validate_v2);
+export_rules!(parts: validate_part_v2);
 
 /// The most that one transfer may move under the second version of the rules.
 pub const V2_MAX_AMOUNT: u64 = 1_000;
@@ -64,7 +64,15 @@ pub enum Error {
 /// # Errors
 /// Says why the block is invalid.
 pub fn validate(parent_head: &Head, bundle: &[u8]) -> Result<Head, Error> {
-    validate_up_to(u64::MAX, parent_head, bundle)
+    validate_part(parent_head, bundle, Part::WHOLE)
+}
+
+/// The same for one part of a block.
+///
+/// # Errors
+/// Says why the block is invalid.
+pub fn validate_part(parent_head: &Head, bundle: &[u8], part: Part) -> Result<Head, Error> {
+    validate_up_to(u64::MAX, parent_head, bundle, part)
 }
 
 /// The second version, there to be upgraded to: it caps each transfer at [`V2_MAX_AMOUNT`].
@@ -72,20 +80,34 @@ pub fn validate(parent_head: &Head, bundle: &[u8]) -> Result<Head, Error> {
 /// # Errors
 /// Says why the block is invalid.
 pub fn validate_v2(parent_head: &Head, bundle: &[u8]) -> Result<Head, Error> {
-    validate_up_to(V2_MAX_AMOUNT, parent_head, bundle)
+    validate_part_v2(parent_head, bundle, Part::WHOLE)
 }
 
-fn validate_up_to(max_amount: u64, parent_head: &Head, bundle: &[u8]) -> Result<Head, Error> {
+fn validate_part_v2(parent_head: &Head, bundle: &[u8], part: Part) -> Result<Head, Error> {
+    validate_up_to(V2_MAX_AMOUNT, parent_head, bundle, part)
+}
+
+/// Signatures are most of the work, so the parts share those. The last also moves the money.
+fn validate_up_to(
+    max_amount: u64,
+    parent_head: &Head,
+    bundle: &[u8],
+    part: Part,
+) -> Result<Head, Error> {
     let Bundle { witness: mut state, transfers } =
         borsh::from_slice(bundle).map_err(|_| Error::Malformed)?;
-    if state.head() != *parent_head {
+    if part.is_last() && state.head() != *parent_head {
         return Err(Error::WrongWitness);
+    }
+    part.of(&transfers).iter().try_for_each(|transfer| transfer.verify(&state.currency))?;
+    if !part.is_last() {
+        return Ok([0; 32]);
     }
     for transfer in &transfers {
         if transfer.amount > max_amount {
             return Err(Error::TooLarge);
         }
-        state.apply(transfer)?;
+        state.apply_signed(transfer)?;
     }
     Ok(state.head())
 }

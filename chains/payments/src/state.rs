@@ -26,6 +26,11 @@ impl State {
     /// Says why it is not allowed. The state is then as it was.
     pub fn apply(&mut self, transfer: &Transfer) -> Result<(), Error> {
         transfer.verify(&self.currency)?;
+        self.apply_signed(transfer)
+    }
+
+    /// The same, where another checks the signature.
+    pub(crate) fn apply_signed(&mut self, transfer: &Transfer) -> Result<(), Error> {
         let sender = self.accounts.get(&transfer.from)?;
         if transfer.nonce != sender.nonce {
             return Err(Error::WrongNonce);

@@ -1,5 +1,5 @@
 //! Hashes and signatures, which the validator computes natively. `native.rs`
-//! defines each exactly. An input of more than 8 MiB traps.
+//! defines each exactly. An input of more than 12 MiB traps.
 
 mod host {
     // SAFETY: the host reads and writes only the bytes that these references name.

@@ -1,8 +1,8 @@
 //! Running a chain's rules on the client's own machine.
 
 use bytes::Bytes;
-use lattice_executor::{Fault, Limits, Outcome, Program, Refused};
-use lattice_protocol::{Digest, Head, Rules};
+use lattice_executor::{Fault, Invalid, Limits, Outcome, Program, Refused};
+use lattice_protocol::{Digest, Head, PartCount, Rules};
 use lattice_sandbox::Sandbox;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
@@ -52,17 +52,34 @@ pub struct Runner {
 impl Runner {
     /// Blocks for as long as the rules run.
     pub fn run(&self, rules: &Rules, parent_head: Head, bundle: Bytes) -> Result<Ran, RunError> {
+        self.run_parts(rules, parent_head, bundle, PartCount::ONE)
+    }
+
+    /// The same for a block of so many parts, which all run at once.
+    pub fn run_parts(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        bundle: Bytes,
+        parts: PartCount,
+    ) -> Result<Ran, RunError> {
+        let parts = parts.get();
         let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
         let outcome = if let Some(sandbox) = Sandbox::own() {
             let (hash, module) = (rules.hash().0, rules.module.clone());
             let rules = lattice_sandbox::Rules { hash, module, limits };
-            sandbox.start(rules, parent_head.0, bundle).finish()
+            sandbox.start_parts(&rules, parent_head.0, &bundle, parts).finish(parts.into())
         } else {
             let program = self.program(rules, limits).map_err(Fault::new);
-            program.and_then(|program| program.run(parent_head.0, bundle))
+            program.and_then(|program| {
+                program.start_parts(parent_head.0, &bundle, parts).finish(parts.into())
+            })
         };
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
             Outcome::Head { head, fuel_used } => Ok(Ran { head: Head(head), fuel: fuel_used }),
+            Outcome::Invalid(why @ (Invalid::OutOfFuel | Invalid::Memory)) if parts > 1 => {
+                Err(RunError::Invalid(format!("{why}, of which each part has 1/{parts}")))
+            }
             Outcome::Invalid(why) => Err(RunError::Invalid(why.to_string())),
         }
     }

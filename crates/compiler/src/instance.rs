@@ -2,7 +2,10 @@
 
 use lattice_executor::{
     Fault, Invalid, Limits, Trap,
-    engine::{FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop},
+    engine::{
+        FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop,
+        VALIDATE_PART,
+    },
 };
 use wasmtime::{
     Caller, Error, Global, InstancePre, Linker, Memory, Module, ResourceLimiter, Result, Store,
@@ -59,7 +62,8 @@ impl Native {
         let host = Host { growth: Growth::new(limits), granted_bytes: 0, exports: None };
         let mut store = Store::new(linked.module().engine(), host);
         store.limiter(|host| host);
-        let instance = linked.instantiate(&mut store).map_err(stop)?;
+        let instance = linked.instantiate(&mut store);
+        let instance = instance.map_err(|error| store.data().growth.explain(stop(error)))?;
         let memory = instance.get_memory(&mut store, "memory");
         #[cfg(target_os = "linux")]
         prefer_huge_pages(memory.expect(EXPORTED).data_ptr(&store));
@@ -86,6 +90,14 @@ impl Instance for Native {
 
     async fn validate(&mut self, arguments: (u32, u32, u32)) -> Result<u32, Stop> {
         self.call("validate", arguments)
+    }
+
+    async fn validate_part(&mut self, arguments: (u32, u32, u32, u32, u32)) -> Result<u32, Stop> {
+        let typed = self
+            .instance
+            .get_typed_func::<(u32, u32, u32, u32, u32), u32>(&mut self.store, VALIDATE_PART);
+        typed.map_err(|_| Invalid::NoParts)?;
+        self.call(VALIDATE_PART, arguments)
     }
 
     fn memory(&mut self) -> &mut [u8] {

@@ -47,5 +47,5 @@ unsafe fn load(code: &[u8], limits: Limits) -> Result<Prepared, Fault> {
     // SAFETY: the caller answers for the code.
     let module = unsafe { Module::deserialize(&engine()?, code) }.map_err(Fault::new)?;
     let linked = instance::link(&module).map_err(Fault::new)?;
-    Ok(Box::new(move |block| engine::run(Native::new(&linked, limits), limits, block)))
+    Ok(Box::new(move |block| engine::run(|share| Native::new(&linked, share), limits, block)))
 }

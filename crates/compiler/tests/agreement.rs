@@ -5,7 +5,7 @@ mod modules;
 
 use lattice_compiler::CRANELIFT;
 use lattice_executor::{
-    Invalid, Limits, Outcome, Program,
+    Fault, Invalid, Limits, Outcome, Part, Parts, Program, Slices,
     engine::{Block, Compiler},
 };
 use std::{ops::Range, thread};
@@ -13,18 +13,37 @@ use std::{ops::Range, thread};
 const LIMITS: Limits = Limits { fuel: 1_000_000, memory_bytes: 1 << 18 };
 
 /// `None` if the module is not admitted.
-#[allow(unsafe_code)]
 fn agreed(wasm: &[u8], name: &str) -> Option<Outcome> {
-    let interpreted = Program::prepare(wasm, LIMITS).ok()?.run([1; 32], "bundle".into());
-    let run = || {
-        // SAFETY: the code comes straight from the compiler.
-        let program = unsafe { (CRANELIFT.load)(&(CRANELIFT.compile)(wasm)?, LIMITS) }?;
-        program(Block { parent_head: [1; 32], bundle: &mut &b"bundle"[..], bundle_bytes: 6 })
-    };
-    let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES);
-    let compiled = thread::scope(|scope| thread.spawn_scoped(scope, run).unwrap().join().unwrap());
+    agreed_in_parts(wasm, name, 1)
+}
+
+fn agreed_in_parts(wasm: &[u8], name: &str, parts: u8) -> Option<Outcome> {
+    let program = Program::prepare(wasm, LIMITS).ok()?;
+    let interpreted = program.start_parts([1; 32], &"bundle".into(), parts).finish(1);
+    let compiled = Parts::new(parts, |part| Compiled(wasm, part)).finish(parts.into());
     assert_eq!(compiled, interpreted, "{name}");
     Some(compiled.expect(name))
+}
+
+struct Compiled<'a>(&'a [u8], Part);
+
+impl Slices for Compiled<'_> {
+    #[allow(unsafe_code)]
+    fn step(&mut self) -> Option<Result<Outcome, Fault>> {
+        let Self(wasm, part) = *self;
+        let run = || {
+            // SAFETY: the code comes straight from the compiler.
+            let program = unsafe { (CRANELIFT.load)(&(CRANELIFT.compile)(wasm)?, LIMITS) }?;
+            program(Block {
+                parent_head: [1; 32],
+                bundle: &mut &b"bundle"[..],
+                bundle_bytes: 6,
+                part,
+            })
+        };
+        let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES);
+        thread::scope(|scope| Some(thread.spawn_scoped(scope, run).unwrap().join().unwrap()))
+    }
 }
 
 fn run(items: &str, body: &str) -> Outcome {
@@ -77,6 +96,51 @@ fn at_every_limit() {
         assert_eq!(run(items, body), Outcome::Invalid(why), "{body}");
     }
     assert!(matches!(run(down, "(call $down (i32.const 16382))"), Outcome::Head { .. }));
+}
+
+#[test]
+fn on_blocks_in_parts() {
+    let run = |pages: u8, export: &str, body: &str, parts| {
+        let text = format!(
+            r#"(module (memory (export "memory") {pages})
+                (func (export "alloc") (param i32) (result i32) (i32.const 60000))
+                (func (export "validate") (param i32 i32 i32) (result i32) (i32.const 0))
+                (func (export "{export}") (param i32 i32 i32 i32 i32) (result i32) {body} (i32.const 0))
+                {})"#,
+            if export == "mistyped" { r#"(func (export "validate_part"))"# } else { "" }
+        );
+        agreed_in_parts(&wat::parse_str(text).unwrap(), body, parts).unwrap()
+    };
+    let part = |body: &str, parts| run(1, "validate_part", body, parts);
+    let invalid = Outcome::Invalid;
+    let place = "(i32.store8 (i32.const 0) (local.get 3)) (i32.store8 (i32.const 1) (local.get 4))";
+    assert!(matches!(part(place, 4), Outcome::Head { head: [3, 4, ..], .. }));
+    assert!(matches!(part("unreachable", 1), Outcome::Head { .. }));
+    for index in 0..4 {
+        let trap = format!("(if (i32.eq (local.get 3) (i32.const {index})) (then unreachable))");
+        assert_eq!(part(&trap, 4), invalid(Invalid::Trap(lattice_executor::Trap::Unreachable)));
+    }
+    assert_eq!(run(1, "other", "", 2), invalid(Invalid::NoParts));
+    assert_eq!(run(1, "mistyped", "", 2), invalid(Invalid::NoParts));
+
+    // The block has four pages, and each part its share of them.
+    let grow = "(i32.store (i32.mul (memory.grow (i32.const 1)) (i32.const 65536)) (i32.const 0))";
+    assert!(matches!(part(grow, 2), Outcome::Head { .. }));
+    assert_eq!(part(grow, 3), invalid(Invalid::Memory));
+    assert!(matches!(run(2, "validate_part", "", 2), Outcome::Head { .. }));
+    assert_eq!(run(2, "validate_part", "", 3), invalid(Invalid::Memory));
+
+    // So with fuel, although only the first part needs any.
+    let spin = |rounds: u64| {
+        format!(
+            "(if (i32.eqz (local.get 3)) (then (loop (br_if 0 (i32.lt_u
+            (local.tee 3 (i32.add (local.get 3) (i32.const 1))) (i32.const {rounds}))))))"
+        )
+    };
+    let Outcome::Head { fuel_used, .. } = part(&spin(1000), 2) else { panic!() };
+    let most_of_a_half = spin(900 * LIMITS.fuel / fuel_used);
+    assert!(matches!(part(&most_of_a_half, 2), Outcome::Head { .. }));
+    assert_eq!(part(&most_of_a_half, 3), invalid(Invalid::OutOfFuel));
 }
 
 /// Random modules seldom let a NaN's bits reach their head, and those are what processors differ on.

@@ -1,7 +1,7 @@
 //! Memory and tables grow by the limits alone, never by what this machine has to spare (R1).
 
-use crate::Limits;
 use crate::caps::TABLE_ELEMENTS;
+use crate::{Invalid, Limits, engine::Stop};
 
 /// Decides on growth. If what it allowed then fails, the engine must end the run in a fault.
 /// Answering -1 would let the module see this machine's trouble, and reach a verdict of its own.
@@ -23,6 +23,11 @@ impl Growth {
         let is_allowed = bytes as u64 <= self.memory_bytes;
         self.refused_memory |= is_possible && !is_allowed;
         is_possible && is_allowed
+    }
+
+    /// Why no instance could be made. A module may begin with more memory than a part's share.
+    pub fn explain(&self, failure: Stop) -> Stop {
+        if self.refused_memory { Invalid::Memory.into() } else { failure }
     }
 
     /// Whether a table may have so many elements, where the module itself allows `most`.

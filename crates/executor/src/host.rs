@@ -6,7 +6,7 @@ use crate::{Invalid, Trap, crypto};
 /// The module that they are imported from.
 pub const HOST_MODULE: &str = "lattice";
 /// A longer input traps. The largest bundle fits.
-const MAX_INPUT_BYTES: u32 = 8 << 20;
+const MAX_INPUT_BYTES: u32 = 12 << 20;
 /// A reason goes into logs and answers, so the rest is cut off.
 const MAX_REASON_BYTES: u32 = 200;
 const OUTSIDE: Invalid = Invalid::Trap(Trap::Memory);

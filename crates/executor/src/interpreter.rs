@@ -13,7 +13,7 @@ use wasmi::{
 };
 
 use crate::engine::{
-    FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop,
+    FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop, VALIDATE_PART,
 };
 use crate::meter::MOST_FRAMES;
 use crate::{Fault, Invalid, Limits, Trap, prices};
@@ -62,7 +62,8 @@ impl Interpreted {
             let signature = FuncType::new(params, results);
             linker.func_new(HOST_MODULE, function.name, signature, call).map_err(Error::from)?;
         }
-        let instance = linker.instantiate_and_start(&mut store, module)?;
+        let instance = linker.instantiate_and_start(&mut store, module);
+        let instance = instance.map_err(|error| store.data().growth.explain(error.into()))?;
         store.data_mut().exports =
             instance.get_memory(&store, "memory").zip(instance.get_global(&store, FUEL));
         Ok(Self { store, instance, slice })
@@ -103,6 +104,14 @@ impl Instance for Interpreted {
 
     async fn validate(&mut self, arguments: (u32, u32, u32)) -> Result<u32, Stop> {
         self.call("validate", arguments).await
+    }
+
+    async fn validate_part(&mut self, arguments: (u32, u32, u32, u32, u32)) -> Result<u32, Stop> {
+        let typed = self
+            .instance
+            .get_typed_func::<(u32, u32, u32, u32, u32), u32>(&self.store, VALIDATE_PART);
+        typed.map_err(|_| Invalid::NoParts)?;
+        self.call(VALIDATE_PART, arguments).await
     }
 
     fn memory(&mut self) -> &mut [u8] {

@@ -14,6 +14,7 @@
 //! | `memory` | its linear memory |
 //! | `alloc(len) -> ptr` | room for `len` bytes; called for the parent head, then the bundle |
 //! | `validate(parent_head, bundle, bundle_len) -> ptr` | the 32-byte new head; a trap is invalid |
+//! | `validate_part(parent_head, bundle, bundle_len, part, parts) -> ptr` | optional: the same for a block in [`Parts`] |
 //!
 //! ```
 //! use lattice_executor::{Limits, Outcome, Program, toy};
@@ -39,6 +40,7 @@ mod host;
 mod interpreter;
 mod meter;
 mod outcome;
+mod parts;
 mod prices;
 mod program;
 mod rewrite;
@@ -49,6 +51,7 @@ pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
 pub use guard::{guarded, is_guarded};
 pub use lattice_rules_sdk::crypto;
 pub use outcome::{Fault, Invalid, Outcome, Trap};
+pub use parts::{Part, Parts, Slices};
 pub use program::{Program, RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};
 
 /// What one block of a chain may use.

@@ -37,6 +37,9 @@ pub enum Invalid {
     /// `alloc` or `validate` answered with a place outside the module's memory.
     #[error("the rules returned a pointer outside their memory")]
     BadPointer,
+    /// The block has several parts, and the module has no function for one.
+    #[error("the block is in parts, but the rules export no `validate_part` of five `i32`")]
+    NoParts,
 }
 
 /// The kinds of trap that all engines tell apart alike.

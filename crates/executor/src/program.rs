@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 
 use crate::engine::{self, Block};
 use crate::interpreter::{self, Interpreted};
-use crate::{Fault, Limits, Outcome, Refused, admit};
+use crate::{Fault, Limits, Outcome, Part, Parts, Refused, Slices, admit};
 
 /// The interpreter's steps in one [`Run::step`]. A step is about one fuel.
 pub const SLICE_FUEL: u64 = 10_000_000;
@@ -44,10 +44,20 @@ impl Program {
 
     /// As [`Program::start`], with slices of another size. The outcome does not depend on it.
     pub fn start_sliced(&self, parent_head: [u8; 32], bundle: Bytes, slice: u64) -> Run {
+        self.start_part(parent_head, bundle, Part::WHOLE, slice)
+    }
+
+    /// As [`Program::start`], for a block of one or more parts.
+    pub fn start_parts(&self, parent_head: [u8; 32], bundle: &Bytes, count: u8) -> Parts<Run> {
+        Parts::new(count, |part| self.start_part(parent_head, bundle.clone(), part, SLICE_FUEL))
+    }
+
+    fn start_part(&self, parent_head: [u8; 32], bundle: Bytes, part: Part, slice: u64) -> Run {
         let Self { module, limits } = self.clone();
-        let block = Block { parent_head, bundle_bytes: bundle.len(), bundle: bundle.reader() };
+        let block =
+            Block { parent_head, bundle_bytes: bundle.len(), bundle: bundle.reader(), part };
         Run(State::Running(Box::pin(async move {
-            engine::judge(Interpreted::new(&module, limits, slice), limits, block).await
+            engine::judge(|share| Interpreted::new(&module, share, slice), limits, block).await
         })))
     }
 
@@ -64,7 +74,7 @@ impl Program {
     /// # Errors
     /// On a fault of this machine, or of the reader.
     pub fn run_from(&self, block: Block<impl Read>) -> Ending {
-        engine::run(Interpreted::new(&self.module, self.limits, u64::MAX), self.limits, block)
+        engine::run(|share| Interpreted::new(&self.module, share, u64::MAX), self.limits, block)
     }
 }
 
@@ -103,5 +113,11 @@ impl Run {
                 return ending;
             }
         }
+    }
+}
+
+impl Slices for Run {
+    fn step(&mut self) -> Option<Result<Outcome, Fault>> {
+        Self::step(self)
     }
 }

@@ -20,6 +20,15 @@ pub fn source(variant: u64) -> String {
     SOURCE.replace(&declaration(0), &declaration(variant))
 }
 
+/// Gives the text of rules whose `validate` has no name a `validate_part`, which does all that it
+/// does. So a block of N parts has the same head as one in one piece, and is N times the work.
+pub fn with_parts(source: &str) -> Vec<u8> {
+    let both = r#"(func (export "validate_part") (param i32 i32 i32 i32 i32) (result i32)
+        (call $validate (local.get 0) (local.get 1) (local.get 2)))
+      (func $validate (export "validate")"#;
+    wat::parse_str(source.replace(r#"(func (export "validate")"#, both)).expect("well-formed rules")
+}
+
 /// Writes a block's cost into its bundle. A bundle of under four bytes gets the most that fits.
 pub fn set_cost(bundle: &mut [u8], rounds: u32) {
     let room = bundle.len().min(4);

@@ -114,9 +114,9 @@ fn a_place_outside_memory_or_too_long_an_input_traps() {
         let arguments = String::from_iter(arguments.iter().map(|it| format!("(i32.const {it})")));
         run(&format!("(block (call ${name} {arguments}) (br 0))"), b"", LIMITS)
     };
-    assert!(matches!(call("sha256", &[0, 8 << 20, end - 32]), Outcome::Head { .. }));
+    assert!(matches!(call("sha256", &[0, 12 << 20, end - 32]), Outcome::Head { .. }));
     for outcome in [
-        call("sha256", &[0, (8 << 20) + 1, 0]),
+        call("sha256", &[0, (12 << 20) + 1, 0]),
         call("sha256", &[end, 1, 0]),
         call("sha256", &[-1, 2, 0]),
         call("sha256", &[0, 0, end - 31]),

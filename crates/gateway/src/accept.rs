@@ -6,7 +6,7 @@ use super::{
     parents::{doubt, leads_elsewhere},
 };
 use bytes::Bytes;
-use lattice_client::{Draft, RunError, blocking, describes};
+use lattice_client::{Draft, RunError, Work, blocking, describes};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -32,6 +32,7 @@ pub(super) struct Post {
     pub bundle: Bytes,
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
+    pub work: Work,
     pub arrived: Instant,
     /// Whether it must go by all that was final when it arrived, if its poster has said.
     pub current: Option<bool>,
@@ -40,7 +41,8 @@ pub(super) struct Post {
 }
 
 impl Post {
-    /// Whether it is this block, if it has this block's parent. It encodes the bundle.
+    /// Whether it is this block, if it has this block's parent. It encodes the bundle. What it states
+    /// of its work makes no other block, since the two could only be rivals.
     pub fn repeats(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
         self.head.is_none_or(|head| head == header.head)
             && describes(validator_set, header, &self.bundle)
@@ -304,7 +306,7 @@ impl Gateway {
     }
 
     async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
-        let (number, Post { bundle, head, prepared, .. }) = (parent.number + 1, post);
+        let (number, Post { bundle, head, work, prepared, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
         let fits = |Draft { header, .. }: &Draft| {
             header.body.extends(&parent) && header.body.rules == hash
@@ -317,7 +319,11 @@ impl Gateway {
             None => {
                 let rules = self.rules_soon(number, hash).await?;
                 let (client, bundle) = (self.client.clone(), bundle.clone());
-                match blocking(move || client.runner().run(&rules, parent.head, bundle)).await {
+                match blocking(move || {
+                    client.runner().run_parts(&rules, parent.head, bundle, work.parts)
+                })
+                .await
+                {
                     Ok(ran) => ran.head,
                     Err(why @ RunError::Invalid(_)) => return Err(Code::InvalidBlock.because(why)),
                     Err(why @ RunError::Fault(_)) => return Err(Code::Unavailable.because(why)),
@@ -326,7 +332,13 @@ impl Gateway {
         };
         let (validator_set, key, chain) =
             (self.client.validator_set().clone(), self.key.clone(), self.chain.clone());
-        let sign = move || Draft::new(&validator_set, &key, chain, parent, hash, head, bundle);
+        let sign = move || {
+            Draft::new(&validator_set, &key, chain, parent, hash, head, bundle).with_work(
+                &validator_set,
+                &key,
+                work,
+            )
+        };
         Ok(blocking(sign).await.built_from(terms))
     }
 }

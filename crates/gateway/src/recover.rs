@@ -121,7 +121,8 @@ impl Gateway {
         };
         let rules = self.client.rules(&self.chain, header.number, header.rules).await?;
         let (client, input, start) = (self.client.clone(), bundle.clone(), header.parent_head);
-        match blocking(move || client.runner().run(&rules, start, input)).await {
+        let parts = header.parts;
+        match blocking(move || client.runner().run_parts(&rules, start, input, parts)).await {
             Ok(ran) if ran.head == header.head => {
                 let chain_updates =
                     self.ledger.borrow().terms.as_ref().ok().map(ChainInfo::chain_updates);

@@ -10,14 +10,16 @@ use axum::{
     response::Response,
     routing::post,
 };
+use lattice_client::Work;
 use lattice_http::{
     Code, Problem,
     server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES};
+use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, PartCount};
 use serde::Deserialize;
 use std::{
+    num::NonZeroU32,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -100,6 +102,11 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
+    /// In how many parts validators check it at once, up to 8. By default one.
+    parts: Option<PartCount>,
+    /// Its CPU time on the reference core. By default, and at most, all that the chain is allowed.
+    #[param(value_type = Option<u32>, minimum = 1)]
+    cpu_ms: Option<NonZeroU32>,
     /// Whether to go by all that is final now. By default a regular post may go by a second earlier.
     // `true` sees a chain update of the last moment, and is not the default because no producer could
     // then make ten posts a second. `false` saves a quorum's word, and is not the default because the
@@ -144,6 +151,10 @@ async fn post_block(
             bundle,
             parent: options.parent,
             head: options.head,
+            work: Work {
+                cpu_ms: options.cpu_ms.map(u32::from),
+                parts: options.parts.unwrap_or_default(),
+            },
             arrived,
             current: options.current,
             prepared: None,

@@ -5,8 +5,8 @@ use lattice_protocol::ValidatorIndex;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
-/// Larger messages are dropped.
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Larger messages are dropped. Among four validators, a chunk is half a bundle.
+pub const MAX_MESSAGE_BYTES: usize = 6 << 20;
 
 /// Each lane has its own queues at both ends, so that none can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, io, str::FromStr, sync::Arc};
 use utoipa::ToSchema;
 
-pub const MAX_BUNDLE_BYTES: u32 = 5 << 20;
+/// The most that the registrar can grant.
+pub const MAX_BUNDLE_BYTES: u32 = 10 << 20;
+
+/// What a chain gets by default.
+pub const USUAL_BUNDLE_BYTES: u32 = 5 << 20;
 
 /// The most that a genesis may allow for one module.
 pub const MAX_MODULE_BYTES: u32 = 4 << 20;
@@ -113,7 +117,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { fuel: 1_000_000_000, memory_bytes: 64 << 20, bundle_bytes: MAX_BUNDLE_BYTES }
+        Self { fuel: 1_000_000_000, memory_bytes: 64 << 20, bundle_bytes: USUAL_BUNDLE_BYTES }
     }
 }
 

@@ -131,7 +131,11 @@ impl Params {
             // About a minute. On a wide-area network, blocks come no faster than four a second.
             period_heights: u64::from(60_000 / block_time_ms.max(250)).max(1),
             retention_ms: 24 * 3600 * 1000,
-            caps: Limits { fuel: MAX_FUEL, memory_bytes: 256 << 20, ..Limits::default() },
+            caps: Limits {
+                fuel: MAX_FUEL,
+                memory_bytes: 256 << 20,
+                bundle_bytes: MAX_BUNDLE_BYTES,
+            },
             module_bytes: MAX_MODULE_BYTES,
             total_module_bytes: 128 << 20,
             approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
@@ -149,7 +153,7 @@ impl Params {
             ("period_heights", self.period_heights > 0),
             ("retention_ms", (1..1 << 48).contains(&self.retention_ms)),
             (
-                "caps.bundle_bytes (1 to 5 MiB)",
+                "caps.bundle_bytes (1 to 10 MiB)",
                 (1..=MAX_BUNDLE_BYTES).contains(&self.caps.bundle_bytes),
             ),
             ("least_checkers", self.least_checkers > 0),

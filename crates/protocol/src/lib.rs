@@ -53,7 +53,7 @@ pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
     BadChainName, CREDIT_MS, ChainName, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
-    Registration, Rules, Tip, WINDOW, queue, window,
+    Registration, Rules, Tip, USUAL_BUNDLE_BYTES, WINDOW, queue, window,
 };
 pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
 pub use chain_proof::{ChainProof, StateWitness};

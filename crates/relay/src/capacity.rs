@@ -11,7 +11,7 @@
 use crate::{Chain, Rejection, State};
 use lattice_executor::RUN_OVERHEAD_BYTES;
 use lattice_protocol::{
-    Allowance, ChainName, Limits, MAX_BUNDLE_BYTES, Params, Registration, WINDOW, window,
+    Allowance, ChainName, Limits, Params, Registration, USUAL_BUNDLE_BYTES, WINDOW, window,
 };
 
 /// The work that may be pending for each worker. It is a sixth of the promised minute, since a check
@@ -26,7 +26,7 @@ const NS_PER_FUEL: u64 = 6;
 /// the default size on each worker, so a larger run counts as the workers that it leaves idle.
 pub fn worst_cost_ms(limits: Limits) -> u64 {
     let run_ms = BASE_MS + limits.fuel.saturating_mul(NS_PER_FUEL) / 1_000_000;
-    let beside_bytes = RUN_OVERHEAD_BYTES + 4 * u64::from(MAX_BUNDLE_BYTES);
+    let beside_bytes = RUN_OVERHEAD_BYTES + 4 * u64::from(USUAL_BUNDLE_BYTES);
     let usual_bytes = Limits::default().memory_bytes + beside_bytes;
     let bytes = limits.memory_bytes.saturating_add(beside_bytes).max(usual_bytes);
     run_ms.saturating_mul(bytes) / usual_bytes

@@ -27,7 +27,7 @@ pub use run::Run;
 
 use bytes::Bytes;
 use compiled::Compiled;
-use lattice_executor::{Fault, Limits, engine::Compiler};
+use lattice_executor::{Fault, Limits, Part, Parts, engine::Compiler};
 use pool::Pool;
 use std::{
     env,
@@ -107,6 +107,19 @@ impl Sandbox {
     /// Begins a run. It takes a worker from its first step until it ends or is dropped, so the caller
     /// bounds the workers by the runs that it has under way.
     pub fn start(&self, rules: Rules, parent_head: [u8; 32], bundle: Bytes) -> Run {
-        Run::new(self.clone(), rules, parent_head, bundle)
+        Run::new(self.clone(), rules, parent_head, bundle, Part::WHOLE)
+    }
+
+    /// The same for a block of one or more parts. Each part takes a worker.
+    pub fn start_parts(
+        &self,
+        rules: &Rules,
+        parent_head: [u8; 32],
+        bundle: &Bytes,
+        count: u8,
+    ) -> Parts<Run> {
+        Parts::new(count, |part| {
+            Run::new(self.clone(), rules.clone(), parent_head, bundle.clone(), part)
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! One block's run in a worker, a slice of time at a time.
+//! The run of one block, or of one of its parts, in a worker, a slice of time at a time.
 //!
 //! Fuel bounds the interpreter's time, but not that of compiled code: an optimiser can move work out
 //! of an arm that is never paid for. So native code gets a limit by the clock. If it overruns that,
@@ -10,7 +10,7 @@ use crate::{
     worker::{Signal, Worker},
 };
 use bytes::Bytes;
-use lattice_executor::{Fault, Limits, Outcome};
+use lattice_executor::{Fault, Limits, Outcome, Part, Slices};
 use std::{io, sync::Once, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(25);
@@ -35,6 +35,7 @@ pub struct Run {
     rules: Rules,
     parent_head: [u8; 32],
     bundle: Bytes,
+    part: Part,
     worker: Option<Worker>,
     form: Form,
     has_tried_native: bool,
@@ -47,10 +48,11 @@ impl Run {
         rules: Rules,
         parent_head: [u8; 32],
         bundle: Bytes,
+        part: Part,
     ) -> Self {
         let (worker, has_tried_native, cpu_time) = Default::default();
         let form = Form::Module;
-        Self { sandbox, rules, parent_head, bundle, worker, form, has_tried_native, cpu_time }
+        Self { sandbox, rules, parent_head, bundle, part, worker, form, has_tried_native, cpu_time }
     }
 
     /// Runs one slice. `None` means that there is more to do. A step after the end begins again.
@@ -101,7 +103,7 @@ impl Run {
     }
 
     fn slice(&mut self) -> io::Result<Option<Result<Outcome, Fault>>> {
-        let time = native_time(self.rules.limits);
+        let time = native_time(self.part.share(self.rules.limits));
         // Code that comes while the run is young is worth beginning again for.
         let wants_code = !self.has_tried_native && self.cpu_time < time / 3;
         if let Some(code) = wants_code.then(|| self.sandbox.compiled.code(&self.rules)).flatten() {
@@ -147,9 +149,11 @@ impl Run {
             parent_head: self.parent_head,
             program: program.as_ref().map(|program| (form, program.len())),
             bundle_bytes: self.bundle.len(),
+            part: self.part,
         }))?;
         // The interpreter doubles its room for a memory that grows.
-        let memory_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(SPARE_BYTES);
+        let memory_bytes =
+            self.part.share(limits).memory_bytes.saturating_mul(2).saturating_add(SPARE_BYTES);
         let pieces = vec![order.into(), program.unwrap_or_default(), self.bundle.clone()];
         worker.ask(pieces, memory_bytes, MOST_ANSWER_BYTES);
         Ok(())
@@ -157,6 +161,12 @@ impl Run {
 
     fn end_worker(&mut self) {
         self.worker.take().into_iter().for_each(|worker| self.sandbox.pool.end(worker));
+    }
+}
+
+impl Slices for Run {
+    fn step(&mut self) -> Option<Result<Outcome, Fault>> {
+        Self::step(self)
     }
 }
 

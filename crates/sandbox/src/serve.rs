@@ -83,14 +83,14 @@ impl Server {
     }
 
     fn run(&mut self, order: &RunOrder) -> Result<Outcome, Fault> {
-        let RunOrder { limits, parent_head, program, bundle_bytes } = *order;
+        let RunOrder { limits, parent_head, program, bundle_bytes, part } = *order;
         if let Some((form, bytes)) = program {
             self.kept = None;
             self.kept = Some(self.prepare(form, &receive(bytes)?, limits)?);
         }
         let program = self.kept.as_ref().expect("the first order brings its program");
         let mut bundle = io::stdin().take(bundle_bytes as u64);
-        let outcome = program(Block { parent_head, bundle: &mut bundle, bundle_bytes })?;
+        let outcome = program(Block { parent_head, bundle: &mut bundle, bundle_bytes, part })?;
         // Rules that fail early have not taken it.
         let mut rest = [0; 1 << 14];
         while bundle.read(&mut rest).map_err(Fault::new)? > 0 {}

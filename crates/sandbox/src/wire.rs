@@ -1,7 +1,7 @@
 //! What goes through a worker's two pipes. Both ends are one program, so it has no version.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_executor::{Fault, Limits};
+use lattice_executor::{Fault, Limits, Part};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Order {
@@ -18,6 +18,7 @@ pub(crate) struct RunOrder {
     /// With its length. `None` for the program of the last order.
     pub program: Option<(Form, usize)>,
     pub bundle_bytes: usize,
+    pub part: Part,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

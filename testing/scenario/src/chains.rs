@@ -1,12 +1,11 @@
 //! The `[[chains]]` of a scenario: its load.
 
 use crate::{ScenarioError, is_time, require};
+use lattice_protocol::{MAX_BUNDLE_BYTES, MAX_PARTS, PartCount};
 use serde::{Deserialize, Serialize};
 
 const MAX_RUN_MS: f64 = 5000.0;
-/// A file may ask for more than the protocol carries, and then lacks [`crate::Feature::LargeBundles`].
-const MAX_ASKED_BYTES: u32 = 64 << 20;
-const MAX_PARTS: u32 = 64;
+const MAX_ASKED_PARTS: u32 = 64;
 
 /// Some chains that are alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,10 +80,21 @@ impl Chains {
         self.cost_ms.or(self.work_ms).unwrap_or_default()
     }
 
+    /// Honest producers take as many parts as the scenario and the protocol allow, and others one.
+    pub fn part_count(&self) -> PartCount {
+        let allowed = self.parts.filter(|_| self.producer == Producer::Honest).unwrap_or(1);
+        PartCount::try_from(allowed.min(MAX_PARTS.into()) as u8).unwrap_or_default()
+    }
+
+    /// What each part takes of a block of `block_ms`.
+    pub fn part_ms(&self, block_ms: f64) -> f64 {
+        block_ms / f64::from(self.part_count().get())
+    }
+
     pub(crate) fn check(&self, all: &[Self]) -> Result<(), ScenarioError> {
         let ([least, most], [cheapest, dearest]) = (self.bundle_bytes, self.run_ms());
-        let sizes = 1 <= least && least <= most && most <= MAX_ASKED_BYTES;
-        require(sizes, "bundle_bytes must be [least, most], from 1 to 67108864")?;
+        let sizes = 1 <= least && least <= most && most <= MAX_BUNDLE_BYTES;
+        require(sizes, "bundle_bytes must be [least, most], from 1 to 10485760")?;
         let one = self.cost_ms.is_some() != self.work_ms.is_some();
         require(one, "chains need either cost_ms or work_ms")?;
         let costs = 0.0 <= cheapest && cheapest <= dearest && dearest <= MAX_RUN_MS;
@@ -92,7 +102,7 @@ impl Chains {
         require(self.work_ms.is_none() || least >= 4, "work_ms needs bundle_bytes of at least 4")?;
         let is_plain = self.work_ms.is_none() || !self.producer.has_own_rules();
         require(is_plain, "this producer has rules of its own, so it takes cost_ms")?;
-        let parts = self.parts.is_none_or(|parts| (1..=MAX_PARTS).contains(&parts));
+        let parts = self.parts.is_none_or(|parts| (1..=MAX_ASKED_PARTS).contains(&parts));
         require(parts, "parts must be 1 to 64")?;
         require(self.class.as_deref() != Some(""), "a class needs a name")?;
         require(self.p99_s.is_none() || self.class.is_some(), "a chain's p99_s needs a class")?;

@@ -3,13 +3,10 @@
 //! Playing it without would flatter the network, so it is refused before anything starts.
 
 use crate::{Action, Scenario, ScenarioError};
-use lattice_protocol::MAX_BUNDLE_BYTES;
 use std::fmt;
 
-/// `parts` is not among these. It only permits, and a block is no quicker in one piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
-    LargeBundles,
     ValidatorChanges,
     FixedWork,
     Gateways,
@@ -22,13 +19,12 @@ pub enum Feature {
 
 impl Feature {
     /// The product itself lacks these, and so every player does.
-    const UNBUILT: [Self; 2] = [Self::LargeBundles, Self::ValidatorChanges];
+    const UNBUILT: [Self; 1] = [Self::ValidatorChanges];
 }
 
 impl fmt::Display for Feature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::LargeBundles => write!(f, "bundle_bytes above {MAX_BUNDLE_BYTES}"),
             Self::ValidatorChanges => f.write_str("[[changes]] of the validators"),
             Self::FixedWork => f.write_str("work_ms"),
             Self::Gateways => f.write_str("gateways"),
@@ -45,7 +41,6 @@ impl Scenario {
     pub fn needs(&self, feature: Feature) -> bool {
         let mut chains = self.chains.iter();
         match feature {
-            Feature::LargeBundles => chains.any(|group| group.bundle_bytes[1] > MAX_BUNDLE_BYTES),
             Feature::ValidatorChanges => !self.changes.is_empty(),
             Feature::FixedWork => chains.any(|group| group.work_ms.is_some()),
             Feature::Gateways => self.through.is_some(),

@@ -48,6 +48,7 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (MIXED.replace("[5, 5]", "[5, 5]\nwork_ms = [5, 5]"), "either cost_ms or work_ms"),
         (MIXED.replace("cost_ms = [5, 5]", "work_ms = [5, 4]"), "work_ms must be"),
         (MIXED.replace("[5, 5]", "[5, 5]\nparts = 0"), "parts"),
+        (SMOKE.replace("5242880]", "10485761]"), "bundle_bytes"),
         (MIXED.replace("class = \"fast\"", ""), "needs a class"),
         (MIXED.replace("\"fast\"", "\"heavy\""), "only one p99_s"),
         (MIXED.replace("\"gateway\"", "\"door\""), "door"),
@@ -112,7 +113,7 @@ fn a_scenario_names_all_that_it_needs_and_its_player_lacks() {
     };
     assert_eq!(lacks(MIXED, &[Feature::Strangers, Feature::Fault(Action::Slow)]), "");
     let large = SMOKE.replace("5242880]", "5242881]");
-    assert!(lacks(&large, &[]).contains("bundle_bytes above 5242880"));
+    assert_eq!(lacks(&large, &[]), "");
     let both = lacks(include_str!("../../../scenarios/turnover.toml"), &[Feature::Retention]);
     assert!(both.contains("[[changes]] of the validators and retention_s"), "{both}");
 }

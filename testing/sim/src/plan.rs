@@ -2,7 +2,7 @@
 
 use crate::{Conduct, Hardware, Load, Scale, Setup, Weather};
 use lattice_adversary::Behaviour;
-use lattice_protocol::{MAX_BUNDLE_BYTES, Params, SOUNDNESS_BITS, Thresholds, ValidatorIndex};
+use lattice_protocol::{Params, SOUNDNESS_BITS, Thresholds, USUAL_BUNDLE_BYTES, ValidatorIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -234,7 +234,7 @@ fn equip(rng: &mut ChaCha8Rng, scale: Scale, setup: &mut Setup) {
     let checkers = rng.random_range(1..=3);
     setup.hardware = Some(Hardware { round_trip_ms, mbit_s, checkers, ..Hardware::REFERENCE });
     // Three copies of the largest bundle take at most an eighth of the interval on the link.
-    let largest = *[100_000, 1 << 20, MAX_BUNDLE_BYTES].choose(rng).expect("sizes");
+    let largest = *[100_000, 1 << 20, USUAL_BUNDLE_BYTES].choose(rng).expect("sizes");
     let largest = largest.min(mbit_s as u32 * 30_000);
     let dearest = *[5.0, 50.0, 400.0].choose(rng).expect("costs");
     let (bundle_bytes, cost_ms) = ([largest / 8, largest], [dearest / 4.0, dearest]);

@@ -71,6 +71,26 @@ fn a_hundred_transfers_that_build_on_each_other_fit_one_block() {
 }
 
 #[test]
+fn any_number_of_parts_gives_the_same_head_and_finds_a_forgery_anywhere() {
+    let ledger = ledger();
+    let transfers = Vec::from_iter((0..11).map(|n| ledger.sign(&key(n), of(49), 1)));
+    let head = judge_transfers(&ledger, &transfers).unwrap();
+    for parts in 1..=8 {
+        let run = |transfers| {
+            V1.start_parts(ledger.head(), &ledger.bundle(transfers).into(), parts)
+                .finish(2)
+                .unwrap()
+        };
+        assert!(matches!(run(transfers.clone()), Outcome::Head { head: ran, .. } if ran == head));
+        for place in 0..transfers.len() {
+            let mut forged = transfers.clone();
+            forged[place].signature[0] ^= 1;
+            assert_eq!(run(forged), Outcome::Invalid(Invalid::Rejected(Error::Forged.to_string())));
+        }
+    }
+}
+
+#[test]
 fn a_forged_signature_is_invalid() {
     let ledger = ledger();
     let honest = ledger.sign(&key(0), of(1), 10);

@@ -10,7 +10,7 @@ pub struct Caps {
     /// Memory for one block
     #[arg(long, value_name = "BYTES", default_value_t = Params::default().caps.memory_bytes)]
     max_memory: u64,
-    /// One bundle, up to 5 MiB
+    /// One bundle, up to 10 MiB
     #[arg(long, value_name = "BYTES", default_value_t = Params::default().caps.bundle_bytes)]
     max_bundle_bytes: u32,
     /// One module, up to 4 MiB

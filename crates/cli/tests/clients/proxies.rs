@@ -7,7 +7,7 @@ use futures::FutureExt;
 use lattice_client::{Carrier, Client, Draft};
 use lattice_executor::toy;
 use lattice_node::{keyfile, read_genesis};
-use lattice_protocol::{Head, MAX_BUNDLE_BYTES, Seed, SigningKey};
+use lattice_protocol::{Head, Seed, SigningKey, USUAL_BUNDLE_BYTES};
 use serde_json::Value;
 use std::{
     fs,
@@ -19,7 +19,7 @@ use std::{
 };
 
 const PRODUCER: Seed = Seed([1; 32]);
-const LARGEST: usize = MAX_BUNDLE_BYTES as usize;
+const LARGEST: usize = USUAL_BUNDLE_BYTES as usize;
 
 /// A command line, and the text of the file that its last word names. They lead from `FRONT` to `BACK`.
 struct Proxy(&'static str, String);

@@ -91,12 +91,13 @@ impl Client {
                 let why = "the header does not describe the bundle";
                 return Ok(Some(Undelivered::Undetermined(why.into())));
             }
-            let why = match client.0.runner.run(&rules, header.parent_head, bundle) {
-                Ok(ran) if ran.head == header.head => return Ok(None),
-                Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
-                Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
-                Err(RunError::Fault(_)) => return Err(()),
-            };
+            let why =
+                match client.0.runner.run_parts(&rules, header.parent_head, bundle, header.parts) {
+                    Ok(ran) if ran.head == header.head => return Ok(None),
+                    Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
+                    Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
+                    Err(RunError::Fault(_)) => return Err(()),
+                };
             Ok(Some(Undelivered::Refused(why)))
         })
         .await

@@ -3,7 +3,7 @@
 use crate::stand_in::{Validators, ZEROS, no};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
-use lattice_protocol::MAX_BUNDLE_BYTES;
+use lattice_protocol::USUAL_BUNDLE_BYTES;
 use std::fs;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -33,9 +33,9 @@ async fn a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip() {
 async fn crowd(url: &str, query: &str) -> String {
     let head = format!(
         "POST /v1/chains/chain-0/blocks?{query} HTTP/1.1\r\nhost: gateway\r\n\
-         content-length: {MAX_BUNDLE_BYTES}\r\n\r\n"
+         content-length: {USUAL_BUNDLE_BYTES}\r\n\r\n"
     );
-    let request = [head.as_bytes(), &vec![0; MAX_BUNDLE_BYTES as usize - 1]].concat();
+    let request = [head.as_bytes(), &vec![0; USUAL_BUNDLE_BYTES as usize - 1]].concat();
     let upload = async |_| {
         let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
         // A refusal may cut it short.

@@ -5,7 +5,7 @@ use super::{Finding, Grade, millis};
 use crate::Config;
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_executor::{Limits, Program, toy};
-use lattice_protocol::{MAX_BUNDLE_BYTES, Params, Thresholds};
+use lattice_protocol::{Params, Thresholds, USUAL_BUNDLE_BYTES};
 use rand::Rng;
 use std::{
     thread,
@@ -58,7 +58,7 @@ pub fn examine(thresholds: Thresholds, checkers: usize, rules_ms: u32) -> Findin
 /// The time to prove, rebuild and run the largest bundle, with every checker at it at once.
 fn measure(thresholds: Thresholds, checkers: usize) -> Option<Duration> {
     let code = Code::new(thresholds.size(), thresholds.data_chunks());
-    let mut bundle = vec![0; MAX_BUNDLE_BYTES as usize];
+    let mut bundle = vec![0; USUAL_BUNDLE_BYTES as usize];
     rand::rng().fill_bytes(&mut bundle);
     toy::set_cost(&mut bundle, 0);
     let encoding = code.encode(&bundle);

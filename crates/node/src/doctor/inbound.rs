@@ -46,11 +46,11 @@ async fn largest_bundle(api: &str, http: &Http) -> Finding {
             (Grade::Ok, format!("it answers at {api}, as seen from this machine"))
         }
         Ok(answer) => {
-            (Grade::Fail, format!("the proxy at {api} answers 5 MiB with {}", answer.status()))
+            (Grade::Fail, format!("the proxy at {api} answers 10 MiB with {}", answer.status()))
         }
-        Err(_) => (Grade::Warn, format!("{api} gives no answer to 5 MiB")),
+        Err(_) => (Grade::Warn, format!("{api} gives no answer to 10 MiB")),
     };
-    Finding::new("api", grade, found, "let bodies of 5 MiB through, as deploy/nginx.conf does")
+    Finding::new("api", grade, found, "let bodies of 10 MiB through, as deploy/nginx.conf does")
 }
 
 /// Of two validators, the one with the lower index makes the connection. So peers beyond those that

@@ -35,7 +35,7 @@ fn slow_start(control: &str, restarts: bool) -> Finding {
 /// A connection carries at most one buffer in each round trip. Linux's defaults pass.
 fn buffers(send: u64, receive: u64) -> Finding {
     let least = send.min(receive).max(1);
-    let round_trips = u64::from(lattice_protocol::MAX_BUNDLE_BYTES).div_ceil(least);
+    let round_trips = u64::from(lattice_protocol::USUAL_BUNDLE_BYTES).div_ceil(least);
     let found = format!(
         "a connection may buffer {} KiB to send and {} KiB to receive, so 5 MiB take at least {} ms \
          over a round trip of {ROUND_TRIP_MS} ms",

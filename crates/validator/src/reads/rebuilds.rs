@@ -17,13 +17,13 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_erasure::Chunk;
-use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, ValidatorIndex};
+use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, USUAL_BUNDLE_BYTES, ValidatorIndex};
 use std::{collections::BTreeMap, net::IpAddr};
 use tokio::sync::oneshot;
 
 /// For clients and for repair each. A small bundle counts as the least.
-const MOST_BYTES: u32 = 8 * MAX_BUNDLE_BYTES;
-const LEAST_BYTES: u32 = MAX_BUNDLE_BYTES / 4;
+const MOST_BYTES: u32 = 8 * USUAL_BUNDLE_BYTES;
+const LEAST_BYTES: u32 = USUAL_BUNDLE_BYTES / 4;
 /// For each block and asker. The HTTP server bounds them all together.
 const MOST_WAITERS: usize = 16;
 const LIFE_MS: u64 = 20_000;

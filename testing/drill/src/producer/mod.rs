@@ -63,16 +63,17 @@ impl Producer {
         &self.stage.net.validator_set.genesis().chains[self.index]
     }
 
-    /// The toy's rounds, or the work program's steps.
+    /// The toy's rounds, or the work program's steps, in each part.
     fn rounds(&self, turn: &Turn) -> u32 {
         if self.plan().kind.work_ms.is_some() {
-            return work::steps_for(turn.cost_ms);
+            return work::steps_for(self.plan().kind.part_ms(turn.cost_ms));
         }
         // A lighter load than the scenario's could only help the network to pass.
         if let Some(what) = rules::shortening(turn.cost_ms, self.stage.rounds_per_ms) {
             self.stage.net.unplayed(what);
         }
         rules::rounds_for(turn.cost_ms, self.stage.rounds_per_ms)
+            / u32::from(self.plan().kind.part_count().get())
     }
 
     /// Also returns the bundle's hash, for the record.
@@ -92,7 +93,15 @@ impl Producer {
     async fn draft(&self, parent: Tip, work: Work) -> Draft {
         let (toy, validator_set, rules) =
             (self.toy().clone(), self.stage.net.validator_set.clone(), self.rules);
-        blocking(move || toy.draft(&validator_set, parent, rules, work)).await
+        let stated = lattice_client::Work { cpu_ms: None, parts: self.plan().kind.part_count() };
+        blocking(move || {
+            toy.draft(&validator_set, parent, rules, work).with_work(
+                &validator_set,
+                &toy.key,
+                stated,
+            )
+        })
+        .await
     }
 
     /// Call this as soon as a block has its id.

@@ -8,11 +8,14 @@ use lattice_adversary::{
 };
 use lattice_devnet::Toy;
 use lattice_executor::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, admit, toy};
-use lattice_protocol::{Limits, MAX_BUNDLE_BYTES, PART_BYTES, Params, Registration, Rules};
+use lattice_protocol::{Limits, USUAL_BUNDLE_BYTES, PART_BYTES, Params, Registration, Rules};
 use lattice_scenario::reservation_for;
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
 const MOST_ROUNDS_PER_MS: u32 = 400_000;
+
+/// The largest bundle and the work program's tree fit.
+const PART_MEMORY_BYTES: u64 = 16 << 20;
 
 /// The shapes that take longest to prepare, and most memory once prepared.
 const WORST_SHAPES: [&str; 2] = ["long conversions", "tall growth"];
@@ -41,7 +44,7 @@ pub fn rounds_for(cost_ms: f64, rounds_per_ms: u32) -> u32 {
 }
 
 fn most_rounds() -> u64 {
-    let for_the_bundle = toy::fuel_for(0, MAX_BUNDLE_BYTES as usize);
+    let for_the_bundle = toy::fuel_for(0, USUAL_BUNDLE_BYTES as usize);
     let for_a_round = toy::fuel_for(1, 0) - toy::fuel_for(0, 0);
     (Params::default().caps.fuel - for_the_bundle) / for_a_round
 }
@@ -57,6 +60,9 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
+    if kind.part_count().get() > 1 {
+        return in_parts(chain, kind);
+    }
     let bundle_bytes = kind.bundle_bytes[1];
     let (interval_ms, reservation) = (kind.interval_ms, reservation_for(kind.run_ms()[1]));
     if let Some([_, most_ms]) = kind.work_ms {
@@ -86,6 +92,26 @@ pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
         _ => return usual,
     };
     Registration { module_quota: rules.usual_quota(), rules, ..usual }
+}
+
+/// Each part reads the whole bundle, and does its share of the work.
+fn in_parts(chain: &Toy, kind: &Chains) -> Registration {
+    let (parts, bundle_bytes) = (kind.part_count().get(), kind.bundle_bytes[1]);
+    let (source, part_fuel) = match kind.work_ms {
+        Some([_, most_ms]) => {
+            let steps = work::steps_for(kind.part_ms(most_ms));
+            (work::source(chain.variant), work::fuel_for(steps, bundle_bytes))
+        }
+        None => {
+            let rounds = rounds_for(kind.run_ms()[1], MOST_ROUNDS_PER_MS) / u32::from(parts);
+            (toy::source(chain.variant), toy::fuel_for(rounds, bundle_bytes as usize))
+        }
+    };
+    let [fuel, memory_bytes] = [part_fuel, PART_MEMORY_BYTES].map(|one| one * u64::from(parts));
+    let limits = Limits { fuel, memory_bytes, bundle_bytes };
+    let rules = Rules { module: toy::with_parts(&source).into(), limits };
+    let usual = Registration::new(chain.name.clone(), chain.key.public(), rules);
+    Registration { interval_ms: kind.interval_ms, ..usual }
 }
 
 /// The chain's own shape, or the next that admission accepts. Neighbouring chains have them all.

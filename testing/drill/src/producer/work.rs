@@ -16,9 +16,12 @@ pub fn steps_for(work_ms: f64) -> u32 {
 
 /// Each variant is another module, and gives other heads.
 pub fn module(variant: u64) -> Vec<u8> {
+    wat::parse_str(source(variant)).expect("the work program is well formed")
+}
+
+pub fn source(variant: u64) -> String {
     let declaration = |variant| format!("(global $variant i64 (i64.const {variant}))");
-    wat::parse_str(SOURCE.replace(&declaration(0), &declaration(variant)))
-        .expect("the work program is well formed")
+    SOURCE.replace(&declaration(0), &declaration(variant))
 }
 
 /// Fuel that suffices even if every step goes to the bottom of the tree.

@@ -44,6 +44,10 @@ impl Check for Slow<Box<dyn Check>> {
         step
     }
 
+    fn take_cores(&mut self, idle: usize) -> usize {
+        self.inner.take_cores(idle)
+    }
+
     fn cpu_elsewhere(&self) -> Duration {
         self.inner.cpu_elsewhere()
     }

@@ -122,11 +122,10 @@ impl Scripted {
     /// Plays the scenario, if there is one, and prints its figures.
     pub fn run(&self, print_counts: bool) -> Fallible<()> {
         let Some(file) = &self.scenario else { return Ok(()) };
-        let mut script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
+        let script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
         let mut notes = script.omissions();
         let (block_time_ms, checkers) = (self.block_time_ms, self.machines.checkers);
         let mut plan = if self.nearest {
-            notes.extend(script.divide_large_chains());
             let (plan, refusal) = script.plan_at_any_rate(block_time_ms, checkers)?;
             notes.extend(refusal);
             plan

@@ -2,7 +2,6 @@
 
 use super::{Script, ScriptError};
 use crate::{Plan, Setup};
-use lattice_protocol::MAX_BUNDLE_BYTES;
 use lattice_scenario::{Feature, plan};
 
 /// The disks are in memory, so bundles are scaled down if all together have more than this.
@@ -14,33 +13,11 @@ impl Script {
     /// What the simulator leaves out or assumes, of all that the scenario names.
     pub(super) fn omissions(&self) -> Vec<String> {
         let (scenario, factor) = (&self.scenario, self.engine_factor);
-        let has_parts = scenario.chains.iter().any(|group| group.parts > Some(1));
         let all = [
             (scenario.needs(Feature::Gateways), "there are no gateways: producers call backers"),
-            (has_parts, "blocks have no parts yet, so each is checked on one core"),
             (scenario.needs(Feature::FixedWork), &format!("1 ms of work_ms takes {factor} ms")),
         ];
         all.into_iter().filter(|one| one.0).map(|one| one.1.into()).collect()
-    }
-
-    /// Divides each chain whose bundles are too large into several, which bring as much together.
-    pub(super) fn divide_large_chains(&mut self) -> Vec<String> {
-        let mut changes = Vec::new();
-        for group in &mut self.scenario.chains {
-            let ways @ 2.. = group.bundle_bytes[1].div_ceil(MAX_BUNDLE_BYTES) else { continue };
-            let before = group.count;
-            group.count *= ways as usize;
-            group.bundle_bytes = group.bundle_bytes.map(|bytes| bytes.div_ceil(ways));
-            for ms in group.cost_ms.iter_mut().chain(&mut group.work_ms).flatten() {
-                *ms /= f64::from(ways);
-            }
-            changes.push(format!(
-                "for want of {}, {} chains stand for {before}, with 1/{ways} of the bytes and work",
-                Feature::LargeBundles,
-                group.count,
-            ));
-        }
-        changes
     }
 
     /// As [`Self::plan`], but if the registrar must refuse a chain, the genesis states better

@@ -4,7 +4,7 @@ use lattice_adversary::{
     Behaviour::{self, BackInvalid, FalseDispute, NoShow},
     costly,
 };
-use lattice_protocol::{ChainUpdate, MAX_BUNDLE_BYTES};
+use lattice_protocol::{ChainUpdate, USUAL_BUNDLE_BYTES};
 use lattice_sim::{Conduct, Load, Setup, World, simulate};
 
 /// With fewer, a block's three backers would be enough to approve it.
@@ -57,7 +57,7 @@ fn a_dispute_on_a_block_that_recurses_deeply_ends() {
 #[test]
 fn blocks_that_recurse_deeply_stop_no_other_chain() {
     const HOSTILE_CHAINS: usize = 3;
-    simulate(&setup(HOSTILE_CHAINS, MAX_BUNDLE_BYTES, &[BackInvalid, NoShow]), async |world| {
+    simulate(&setup(HOSTILE_CHAINS, USUAL_BUNDLE_BYTES, &[BackInvalid, NoShow]), async |world| {
         world.finalize_one(0).await;
         for chain in 1..=HOSTILE_CHAINS {
             plant(world, chain, 3).await;

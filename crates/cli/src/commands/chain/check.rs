@@ -2,7 +2,7 @@ use super::LimitArgs;
 use crate::{network, output::Output};
 use anyhow::ensure;
 use lattice_client::{Ran, RunError, Runner};
-use lattice_protocol::{Head, Limits};
+use lattice_protocol::{Head, Limits, PartCount};
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -16,6 +16,9 @@ pub struct Args {
     /// The head that the block starts from [default: zeros]
     #[arg(long, value_name = "HEX")]
     parent_head: Option<Head>,
+    /// In how many parts it is checked, up to 8
+    #[arg(long, value_name = "N", default_value_t)]
+    parts: PartCount,
     #[command(flatten)]
     limits: LimitArgs,
     /// Print JSON
@@ -47,5 +50,5 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
     let fits = (1..=limit as usize).contains(&bundle.len());
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let parent = args.parent_head.unwrap_or(Head::ZERO);
-    Ok((Runner::default().run(&rules, parent, bundle.into())?, rules.limits.fuel))
+    Ok((Runner::default().run_parts(&rules, parent, bundle.into(), args.parts)?, rules.limits.fuel))
 }

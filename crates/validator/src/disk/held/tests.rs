@@ -5,7 +5,7 @@ use crate::{
     validation::code,
 };
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
-use lattice_protocol::MAX_BUNDLE_BYTES;
+use lattice_protocol::USUAL_BUNDLE_BYTES;
 use lattice_relay::testing::{Net, chain};
 use lattice_store::{
     Config, SegmentStore,
@@ -79,7 +79,7 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
         let (code, mut chunks) = (code(&net.validator_set), start());
         let encoding = code.encode(b"any");
         let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();
-        let mut bundle_bytes = MAX_BUNDLE_BYTES;
+        let mut bundle_bytes = USUAL_BUNDLE_BYTES;
         for &step in steps {
             match step {
                 Step::Small => bundle_bytes = 1,

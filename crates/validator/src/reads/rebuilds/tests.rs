@@ -90,7 +90,7 @@ fn a_rebuild_takes_only_a_part_of_the_window_while_checks_need_the_links() {
     let asked = [false, true].map(|checks_need_links| {
         let (mut h, mut rebuilds) = (Harness::new(31), Rebuilds::default());
         h.ctx.link.is_needed_by_checks = checks_need_links;
-        let header = Header { bundle_bytes: MAX_BUNDLE_BYTES, ..h.net.header(&chain(0), 0) };
+        let header = Header { bundle_bytes: USUAL_BUNDLE_BYTES, ..h.net.header(&chain(0), 0) };
         let _answer = ask(&mut h, &mut rebuilds, 1, &header);
         h.sent().iter().map(|(to, _)| to.len()).sum::<usize>()
     });

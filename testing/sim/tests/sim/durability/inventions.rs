@@ -93,8 +93,8 @@ fn control_a_disk_hardly_grows_while_liars_list_nothing() {
 #[test]
 #[ignore = "slow"]
 fn a_bundle_beyond_the_networks_limit_is_never_rebuilt() {
-    // Each chunk fills a message. At 600 validators that makes a bundle of 800 MiB.
-    let bundle_bytes = 8_000_000;
+    // Each chunk fills a message. At 600 validators that makes a bundle of 1.2 GB.
+    let bundle_bytes = 12_000_000;
     assert!(bundle_bytes > MAX_BUNDLE_BYTES);
     let grown = growth(bundle_bytes, Some(Signer::Producer));
     assert!(grown < 500_000, "the disk grew by {grown} bytes");

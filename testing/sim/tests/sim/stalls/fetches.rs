@@ -8,7 +8,7 @@ use crate::{
 use lattice_adversary::Behaviour::{self, Linger, NoShow};
 use lattice_erasure::Code;
 use lattice_executor::toy;
-use lattice_protocol::{Digest, Head, Header, MAX_BUNDLE_BYTES, Tip};
+use lattice_protocol::{Digest, Head, Header, Tip, USUAL_BUNDLE_BYTES};
 use lattice_sim::{Producer, Truth, World};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
     let thresholds = world.validator_set().thresholds();
     let code = Code::new(thresholds.size(), thresholds.data_chunks());
-    let mut bundle = vec![0; MAX_BUNDLE_BYTES as usize];
+    let mut bundle = vec![0; USUAL_BUNDLE_BYTES as usize];
     ChaCha8Rng::from_seed(parent.id.0).fill_bytes(&mut bundle);
     toy::set_cost(&mut bundle, 10);
     let attempt = |salt: u64| {
@@ -31,7 +31,7 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
             parent_head: parent.head,
             head: Head(toy::head(0, parent.head.0, &bundle)),
             rules: producer.chain.rules.hash(),
-            bundle_bytes: MAX_BUNDLE_BYTES,
+            bundle_bytes: USUAL_BUNDLE_BYTES,
             chunk_root: Digest(chunks.root()),
             cpu_ms: None,
             parts: Default::default(),
@@ -51,7 +51,7 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
 fn assert_large_blocks_hold_up_no_other_chain(behaviours: &[Behaviour]) {
     let mut setup = with_liars(40, behaviours);
     add_chains(&mut setup, 2, load(6000, 1_000_000, 10.0));
-    let large = add_hostile_chains(&mut setup, 6, load(6000, MAX_BUNDLE_BYTES, 1.0));
+    let large = add_hostile_chains(&mut setup, 6, load(6000, USUAL_BUNDLE_BYTES, 1.0));
     let mut hoards: Vec<_> = large.map(|chain| Hoard::new(chain, 16_000)).collect();
     let times = Times { lies_from_s: 0, duration_s: 170 };
     let waits = play(&setup, times, async |world, at_ms| {

@@ -6,7 +6,7 @@ use crate::{
     play::{LIMIT_MS, add_chains, add_hostile_chains, load, state, third, with_liars},
 };
 use lattice_adversary::Behaviour::{BackInvalid, NoShow};
-use lattice_protocol::MAX_BUNDLE_BYTES;
+use lattice_protocol::USUAL_BUNDLE_BYTES;
 use lattice_sim::{Defect, Setup, World, simulate};
 
 fn has_two_lying_backers(world: &World, chain: usize, liars: u16) -> bool {
@@ -37,7 +37,7 @@ fn assert_another_chain_goes_on(
 ) {
     add_chains(&mut setup, 1, load(2000, 2000, 0.0));
     // Some are spare, since not every group has two liars.
-    let hostile = add_hostile_chains(&mut setup, chains + 3, load(2000, MAX_BUNDLE_BYTES, 0.0));
+    let hostile = add_hostile_chains(&mut setup, chains + 3, load(2000, USUAL_BUNDLE_BYTES, 0.0));
     setup.defects = hostile.clone().map(|chain| (chain, defect)).collect();
     simulate(&setup, async |world| {
         world.run_heights(3).await;
