@@ -8,7 +8,7 @@ use lattice_adversary::{
 };
 use lattice_devnet::Toy;
 use lattice_executor::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, admit, toy};
-use lattice_protocol::{Limits, USUAL_BUNDLE_BYTES, PART_BYTES, Params, Registration, Rules};
+use lattice_protocol::{Limits, PART_BYTES, Params, Registration, Rules, USUAL_BUNDLE_BYTES};
 use lattice_scenario::reservation_for;
 
 /// Hosts differ in speed but share a genesis, so fuel limits allow for a machine this fast.
@@ -60,11 +60,13 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// With limits that fit the scenario's largest and dearest block. A hostile owner has the
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
-    if kind.part_count().get() > 1 {
-        return in_parts(chain, kind);
-    }
     let bundle_bytes = kind.bundle_bytes[1];
     let (interval_ms, reservation) = (kind.interval_ms, reservation_for(kind.run_ms()[1]));
+    if kind.part_count().get() > 1 {
+        let usual =
+            Registration::new(chain.name.clone(), chain.key.public(), in_parts(chain, kind));
+        return Registration { interval_ms, reservation, ..usual };
+    }
     if let Some([_, most_ms]) = kind.work_ms {
         let fuel = work::fuel_for(work::steps_for(most_ms), bundle_bytes);
         let limits = Limits { fuel, bundle_bytes, ..Limits::default() };
@@ -95,7 +97,7 @@ pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
 }
 
 /// Each part reads the whole bundle, and does its share of the work.
-fn in_parts(chain: &Toy, kind: &Chains) -> Registration {
+fn in_parts(chain: &Toy, kind: &Chains) -> Rules {
     let (parts, bundle_bytes) = (kind.part_count().get(), kind.bundle_bytes[1]);
     let (source, part_fuel) = match kind.work_ms {
         Some([_, most_ms]) => {
@@ -109,9 +111,7 @@ fn in_parts(chain: &Toy, kind: &Chains) -> Registration {
     };
     let [fuel, memory_bytes] = [part_fuel, PART_MEMORY_BYTES].map(|one| one * u64::from(parts));
     let limits = Limits { fuel, memory_bytes, bundle_bytes };
-    let rules = Rules { module: toy::with_parts(&source).into(), limits };
-    let usual = Registration::new(chain.name.clone(), chain.key.public(), rules);
-    Registration { interval_ms: kind.interval_ms, ..usual }
+    Rules { module: toy::with_parts(&source).into(), limits }
 }
 
 /// The chain's own shape, or the next that admission accepts. Neighbouring chains have them all.

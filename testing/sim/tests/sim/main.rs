@@ -28,6 +28,7 @@ mod leaders;
 mod lost_hints;
 mod overload;
 mod owners;
+mod parts;
 mod play;
 mod repair;
 mod restarts;
