@@ -1,7 +1,9 @@
 //! What the registrar chooses for the successor.
 
 use anyhow::ensure;
-use lattice_protocol::{ChainName, Genesis, Params, Reservation};
+use lattice_protocol::{
+    ChainName, Genesis, MAX_BUNDLE_BYTES, Params, Reservation, USUAL_BUNDLE_BYTES,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,11 +42,12 @@ impl Plan {
             .validators
             .iter()
             .map(|it| Place { address: moved(&it.address), api: moved(&it.api) });
-        Self {
-            params: old.params.clone(),
-            validators: places.collect(),
-            reservations: BTreeMap::new(),
+        let mut params = old.params.clone();
+        // That was the most that the first release allowed. Only a grant raises a chain's own limit.
+        if params.caps.bundle_bytes == USUAL_BUNDLE_BYTES {
+            params.caps.bundle_bytes = MAX_BUNDLE_BYTES;
         }
+        Self { params, validators: places.collect(), reservations: BTreeMap::new() }
     }
 
     pub fn check(&self, old: &Genesis) -> anyhow::Result<()> {
