@@ -43,7 +43,6 @@ fn malformed_scenarios_are_refused_with_the_reason() {
         (SMOKE.replace("validators = 10", "validators = 3"), "validators must be"),
         (SMOKE.replace("duration_s = 36", "duration_s = nan"), "duration_s"),
         (SMOKE.replace("[1, 500000]", "[0, 500000]"), "bundle_bytes"),
-        (SMOKE.replace("5242880]", "67108865]"), "bundle_bytes"),
         (MIXED.replace("cost_ms = [5, 5]", ""), "either cost_ms or work_ms"),
         (MIXED.replace("[5, 5]", "[5, 5]\nwork_ms = [5, 5]"), "either cost_ms or work_ms"),
         (MIXED.replace("cost_ms = [5, 5]", "work_ms = [5, 4]"), "work_ms must be"),

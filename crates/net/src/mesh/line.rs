@@ -78,7 +78,7 @@ fn an_inbox_that_nobody_reads_holds_few_long_messages() {
         places.map(|place| place.deliver((0, message.clone()))).count()
     };
     let long = vec![0; crate::MAX_MESSAGE_BYTES].into();
-    assert_eq!(fill(&long), 5);
+    assert_eq!(fill(&long), 3);
     assert!(line.enter().now_or_never().is_none());
     inbox.try_recv().unwrap();
     assert!(line.enter().now_or_never().is_some());

@@ -33,7 +33,7 @@ fn only_the_registrar_registers_and_only_within_the_limits() {
         |r| r.interval_ms = 0,
         |r| r.burst = 0,
         |r| r.rules.limits.fuel = u64::MAX,
-        |r| r.rules.limits.bundle_bytes += 1,
+        |r| r.rules.limits.bundle_bytes = lattice_protocol::MAX_BUNDLE_BYTES + 1,
         |r| r.rules.module = vec![0; PART_BYTES + 1].into(),
     ];
     assert!(out_of_range.into_iter().all(|f| matches!(with(f), Rejection::Limit { .. })));

@@ -14,7 +14,7 @@ fn heavy(parts: u8) -> Load {
 #[test]
 fn four_parts_spare_most_of_both_runs() {
     let [whole_ms, parted_ms] = [1, 4].map(|parts| {
-        let mut setup = network(7);
+        let mut setup = network(16);
         add_chains(&mut setup, 1, heavy(parts));
         play(&setup, TIMES, async |_, _| {}).mean_ms()
     });
