@@ -33,13 +33,29 @@ impl Network {
         Output { json: self.json }
     }
 
-    /// Runs `command` to its end.
+    /// Runs `command` in the network's newest epoch, until it ends or that epoch closes.
     pub fn run(
         &self,
         command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        self.run_across(async |client, output| {
+            tokio::select! {
+                ended = command(client, output) => ended,
+                _ = client.wait_successor() => anyhow::bail!(
+                    "the validators have changed meanwhile; this may or may not have taken effect"
+                ),
+            }
+        })
+    }
+
+    /// The same, for a command that follows a closing by itself.
+    pub fn run_across(
+        &self,
+        command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let client = Client::new(self.validator_set()?);
-        tokio::runtime::Runtime::new()?.block_on(command(&client, self.output()))
+        tokio::runtime::Runtime::new()?
+            .block_on(async { command(&client.newest().await, self.output()).await })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use lattice_node::keyfile;
+use lattice_protocol::Seed;
 use serde::de::DeserializeOwned;
 use std::{
     io::{IsTerminal, stdin},
@@ -25,6 +26,18 @@ pub fn unlock<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(T, Option<Str
         None => return Err(locked.into()),
     };
     Ok((keyfile::read(path, Some(&passphrase))?, Some(passphrase)))
+}
+
+/// As [`unlock`], for the seed in a plain key file or in a validator's.
+pub fn unlock_seed(path: &Path) -> anyhow::Result<(Seed, Option<String>)> {
+    #[derive(serde::Deserialize)]
+    #[serde(untagged)]
+    enum Secret {
+        Plain(Seed),
+        Validators { seed: Seed },
+    }
+    let (Secret::Plain(seed) | Secret::Validators { seed }, passphrase) = unlock(path)?;
+    Ok((seed, passphrase))
 }
 
 /// The passphrase for a new key file.

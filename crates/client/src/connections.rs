@@ -47,8 +47,12 @@ fn private_authorities(file: &Path) -> Result<RootCertStore, Box<dyn std::error:
 
 /// The settings for calling this network. Authorities are read only if it has an `https://` URL.
 pub fn connections(validator_set: &ValidatorSet) -> Result<ClientBuilder, BadAuthorities> {
+    connections_to(&validator_set.genesis().apis())
+}
+
+fn connections_to(apis: &[String]) -> Result<ClientBuilder, BadAuthorities> {
     let mut roots = Arc::new(RootCertStore::empty());
-    for url in validator_set.genesis().validators.iter().flat_map(|it| Url::parse(&it.api)) {
+    for url in apis.iter().flat_map(|api| Url::parse(api)) {
         Resolver::expect(&url);
         if url.scheme() == "https" {
             roots = AUTHORITIES.clone()?;
@@ -83,7 +87,11 @@ pub(crate) fn http() -> reqwest::Client {
 }
 
 pub(crate) fn pool(validator_set: &ValidatorSet) -> Carrier {
-    match connections(validator_set).map(build) {
+    pool_for(&validator_set.genesis().apis())
+}
+
+pub(crate) fn pool_for(apis: &[String]) -> Carrier {
+    match connections_to(apis).map(build) {
         Ok(pool) => Arc::new(move |request| pool.execute(request).map_err(explain).boxed()),
         Err(bad) => Arc::new(move |_| future::err(Error::Unreachable(bad.to_string())).boxed()),
     }

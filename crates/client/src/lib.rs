@@ -10,6 +10,7 @@ mod config;
 mod connections;
 mod deliver;
 mod draft;
+mod epochs;
 mod groups;
 mod hand_in;
 mod peers;
@@ -25,6 +26,7 @@ mod stages;
 mod status;
 mod survey;
 mod vouchers;
+mod twins;
 mod warm;
 mod watch;
 
@@ -37,6 +39,7 @@ pub use lattice_http::{Code, Problem, pass, wire};
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
+pub use twins::Crossing;
 
 use connections::http;
 use futures::future::BoxFuture;
@@ -80,6 +83,8 @@ struct Shared {
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
+    /// Some validator has said that this epoch has closed.
+    has_moved: tokio::sync::watch::Sender<bool>,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -107,6 +112,7 @@ impl Client {
             hand_ins: Arc::default(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
+            has_moved: Default::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };

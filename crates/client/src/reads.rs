@@ -4,7 +4,8 @@ use crate::{Client, Code, Error, blocking, draft::describes, sizes::Size};
 use bytes::Bytes;
 use lattice_http::only_final;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, Rules, RulingKind, ValidatorIndex,
+    BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, ProofError, Rules, RulingKind,
+    ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -109,7 +110,9 @@ impl Client {
         let validator_set = self.validator_set().clone();
         // A liar could leave out the links, which whoever gets the proof from us may need.
         blocking(move || {
-            proof.verify_in_its_epoch(&validator_set).map(|_| validator_set.linked(proof))
+            proof.verify_in_its_epoch(&validator_set)?;
+            let is_linked = validator_set.is_linked() || proof.genesis != validator_set.hash();
+            is_linked.then(|| validator_set.linked(proof)).ok_or(ProofError::OtherGenesis)
         })
         .await
         .map_err(Error::lie)

@@ -14,12 +14,27 @@ pub fn found(
     queue: &[Draft],
     dead: &[BlockStatus],
 ) -> Result<(), DiskError> {
+    found_with(data, validator_set, chain, (queue, dead), &[])
+}
+
+/// The same, with more `files` in it.
+pub(crate) fn found_with(
+    data: &Path,
+    validator_set: Arc<ValidatorSet>,
+    chain: &ChainName,
+    (queue, dead): (&[Draft], &[BlockStatus]),
+    files: &[(&str, String)],
+) -> Result<(), DiskError> {
     let failed = |error| DiskError::Io(data.into(), error);
     if data.exists() {
         return Err(failed(ErrorKind::AlreadyExists.into()));
     }
     let unfinished = data.with_added_extension(lattice_files::UNFINISHED);
     let (disk, _) = Disk::open(&unfinished, validator_set, chain)?;
+    for (name, text) in files {
+        let path = unfinished.join(name);
+        lattice_files::replace(&path, text.as_bytes(), lattice_files::PRIVATE).map_err(failed)?;
+    }
     disk.bury(dead)?;
     queue.iter().try_for_each(|draft| disk.restore(draft))?;
     fs::rename(&unfinished, data).map_err(failed)?;

@@ -397,6 +397,15 @@ impl Ledger {
         all
     }
 
+    /// Stops every delivery. Gives the queue, parents first, and the deaths.
+    pub fn stop(&mut self) -> (Vec<Header>, Vec<BlockStatus>) {
+        self.alive.values().for_each(|block| self.stop_delivery(block.id));
+        let alive = self.alive.values().map(|block| &block.header);
+        let mut queue = Vec::from_iter(alive.chain(&self.spares).cloned());
+        queue.sort_by_key(|header| header.number);
+        (queue, self.dead.clone().into())
+    }
+
     pub fn stop_delivery(&self, id: BlockId) {
         self.alive(id).and_then(|block| block.task.as_ref()).inspect(|task| task.abort());
     }

@@ -6,6 +6,7 @@
 
 mod accept;
 mod carry;
+mod crossing;
 mod disk;
 mod follow;
 mod founding;
@@ -32,7 +33,13 @@ use lattice_client::{Client, blocking};
 use lattice_http::server::{self, Door};
 use lattice_protocol::{ChainName, Seed, SigningKey, ValidatorSet};
 use ledger::Ledger;
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{
+    cmp::Ordering,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use tokio::sync::{Mutex, broadcast, watch};
 
 /// Changes of stage that an event stream may fall behind by. Beyond that it misses some.
@@ -66,6 +73,7 @@ pub enum Error {
 
 struct Gateway {
     client: Client,
+    epoch: crossing::Epoch,
     chain: ChainName,
     key: SigningKey,
     disk: Arc<Disk>,
@@ -113,34 +121,89 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    let (network, name, folder) = (validator_set.clone(), chain.clone(), data.clone());
+    let (folder, found) = crossing::locate(&data, &validator_set)?;
+    let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
+        Ordering::Less => (Client::new(found), Some(client)),
+        Ordering::Equal => (client, None),
+        Ordering::Greater => (Client::new(found), None),
+    };
+    let gateway = open(client, chain, SigningKey::new(&producer), folder, None).await?;
+    let resumed = gateway.ledger.borrow().alive.len();
+    tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");
+    tokio::select! {
+        never = server::serve(door, routes::router(&gateway, token)) => match never {},
+        ended = through_epochs(gateway.clone(), &data, given, force_block) => ended,
+    }
+}
+
+/// `given` is a later epoch than the gateway's, if one is known already.
+async fn through_epochs(
+    mut gateway: Arc<Gateway>,
+    data: &Path,
+    mut given: Option<Client>,
+    force_block: Option<u64>,
+) -> Result<(), Error> {
+    loop {
+        let arrival = async {
+            let next = match given.take() {
+                Some(given) => given,
+                None => gateway.client.wait_successor().await,
+            };
+            next.wait_arrival(&gateway.chain).await
+        };
+        let mut crossing = tokio::select! {
+            error = work(&gateway, force_block) => return Err(error.into()),
+            crossing = arrival => crossing,
+        };
+        let _turn = gateway.turn.clone().lock_owned().await;
+        let folder = gateway.cross(data, &mut crossing).await?;
+        let (chain, key) = (gateway.chain.clone(), gateway.key.clone());
+        let next = open(crossing.client, chain, key, folder, Some(&gateway)).await?;
+        gateway.give_way_to(next.clone());
+        gateway = next;
+    }
+}
+
+/// It shares with the gateway of an `earlier` epoch all that requests hold on to.
+async fn open(
+    client: Client,
+    chain: ChainName,
+    key: SigningKey,
+    folder: PathBuf,
+    earlier: Option<&Gateway>,
+) -> Result<Arc<Gateway>, DiskError> {
+    let validator_set = client.validator_set().clone();
+    let (network, name, data) = (validator_set.clone(), chain.clone(), folder.clone());
     let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
-    tracing::info!(%chain, %address, resumed = found.queue.len(), "the gateway is listening");
-    let gateway = Arc::new(Gateway {
+    Ok(Arc::new(Gateway {
+        epoch: crossing::Epoch::in_folder(&folder)?,
         questions: questions::Questions::new(client.apart()),
         client,
         chain,
-        key: SigningKey::new(&producer),
+        key,
         disk: Arc::new(disk),
         room: server::metrics::DiskMetrics::watch(folder),
         ledger: watch::Sender::new(Ledger::resume(found, validator_set.params())),
-        turn: Arc::default(),
+        turn: earlier.map(|it| it.turn.clone()).unwrap_or_default(),
         writing: Mutex::new(()),
         rules: None.into(),
-        stages: broadcast::Sender::new(STAGE_BACKLOG),
-        limits: Arc::default(),
+        stages: earlier
+            .map_or_else(|| broadcast::Sender::new(STAGE_BACKLOG), |it| it.stages.clone()),
+        limits: earlier.map(|it| it.limits.clone()).unwrap_or_default(),
         obstacle: watch::Sender::default(),
         fetches: tokio::sync::Semaphore::new(reads::FETCHES),
-    });
+    }))
+}
+
+async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
     tokio::select! {
-        never = server::serve(door, routes::router(&gateway, token)) => match never {},
         never = gateway.follow(force_block) => match never {},
         never = gateway.recover() => match never {},
         never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
         never = gateway.log_bars() => match never {},
-        error = gateway.watch_folder() => Err(error.into()),
+        error = gateway.watch_folder() => error,
     }
 }
 

@@ -1,6 +1,10 @@
 //! The gateway's one route of its own, and its guard.
 
-use super::{Gateway, accept::Post};
+use super::{
+    Gateway,
+    accept::Post,
+    crossing::{Newest, as_asked},
+};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -52,7 +56,7 @@ pub(super) fn router(gateway: &Arc<Gateway>, token: Option<String>) -> Router {
     }
     let own = Router::new().route("/v1/chains/{name}/blocks", post(post_block));
     let token = token.map(|token| blake3::hash(token.as_bytes()));
-    Site { reads: gateway.clone(), limits: gateway.limits.clone() }
+    Site { reads: Arc::new(Newest(gateway.clone())), limits: gateway.limits.clone() }
         .router(own.with_state(gateway.clone()), document)
         .layer(middleware::from_fn_with_state(token, guard))
 }
@@ -133,7 +137,8 @@ async fn post_block(
         let why = format!("this gateway hands in blocks of {}, not of {name}", gateway.chain);
         return Err(Code::UnknownChain.because(why));
     }
-    let unread = |problem| gateway.unread(problem, options.parent);
+    let gateway = gateway.newest();
+    let unread = |problem| gateway.unread(problem, options.parent.map(|id| gateway.twin_of(id)));
     let waiting = gateway.limits.waits.take(1).map_err(unread)?;
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
@@ -145,11 +150,11 @@ async fn post_block(
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let turn = upload.hold(gateway.turn.clone().lock_owned()).await.map_err(unread)?;
+    let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
     let (post, taker) = (
         Post {
             bundle,
-            parent: options.parent,
+            parent: options.parent.map(|id| gateway.twin_of(id)),
             head: options.head,
             work: Work {
                 cpu_ms: options.cpu_ms.map(u32::from),
@@ -174,7 +179,10 @@ async fn post_block(
     if status.stage < awaited {
         let limit = options.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(LONGEST_WAIT_MS);
         // The block is accepted, so whatever cuts the wait short, the answer is its status.
-        let reached = gateway.reached(status.id, awaited, Duration::from_millis(limit));
+        let (id, limit) = (status.id, Duration::from_millis(limit));
+        let reached = gateway.across(|it| async move {
+            Some(as_asked(it.reached(it.twin_of(id), awaited, limit).await?, id))
+        });
         status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
     }
     if status.stage == Stage::Expired {
@@ -192,7 +200,7 @@ async fn post_block(
 
 impl Gateway {
     /// A start or a recovery that the poster has just seen should not cost it a 503.
-    async fn catch_up(&self) {
+    pub(super) async fn catch_up(&self) {
         self.until(START_TIME, |ledger| ledger.terms.is_ok()).await;
         self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok()).await;
     }

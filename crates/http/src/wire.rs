@@ -142,6 +142,9 @@ pub struct BlockStatus {
     pub saved_ms: Option<u64>,
     /// Once it is included.
     pub timeline: Option<Timeline>,
+    /// The id that was asked about, if the block has got another with a change of the validators.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<BlockId>,
 }
 
 impl BlockStatus {
@@ -159,6 +162,7 @@ impl BlockStatus {
             header: header.clone(),
             saved_ms: None,
             timeline: None,
+            replaces: None,
         }
     }
 

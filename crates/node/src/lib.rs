@@ -18,6 +18,7 @@ pub mod tape;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};
-pub use process::{found, run, stop_signal};
+pub use lattice_validator::proof_life_ms;
+pub use process::{found, run, run_as, stop_signal};
 pub use seams::{Parts, Seams};
 pub use successor::found_successor;

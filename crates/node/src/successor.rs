@@ -1,8 +1,8 @@
 //! Founding a validator of a later epoch, with the keys of an earlier one.
 //!
 //! Two things must happen only once in a key's life, whatever becomes of its disks, so notes of them
-//! are kept beside the key. It accepts one successor, or two networks could go on from the same tips.
-//! And it is founded once in that successor, or it could contradict its votes (R11).
+//! are kept beside the key. It accepts one carry-over, or two networks could go on from the same tips.
+//! And it is founded once under each genesis, or it could contradict its votes (R11).
 
 use crate::{Config, Identity, data::DataDir};
 use anyhow::{Context, ensure};
@@ -19,8 +19,10 @@ const UNFINISHED: &str = "lattice-founding-unfinished";
 
 /// Writes the genesis and `config` in `home`, and gives the configuration's path. It can be cut short
 /// anywhere and run again. A key that was founded before gets an empty directory, and starts fenced.
+/// `key` is the file that the operator had before.
 pub fn found_successor(
     home: &Path,
+    key: &Path,
     identity: &Identity,
     config: &Config,
 ) -> anyhow::Result<PathBuf> {
@@ -42,11 +44,15 @@ pub fn found_successor(
     let directory = DataDir::lock_unused(&data, UNFINISHED)?;
     let holds_home = std::path::absolute(home)?.starts_with(std::path::absolute(&data)?);
     ensure!(!holds_home, "the data directory must not hold the validator's home");
-    accept_only(&config.keys.with_added_extension("successor"), new.hash())?;
+    let mut note = "founded".to_owned();
+    match new.seats() {
+        None => accept_only(&key.with_added_extension("successor"), new.hash())?,
+        Some(_) => note += &format!("-{}", new.hash()),
+    }
     files::make_folder(home)?;
     files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)?;
 
-    found_once(&config.keys.with_added_extension("founded"), &directory, &data)?;
+    found_once(&key.with_added_extension(note), &directory, &data)?;
     config.save(&path)?;
     _ = fs::remove_file(data.join(UNFINISHED));
     Ok(path)
@@ -71,8 +77,8 @@ pub(crate) fn check_apart(data: &Path, identity: &Identity) -> anyhow::Result<()
     let (follows, key) = (&identity.validator_set.genesis().follows, identity.keys.seed.identity());
     ensure!(
         !follows.iter().any(|it| crate::data::belongs_to(data, it.predecessor, key.public())),
-        "{} is from before the carry-over, and stays with the old validator; run the new one with \
-         the configuration that `lattice change accept` wrote, as docs/carry-over.md describes",
+        "{} is from the last epoch, and stays with the old validator; run the new one with the \
+         configuration that `lattice change join` or `lattice change accept` wrote",
         data.display()
     );
     Ok(())

@@ -4,8 +4,8 @@
 //! counts in another epoch, even where the keys are the same.
 
 use crate::{
-    Digest, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS, Opening, Proposal, ValidatorIndex,
-    ValidatorSet, chain::hex_blob, decode, format, link::difference,
+    Awaited, Digest, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS, Opening, Proposal,
+    ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format, link::difference,
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -127,6 +127,15 @@ impl Genesis {
         let follows = self.follows.as_mut()?;
         (follows.opening, follows.records) = decode(frozen).ok()?;
         Some(self)
+    }
+
+    /// What the adoption froze, if the records that it names are here.
+    pub fn awaited(&self) -> Option<(&Awaited, &Bytes)> {
+        let Succession { opening, records, .. } = self.follows.as_ref()?;
+        Some((
+            opening.awaited.as_ref().filter(|it| it.records == Awaited::hash_of(records))?,
+            records,
+        ))
     }
 
     /// The same genesis, with all that a client needs.

@@ -1,3 +1,5 @@
+mod follows;
+
 use crate::secrets;
 use anyhow::{Context, anyhow, ensure};
 use lattice_client::printable;
@@ -23,7 +25,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum CeremonyStep {
     /// Gather validators' cards into a plan, and print its fingerprint. Anybody may do this
-    Plan(Gather),
+    Plan(Box<Gather>),
     /// Print a plan, to check who is in it before attending
     Show(Meeting),
     /// Make the beacon's key with the other validators, and write the genesis and your keys
@@ -38,8 +40,8 @@ struct Gather {
     #[arg(long)]
     folder: PathBuf,
     /// The public key that will authorise new chains, set their limits and suspend them
-    #[arg(long)]
-    registrar: PublicKey,
+    #[arg(long, required_unless_present = "genesis")]
+    registrar: Option<PublicKey>,
     /// The least time between two relay blocks. Hundreds of validators want about 1000
     #[arg(long = "pace-ms", value_name = "PACE_MS", default_value_t = Params::default().block_time_ms, value_parser = clap::value_parser!(u32).range(1..=30_000))]
     block_time_ms: u32,
@@ -48,6 +50,10 @@ struct Gather {
     /// What `lattice keygen --validator` printed, one file for each validator
     #[arg(required = true)]
     cards: Vec<PathBuf>,
+    #[command(flatten)]
+    follows: follows::Follows,
+    #[command(flatten)]
+    given: follows::Given,
 }
 
 #[derive(clap::Args)]
@@ -77,7 +83,7 @@ struct Attend {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
-        CeremonyStep::Plan(gather) => println!("{}", plan(gather)?),
+        CeremonyStep::Plan(gather) => println!("{}", plan(*gather)?),
         CeremonyStep::Show(meeting) => show(&Plan::load(&meeting.folder, meeting.plan)?),
         CeremonyStep::Attend(args) => println!("{}", attend(args)?),
         CeremonyStep::Verify(Meeting { folder, plan }) => {
@@ -92,7 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn plan(gather: Gather) -> anyhow::Result<Digest> {
     let mut cards: Vec<Card> = Vec::new();
     for path in &gather.cards {
-        // The validators are fixed for good, so only what is no further founder's card is left out.
+        // To add a validator takes another ceremony, so only what is no further founder's card is left out.
         let card =
             read_card(path).with_context(|| format!("cannot use the card {}", path.display()))?;
         let repeats = |other: &Card| other.identity == card.identity || other.voting == card.voting;
@@ -104,12 +110,19 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
             cards.push(card);
         }
     }
-    let plan = Plan::new(
-        gather.caps.apply(Params::with_block_time(gather.block_time_ms)),
-        gather.registrar,
-        cards,
-    )?;
+    let mut params = gather.caps.apply(Params::with_block_time(gather.block_time_ms));
+    let (mut registrar, mut following) = (gather.registrar, None);
+    if let Some(old) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
+        params = gather.given.over(old.params(), &params)?;
+        registrar = registrar.or(Some(old.genesis().registrar));
+        following = Some(gather.follows.seat(&old, &mut cards)?);
+    }
+    let plan =
+        Plan::following(params, registrar.context("a registrar is needed")?, cards, following)?;
     plan.save(&gather.folder)?;
+    if let Some(following) = plan.follows() {
+        eprintln!("{}", follows::differences(&plan, following).join("\n"));
+    }
     let thresholds = plan.thresholds();
     eprintln!(
         "planned {} validators, of whom {} must attend",
@@ -128,6 +141,15 @@ fn read_card(path: &Path) -> anyhow::Result<Card> {
     Ok(card)
 }
 
+/// The name of the option for a setting, if it has one.
+fn option_of(path: &str) -> String {
+    match path {
+        "caps.memory_bytes" => "max-memory".into(),
+        "module_bytes" => "max-module-bytes".into(),
+        _ => path.replace("caps.", "max-").replace('_', "-"),
+    }
+}
+
 /// Prints each setting under the name of its option, or else under its name in the genesis.
 fn show_settings(path: &str, value: &Value) {
     if let Value::Object(members) = value {
@@ -136,11 +158,7 @@ fn show_settings(path: &str, value: &Value) {
             .iter()
             .for_each(|(name, it)| show_settings(&format!("{path}{dot}{name}"), it));
     }
-    let option = match path {
-        "caps.memory_bytes" => "max-memory".into(),
-        "module_bytes" => "max-module-bytes".into(),
-        _ => path.replace("caps.", "max-").replace('_', "-"),
-    };
+    let option = option_of(path);
     let options = <Gather as clap::Args>::augment_args(clap::Command::new("plan"));
     let exists = options.get_arguments().any(|it| it.get_long() == Some(&option));
     println!("{:<22}{value}", if exists { format!("--{option}") } else { path.into() });
@@ -150,14 +168,20 @@ fn show(plan: &Plan) {
     println!("{:<22}{}", "--registrar", plan.registrar());
     show_settings("", &json!(plan.params()));
     for (index, card) in plan.cards().iter().enumerate() {
+        let place = plan.follows().map(|it| it.places[index].clone());
+        let (address, api) = place.unwrap_or((card.address.clone(), card.api.clone()));
         // Quoted, since a stranger's text could hold terminal escapes.
-        println!("{index:>4}  {}  {:?}  {:?}", card.identity, card.address, card.api);
+        println!("{index:>4}  {}  {address:?}  {api:?}", card.identity);
+    }
+    if let Some(following) = plan.follows() {
+        println!("{}", follows::differences(plan, following).join("\n"));
     }
 }
 
 fn attend(args: Attend) -> anyhow::Result<Digest> {
     logs::init();
     let plan = Plan::load(&args.meeting.folder, args.meeting.plan)?;
+    ensure!(plan.follows().is_none(), "that plan follows a network; use `lattice change join`");
     let (seed, passphrase): (Seed, _) = secrets::unlock(&args.key)?;
     let home = files::folder_of(&args.key);
     let timeout = Timeouts {
@@ -166,13 +190,7 @@ fn attend(args: Attend) -> anyhow::Result<Digest> {
     };
     let folders = (args.meeting.folder.as_path(), &*home.join("notebook"));
     let (outcome, keys) = ceremony::attend(&plan, &seed, folders, timeout)?;
-    let path = home.join("validator.key");
-    if path.exists() {
-        let old: ValidatorKeys = keyfile::read(&path, passphrase.as_deref())?;
-        ensure!(old.share == keys.share, "{} belongs to another network", path.display());
-    } else {
-        keyfile::write(&path, &keys, passphrase.as_deref())?;
-    }
+    keep_keys(home, &keys, passphrase.as_deref())?;
     let path = home.join("genesis.json");
     // The hash leaves out only the addresses, which the operator edits when a validator moves.
     if read_genesis(&path).is_ok_and(|old| old.hash() == outcome.genesis.hash()) {
@@ -182,6 +200,21 @@ fn attend(args: Attend) -> anyhow::Result<Digest> {
     }
     describe(&outcome);
     Ok(outcome.genesis.hash())
+}
+
+pub fn keep_keys(
+    home: &Path,
+    keys: &ValidatorKeys,
+    passphrase: Option<&str>,
+) -> anyhow::Result<()> {
+    let path = home.join("validator.key");
+    if path.exists() {
+        let old: ValidatorKeys = keyfile::read(&path, passphrase)?;
+        ensure!(old.share == keys.share, "{} belongs to another network", path.display());
+    } else {
+        keyfile::write(&path, keys, passphrase)?;
+    }
+    Ok(())
 }
 
 fn describe(outcome: &Outcome) {

@@ -1,4 +1,8 @@
-//! `docs/carry-over.md` has the procedure.
+//! `docs/changing-validators.md` and `docs/carry-over.md` have the procedures.
+
+mod endorse;
+mod join;
+mod status;
 
 use crate::{
     network::{self, Network},
@@ -17,7 +21,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tokio::runtime::Runtime;
 
-/// Carry a network of the first release over to this one
+/// Change the validators, or carry a network of the first release over to this one
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -26,11 +30,18 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// 1. The registrar: stop every chain of the old network at its tip. Stop the gateways first
+    /// Each operator: attend the ceremony of `lattice ceremony plan --follows`, endorse its result,
+    /// and run your validator of the next epoch. It can be stopped and run again at any time
+    Join(join::Join),
+    /// Take your validator's endorsement back
+    Withdraw(endorse::Withdraw),
+    /// Show what is proposed, who is missing, and when the old validators may switch off
+    Status(Network),
+    /// Carry-over 1. The registrar: stop every chain of the old network at its tip. Stop the gateways first
     Seal(AsRegistrar),
-    /// The registrar: call it off, and let the old network's chains go on
+    /// The registrar: call a carry-over off, and let the old network's chains go on
     Unseal(AsRegistrar),
-    /// 2. The registrar: sign the sealed state and the plan. This cannot be undone
+    /// Carry-over 2. The registrar: sign the sealed state and the plan. This cannot be undone
     Sign {
         #[command(flatten)]
         registrar: AsRegistrar,
@@ -38,9 +49,9 @@ enum Step {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
-    /// 3. Each operator: check the signed file, and found the new validator beside the old one
+    /// Carry-over 3. Each operator: check the signed file, and found the new validator beside the old one
     Accept(Accept),
-    /// 4. Each team: copy a gateway's directory for the new network, with its queued blocks
+    /// Carry-over 4. Each team: copy a gateway's directory for the new network, with its queued blocks
     Gateway(Gateway),
 }
 
@@ -88,6 +99,9 @@ struct Gateway {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
+        Step::Join(args) => args.run(),
+        Step::Withdraw(args) => args.run(),
+        Step::Status(network) => status::run(&network),
         Step::Seal(args) => {
             let (chains, folder) = (args.run(Registrar::seal)?, args.folder.display());
             let text =
@@ -145,7 +159,7 @@ impl Accept {
             threads: old_config.threads,
             ..self.sockets.config(&identity, self.data)?
         };
-        let path = lattice_node::found_successor(&self.home, &identity, &config)?;
+        let path = lattice_node::found_successor(&self.home, &config.keys, &identity, &config)?;
         let (me, hash, path) = (identity.me, identity.validator_set.hash(), path.display());
         println!("validator {me} of genesis {hash} is ready: lattice validator --config {path}");
         Ok(())

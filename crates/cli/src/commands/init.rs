@@ -36,6 +36,8 @@ pub struct Sockets {
     api: Option<SocketAddr>,
     #[command(flatten)]
     tls: crate::tls::Options,
+    #[arg(skip)]
+    former_tls: Option<TlsFiles>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -49,8 +51,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     validator_set.genesis().check_possession()?;
     ensure!(
         args.rejoin || validator_set.opening().is_none(),
-        "this genesis follows another, so found its validator with `lattice change accept`. If that \
-         was done before, use --rejoin"
+        "this genesis follows another, so found its validator with `lattice change join` or \
+         `lattice change accept`. If that was done before, use --rejoin"
     );
     let identity = Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
     let (me, config) = (identity.me, args.sockets.config(&identity, args.data)?);
@@ -64,10 +66,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Sockets {
+    /// Unless another certificate is given, keeps that of the operator's `former` validator.
+    pub fn or_like(mut self, former: Option<&Config>) -> std::io::Result<Self> {
+        if let Some(TlsFiles { certificate, key }) = former.and_then(|it| it.tls.as_ref()) {
+            let (certificate, key) = (std::path::absolute(certificate)?, std::path::absolute(key)?);
+            self.former_tls = Some(TlsFiles { certificate, key });
+        }
+        Ok(self)
+    }
+
     /// A new validator's configuration, with its files in its home.
     pub fn config(self, identity: &Identity, data: Option<PathBuf>) -> anyhow::Result<Config> {
         let member = &identity.validator_set.genesis().validators[usize::from(identity.me)];
-        let tls = self.tls.files()?;
+        let tls = self.tls.files()?.or(self.former_tls);
         tls.clone().map(TlsFiles::watch).transpose()?;
         let published = own_port(member.api.trim_end_matches('/'), tls.is_some());
         let config = Config {

@@ -39,7 +39,7 @@ fn url(text: &str) -> Result<String, &'static str> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let seed = if args.show {
-        secrets::read(&args.file)?
+        secrets::unlock_seed(&args.file)?.0
     } else {
         let passphrase = args.encrypt.then(secrets::new_passphrase).transpose()?;
         let seed = Seed::random(&mut rand::rng());

@@ -11,12 +11,18 @@ use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, ValidatorInd
 const BY_TERMS: [Code; 3] = [Code::WrongRules, Code::UnknownProducer, Code::TooLarge];
 
 impl Client {
-    /// Why no chain would take this header, if none would.
-    pub(super) fn malformed(&self, Draft { header, .. }: &Draft) -> Option<String> {
+    /// The end of a header that no chain would take.
+    pub(super) fn malformed(&self, Draft { header, .. }: &Draft) -> Option<Undelivered> {
         if !(1..=MAX_BUNDLE_BYTES).contains(&header.body.bundle_bytes) {
-            return Some(format!("a bundle has 1 to {MAX_BUNDLE_BYTES} bytes"));
+            return Some(Undelivered::Refused(format!(
+                "a bundle has 1 to {MAX_BUNDLE_BYTES} bytes"
+            )));
         }
-        header.check(self.validator_set()).err().map(|bad| bad.to_string())
+        let bad = header.check(self.validator_set()).err()?;
+        Some(match self.validator_set().ancestry().any(|epoch| header.check(epoch).is_ok()) {
+            true => Undelivered::Undetermined("it is signed for an earlier epoch".into()),
+            false => Undelivered::Refused(bad.to_string()),
+        })
     }
 
     /// The end of a block that is getting nowhere, if it has one. Its parent is looked at only if
@@ -125,6 +131,8 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         return Some(Ok(proof));
     } else if header.extends(&winner.tip()) {
         return None;
+    } else if !proof.links.is_empty() && crate::twins::are_alike(winner, header) {
+        Undelivered::Undetermined(format!("the final block {id} may be its twin of a later epoch"))
     } else if id == header.parent {
         Undelivered::Refused("it does not start from its parent's head".into())
     } else if (winner.number, winner.parent) == (header.number, header.parent) {

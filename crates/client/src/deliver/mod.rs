@@ -81,7 +81,7 @@ impl Client {
             (Own(lineage.of(header.id())), lineage.of(header.parent))
         };
         let ending = match self.malformed(draft) {
-            Some(why) => Err(Undelivered::Refused(why)),
+            Some(why) => Err(why),
             None => driver::run(self, draft, &own, parent.subscribe(), on_progress).await,
         };
         own.reach(match &ending {

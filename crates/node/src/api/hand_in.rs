@@ -310,7 +310,7 @@ pub async fn admission(
 
 /// Reads a JSON body, and gives it to `check` off the async threads. A failure that `is_doubtful`
 /// may only show that this validator is behind, so the check is repeated once a quorum has spoken.
-async fn checked<T: DeserializeOwned + 'static>(
+pub(super) async fn checked<T: DeserializeOwned + 'static>(
     api: Arc<Api>,
     (body, limit): (Body, usize),
     is_doubtful: fn(Code) -> bool,

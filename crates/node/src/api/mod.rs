@@ -4,8 +4,11 @@
 //! their answers. `hand_in` and `records` hold the routes that only validators have.
 
 mod chain_proof;
+mod change;
+mod courier;
 mod explorer;
 mod hand_in;
+mod moved;
 mod padded;
 mod places;
 mod predecessor;
@@ -21,7 +24,7 @@ use axum::{
     extract::Request,
     handler::Handler,
     http::{HeaderValue, Method, Uri, header::CONNECTION},
-    middleware::map_response,
+    middleware::{from_fn_with_state, map_response},
     response::{IntoResponse, Response},
     routing::{any_service, get, post},
 };
@@ -54,6 +57,7 @@ struct Api {
     /// The newest final relay block, once there has been one in this run.
     newest: tokio::sync::watch::Sender<Option<Arc<Finalized>>>,
     genesis: OnceLock<bytes::Bytes>,
+    clients_genesis: OnceLock<bytes::Bytes>,
 }
 
 #[derive(OpenApi)]
@@ -77,7 +81,12 @@ struct Api {
         records::checks,
         records::relay_headers,
         records::relay_block,
-        records::genesis
+        records::genesis,
+        change::change,
+        change::send_change,
+        change::opening,
+        change::handover,
+        change::genesis
     )
 )]
 struct Document;
@@ -97,8 +106,13 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         saved: Default::default(),
         newest: Default::default(),
         genesis: Default::default(),
+        clients_genesis: Default::default(),
     });
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
+    let validator_set = api.validator.validator_set();
+    if let Some(old) = validator_set.seats().and(validator_set.predecessor()) {
+        tokio::spawn(courier::run(Arc::downgrade(&api), lattice_client::Client::new(old)));
+    }
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
         .route("/v1/hand-in/ahead", post(hand_in::ahead))
@@ -118,6 +132,10 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         .route("/v1/relay/headers", get(records::relay_headers))
         .route("/v1/relay/{height}", get(records::relay_block))
         .route("/v1/genesis", get(records::genesis))
+        .route("/v1/change", get(change::change).post(change::send_change))
+        .route("/v1/change/opening", get(change::opening))
+        .route("/v1/change/handover", get(change::handover))
+        .route("/v1/change/genesis", get(change::genesis))
         .with_state(api.clone())
         .merge(explorer::router(api.validator.clone()));
     // Tips and terms have no proof, so a client could not else tell that they are another network's.
@@ -130,7 +148,9 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         response.headers_mut().insert(GENESIS_HEADER, genesis.clone());
         std::future::ready(response)
     });
-    Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi()).layer(stamp)
+    let guard = from_fn_with_state(api.clone(), moved::guard);
+    let site = Site { limits: api.limits.clone(), reads: api };
+    site.router(own, Document::openapi()).layer(guard).layer(stamp)
 }
 
 /// Serves the router that `started` gives. A start can wait for its disk for any time, and a

@@ -11,7 +11,7 @@ use lattice_http::{
     server::Permits,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Params, Proof, ValidatorSet};
+use lattice_protocol::{Awaited, BlockId, ChainName, Params, Proof, ValidatorSet};
 use lattice_relay::State;
 use lattice_validator::proof_life_ms;
 use std::{sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ impl Predecessor {
         state: impl Fn() -> Arc<State> + Send + Sync + 'static,
     ) -> Self {
         Self {
-            client: validator_set.predecessor().map(Client::new),
+            client: validator_set.predecessor().map(Client::of_past),
             validator_set,
             state: Box::new(state),
             questions: Permits::new("forwarded_reads", 64, Duration::from_secs(1)),
@@ -60,9 +60,9 @@ impl Predecessor {
         }
         let status = self.ask(own.clone(), |old| old.block(id)).await?;
         match own.code {
-            _ if status.stage.is_end() => Ok(status),
+            _ if status.stage >= Stage::Included => Ok(status),
             Code::Expired => Err(own),
-            // How far it had come in the old epoch counts for nothing in this one.
+            // What backers did for it in the old epoch counts for nothing in this one.
             _ => Ok(BlockStatus::new(&status.header, Stage::Received)),
         }
     }
@@ -85,7 +85,8 @@ impl Predecessor {
             return Ok(proof);
         }
         let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
-        if chain.is_none_or(|chain| number > chain.tip.number) {
+        let arrived = || (self.state)().arrived_tips()?.get(name).copied();
+        if chain.map(|chain| chain.tip).or_else(arrived).is_none_or(|tip| number > tip.number) {
             return Err(own);
         }
         self.ask(own, |old| old.final_block(name, number)).await
@@ -93,6 +94,17 @@ impl Predecessor {
 
     pub async fn bundle(&self, id: BlockId, own: Problem) -> Result<Bytes, Problem> {
         self.ask_within((&self.bundles, BUNDLE_TIME), own, |old| old.bundle(id)).await
+    }
+
+    /// Whether all that the old validators kept has had its life.
+    pub fn has_retired(&self) -> bool {
+        let (state, params) = ((self.state)(), self.validator_set.params());
+        match self.validator_set.opening().and_then(|opening| opening.awaited.as_ref()) {
+            None => has_retired(&state, params),
+            Some(&Awaited { retention_ms, .. }) => {
+                state.settled_age_ms() > Some(proof_life_ms(&Params { retention_ms, ..params.clone() }))
+            }
+        }
     }
 
     fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
@@ -114,22 +126,20 @@ impl Predecessor {
         own: Problem,
         read: impl FnOnce(&'a Client) -> F,
     ) -> Result<T, Problem> {
-        let Some(client) = self.client.as_ref().filter(|_| is_absent(&own)) else {
+        let Some(client) = self.client.as_ref().filter(|_| is_absent(&own) && !self.has_retired())
+        else {
             return Err(own);
         };
-        if has_retired(&(self.state)(), self.validator_set.params()) {
-            return Err(own);
-        }
         // Boxed, or every read of every network would carry the room for a client's survey.
         let answer = permits.take(1)?.hold(timeout(time, Box::pin(read(client)))).await?;
         match answer.map(|answer| answer.map_err(Problem::from)) {
             Ok(Ok(found)) => Ok(found),
             Ok(Err(no)) if is_absent(&no) || no.code == Code::NotFinal => {
-                let says_more = matches!(no.code, Code::Expired | Code::NotFinal);
+                let says_more = matches!(no.code, Code::Expired | Code::NotFinal | Code::NoRecord);
                 Err(if says_more && own.code != Code::Expired { no } else { own })
             }
             _ => Err(Code::Unavailable.because(
-                "the block may be from before the carry-over, and too few of the old validators answer",
+                "the block may be from the last epoch, and too few of its validators answer",
             )),
         }
     }

@@ -56,6 +56,7 @@ impl Outcome {
             chains: Vec::new(),
             follows: None,
         };
+        let genesis = plan.follows().into_iter().fold(genesis, |it, follows| follows.charter(it));
         let (dealers, revealed) = (among(plan, output.dealers()), among(plan, output.revealed()));
         Some(Self { genesis, dealers, revealed, logs })
     }

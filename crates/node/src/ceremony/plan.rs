@@ -1,6 +1,6 @@
 //! Who founds the network, and with which settings: the genesis, but for the beacon's key.
 
-use super::{Card, Error, folder};
+use super::{Card, Error, Following, folder};
 use commonware_cryptography::{
     bls12381::{
         dkg::feldman_desmedt::{Info, Reveal},
@@ -24,6 +24,8 @@ struct Terms {
     params: Params,
     registrar: PublicKey,
     cards: Vec<Card>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    follows: Option<Following>,
 }
 
 /// A plan whose cards have all been checked.
@@ -36,10 +38,27 @@ pub struct Plan {
 
 impl Plan {
     /// A plan for a new network. It has a fresh nonce, so no two ceremonies share a message.
-    pub fn new(params: Params, registrar: PublicKey, mut cards: Vec<Card>) -> Result<Self, Error> {
+    pub fn new(params: Params, registrar: PublicKey, cards: Vec<Card>) -> Result<Self, Error> {
+        Self::following(params, registrar, cards, None)
+    }
+
+    /// The same, or with `follows` a plan for the next epoch of a running one.
+    pub fn following(
+        params: Params,
+        registrar: PublicKey,
+        mut cards: Vec<Card>,
+        follows: Option<Following>,
+    ) -> Result<Self, Error> {
         cards.sort_by_key(|card| card.identity);
         let version = format::CEREMONY.version;
-        Self::checked(Terms { version, nonce: Digest(rand::random()), params, registrar, cards })
+        Self::checked(Terms {
+            version,
+            nonce: Digest(rand::random()),
+            params,
+            registrar,
+            cards,
+            follows,
+        })
     }
 
     fn checked(terms: Terms) -> Result<Self, Error> {
@@ -50,6 +69,10 @@ impl Plan {
         terms.params.check()?;
         let voting: BTreeSet<_> = cards.iter().map(|card| card.voting).collect();
         let sound = voting.len() == cards.len()
+            && terms
+                .follows
+                .iter()
+                .all(|it| [it.places.len(), it.seats.was.len()] == [cards.len(); 2])
             && cards.is_sorted_by(|a, b| a.identity < b.identity)
             && cards.iter().all(|card| card.check().is_ok());
         let keys: Option<_> = cards.iter().map(|card| card.identity.parsed()).collect();
@@ -81,6 +104,10 @@ impl Plan {
     /// In the order of the genesis.
     pub fn cards(&self) -> &[Card] {
         &self.terms.cards
+    }
+
+    pub fn follows(&self) -> Option<&Following> {
+        self.terms.follows.as_ref()
     }
 
     pub fn params(&self) -> &Params {

@@ -5,17 +5,20 @@
 
 use super::{record, scaled_ms};
 use crate::{
-    Event, Rejection, State,
+    Event, Registered, Rejection, State,
     draft::Draft,
     modules::Chains,
     shared::{Commit, Shared, commit_whole, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    Arrival, ArrivalsInfo, Awaited, BadSignature, Beacon, ChainName, Closing, Digest, READY_HEIGHT,
+    Arrival, ArrivalsInfo, BadSignature, Beacon, ChainName, Closing, Digest, READY_HEIGHT,
     RECEIPT_HEIGHT, Signal, Signers, Tip, ValidatorIndex, ValidatorSet,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Each costs every validator a pairing.
 const ARRIVALS_IN_A_BLOCK: usize = 16;
@@ -64,16 +67,15 @@ fn heirs(validator_set: &ValidatorSet, disabled: &Signers) -> Vec<ValidatorIndex
 impl State {
     /// Takes over an opening whose chains are yet to arrive. They must fit this epoch's settings.
     pub(crate) fn await_chains(&mut self, validator_set: &ValidatorSet) -> Result<(), Rejection> {
-        let follows = validator_set.genesis().follows.as_ref().filter(|it| it.seats.is_some());
-        let Some(follows) = follows else { return Ok(()) };
-        let awaited = follows.opening.awaited.as_ref();
-        let awaited = awaited.filter(|it| it.records == Awaited::hash_of(&follows.records));
-        let awaited = awaited.ok_or(Rejection::NoRecords)?;
+        if validator_set.seats().is_none() {
+            return Ok(());
+        }
+        let (awaited, records) = validator_set.genesis().awaited().ok_or(Rejection::NoRecords)?;
         self.disabled = heirs(validator_set, &awaited.disabled).into_iter().collect();
         let (disabled, most) = (self.disabled.len(), validator_set.thresholds().faulty());
         Rejection::at_most("the most disabled validators", disabled as u64, most as u64)?;
 
-        let (away, mut full) = (record::thaw(&follows.records)?, self.clone());
+        let (away, mut full) = (record::thaw(records)?, self.clone());
         for (name, chain) in away.iter() {
             full.vet_registration(validator_set, &chain.registration())?;
             full.chains.edit().insert(name.clone(), chain.clone());
@@ -95,6 +97,12 @@ impl State {
 
     fn edit_progress(&mut self) -> &mut Progress {
         self.changes.arrivals.as_mut().expect("this epoch awaits chains").progress.edit()
+    }
+
+    /// The rules of the chains that are away, so that they can be compiled before those come.
+    pub fn awaited_rules(&self) -> impl Iterator<Item = &Arc<Registered>> {
+        let away = self.changes.arrivals.iter().flat_map(|arrivals| arrivals.away.values());
+        away.flat_map(|chain| chain.schedule()).map(|(_, rules)| rules)
     }
 
     pub fn is_away(&self, chain: &ChainName) -> bool {

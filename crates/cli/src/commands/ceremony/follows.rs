@@ -1,0 +1,121 @@
+//! The options of a plan for the next epoch of a running network.
+
+use super::{option_of, read_card};
+use anyhow::{Context, ensure};
+use clap::{ArgMatches, parser::ValueSource};
+use lattice_node::ceremony::{Card, Following, Plan};
+use lattice_protocol::{Params, ValidatorIndex, ValidatorSet};
+use serde_json::{Value, json};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changing the validators of a running network")]
+pub struct Follows {
+    /// Its present genesis. The cards are all who will be validators, and the settings stay unless given
+    #[arg(long = "follows", value_name = "GENESIS")]
+    pub genesis: Option<PathBuf>,
+    /// This card's key takes a validator's place, and any punishment of it
+    #[arg(long, value_name = "INDEX=CARD", requires = "genesis", value_parser = replacement)]
+    replace: Vec<(ValidatorIndex, PathBuf)>,
+    /// This validator is no longer disabled
+    #[arg(long, value_name = "INDEX", requires = "genesis")]
+    pardon: Vec<ValidatorIndex>,
+}
+
+fn replacement(text: &str) -> Result<(ValidatorIndex, PathBuf), &'static str> {
+    let parts =
+        text.split_once('=').and_then(|(index, card)| Some((index.parse().ok()?, card.into())));
+    parts.ok_or("expected something like 3=new.card")
+}
+
+impl Follows {
+    /// Puts the replacements among `cards`, in place of those that they replace.
+    pub fn seat(&self, old: &ValidatorSet, cards: &mut Vec<Card>) -> anyhow::Result<Following> {
+        let mut replaced = BTreeMap::new();
+        for (index, path) in &self.replace {
+            let unusable = || format!("cannot use the card {}", path.display());
+            let card = read_card(path).with_context(unusable)?;
+            let is_new = old.index_of(&card.identity).is_none()
+                && replaced.insert(card.identity, *index).is_none();
+            ensure!(is_new, "{} must have a new key, and replace one validator", path.display());
+            cards.retain(|it| {
+                it.identity != card.identity && old.index_of(&it.identity) != Some(*index)
+            });
+            cards.push(card);
+        }
+        Following::new(old, cards, &replaced, &self.pardon)
+    }
+}
+
+/// The names of the options that are on the command line. Defaults must not replace a network's settings.
+pub struct Given(BTreeSet<String>);
+
+impl clap::FromArgMatches for Given {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let is_given = |id: &&str| matches.value_source(id) == Some(ValueSource::CommandLine);
+        let ids = matches.ids().map(clap::Id::as_str).filter(is_given);
+        Ok(Self(ids.map(|id| id.replace("block_time", "pace").replace('_', "-")).collect()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|given| *self = given)
+    }
+}
+
+impl clap::Args for Given {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        command
+    }
+}
+
+impl Given {
+    /// The `old` settings, with those of `asked` that were given, or follow from what was.
+    pub fn over(&self, old: &Params, asked: &Params) -> anyhow::Result<Params> {
+        let mut params = json!(old);
+        self.merge("", &mut params, &json!(asked), &json!(Params::default()));
+        Ok(serde_json::from_value(params)?)
+    }
+
+    fn merge(&self, path: &str, old: &mut Value, asked: &Value, default: &Value) {
+        if let Value::Object(members) = old {
+            for (name, it) in members {
+                let path = if path.is_empty() { name.clone() } else { format!("{path}.{name}") };
+                self.merge(&path, it, &asked[name], &default[name]);
+            }
+        } else if asked != default || self.0.contains(&option_of(path)) {
+            *old = asked.clone();
+        }
+    }
+}
+
+/// One line for each validator that comes, goes, takes a new key or is pardoned.
+pub fn differences(plan: &Plan, follows: &Following) -> Vec<String> {
+    let (old, was) = (&follows.seats.predecessor_keys, &follows.seats.was);
+    let index_of =
+        |key| old.iter().position(|it| it.identity == key).map(|it| it as ValidatorIndex);
+    let mut lines =
+        vec![format!("epoch {} follows genesis {}", follows.epoch, follows.predecessor)];
+    for (card, &was) in plan.cards().iter().zip(was) {
+        let key = card.identity;
+        lines.extend(match (index_of(key), was) {
+            (None, None) => Some(format!("{key} joins")),
+            (Some(own), None) => Some(format!("validator {own} is pardoned")),
+            (own, Some(was)) if own != Some(was) => Some(format!("{key} replaces validator {was}")),
+            _ => None,
+        });
+    }
+    let leaves = |(index, keys): &(ValidatorIndex, &lattice_protocol::Keys)| {
+        !was.contains(&Some(*index)) && plan.index_of(&keys.identity).is_none()
+    };
+    lines.extend(
+        (0..).zip(old).filter(leaves).map(|(index, _)| format!("validator {index} leaves")),
+    );
+    lines
+}

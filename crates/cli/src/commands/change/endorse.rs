@@ -1,0 +1,87 @@
+//! A validator's endorsement of the next epoch (R14).
+
+use crate::{output::waiting, secrets};
+use anyhow::ensure;
+use lattice_client::{Client, Code};
+use lattice_node::{Config, Identity, read_genesis};
+use lattice_protocol::{
+    Change, ChangeInfo, Endorsement, PhaseInfo, Proposal, Signed, SigningKey, ValidatorIndex,
+};
+use std::{path::PathBuf, time::Duration};
+use tokio::{runtime::Runtime, time::sleep};
+
+const PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Withdraw {
+    /// The configuration of your validator in the present epoch
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Withdraw {
+    pub fn run(self) -> anyhow::Result<()> {
+        let config = Config::load(&self.config)?;
+        let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
+        let endorser = Endorser { me: identity.me, key: identity.keys.seed.identity() };
+        let client = Client::new(identity.validator_set);
+        let withdrawing = endorser.endorse(&client, None, 0);
+        let phase = Runtime::new()?.block_on(waiting(|| "withdrawing".into(), withdrawing))?;
+        ensure!(phase != Phase::Closed, "this epoch has closed, and that cannot be undone");
+        println!("validator {} endorses no successor", endorser.me);
+        if phase == Phase::Adopted {
+            println!("one is adopted already; it lapses unless enough of its validators run");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    Adopted,
+    Closed,
+}
+
+pub struct Endorser {
+    pub me: ValidatorIndex,
+    pub key: SigningKey,
+}
+
+impl Endorser {
+    /// Goes on, through any outage, until a third and one show the endorsement or the closing.
+    pub async fn endorse(
+        &self,
+        client: &Client,
+        proposal: Option<Proposal>,
+        absences: u16,
+    ) -> anyhow::Result<Phase> {
+        let standing = |mut info: ChangeInfo| {
+            let phase = match info.phase {
+                PhaseInfo::Open { .. } => Phase::Open,
+                PhaseInfo::Adopted { .. } => Phase::Adopted,
+                PhaseInfo::Closed { .. } => Phase::Closed,
+            };
+            (phase, info.endorsements.pop())
+        };
+        loop {
+            if let Ok((phase, last)) = client.change(Some(self.me), standing).await {
+                let wish = last.as_ref().map_or((None, 0), |it| (it.proposal, it.absences));
+                if phase == Phase::Closed || wish == (proposal, absences) {
+                    return Ok(phase);
+                }
+                let number = last.map_or(0, |it| it.number).saturating_add(1);
+                let body = Endorsement { validator: self.me, number, proposal, absences };
+                let signed = Signed::new(client.validator_set(), &self.key, body);
+                // It may be stale because its last sending has just taken effect.
+                if let Err(no) = client.send_change(&Change::Endorsement(signed)).await
+                    && no.code() != Some(Code::Stale)
+                    && no.is_lasting()
+                {
+                    eprintln!("some validators refuse the endorsement: {no}");
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Following a network from one epoch to the next (R17).
+//!
+//! The successor is named by a third and one of the epoch that the client trusts. Its genesis may then
+//! come from anybody, since the hash is known.
+
+use crate::{
+    Carrier, Client, Code, Error, blocking, connections,
+    remote::{carry, read},
+    sizes::Size,
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lattice_protocol::{
+    Arrival, Change, ChangeInfo, Digest, Genesis, PhaseInfo, ValidatorIndex, ValidatorSet, decode,
+};
+use rand::seq::SliceRandom;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const GLANCE_PAUSE: Duration = Duration::from_millis(250);
+/// After a survey that found nothing. Any liar can cause one.
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
+/// Another validator is asked for a long answer after this.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
+/// The keys of the most validators, the links of many epochs, or the records of the most chains.
+const MOST_BYTES: usize = 32 << 20;
+/// Twice the most modules, since a genesis has them in hex.
+const MOST_OPENING_BYTES: usize = (1 << 30) + MOST_BYTES;
+const FORWARDERS: usize = 8;
+
+impl Client {
+    /// For a caller that has asked the later epochs itself. A closed epoch gives it denials too.
+    pub fn of_past(validator_set: Arc<ValidatorSet>) -> Self {
+        let (pool, epoch) = (connections::pool(&validator_set), validator_set.epoch().to_string());
+        let pool: Carrier = Arc::new(move |mut request| {
+            request.url_mut().query_pairs_mut().append_pair("epoch", &epoch);
+            pool(request)
+        });
+        Self::over(validator_set, || pool.clone())
+    }
+
+    /// One validator's word. `query` must be empty, or end in `&`.
+    pub async fn change_at(&self, at: ValidatorIndex, query: &str) -> Result<ChangeInfo, Error> {
+        self.get_state(Size::Long, at, &format!("/v1/change?{query}")).await
+    }
+
+    /// The `part` of how far a change has come that a third and one give alike. Of the endorsements
+    /// it is given only that of `endorser`.
+    pub async fn change<P: PartialEq>(
+        &self,
+        endorser: Option<ValidatorIndex>,
+        part: impl Fn(ChangeInfo) -> P,
+    ) -> Result<P, Error> {
+        let endorser = endorser.map(|index| format!("endorser={index}&")).unwrap_or_default();
+        let query = format!("brief=true&{endorser}");
+        self.agreed(self.certain(), async |at| self.change_at(at, &query).await.map(&part)).await
+    }
+
+    async fn glance(&self) -> Option<ChangeInfo> {
+        let client = self.hasty();
+        client.first(|at| client.change_at(at, "brief=true&")).await.ok()
+    }
+
+    /// Waits, through any outage, until a third and one give the same `part`.
+    pub async fn wait_change<P: PartialEq>(&self, part: impl Fn(ChangeInfo) -> Option<P>) -> P {
+        loop {
+            if self.glance().await.and_then(&part).is_none() {
+                sleep(GLANCE_PAUSE).await;
+            } else if let Ok(Some(part)) = self.polling().change(None, &part).await {
+                return part;
+            } else {
+                sleep(SURVEY_PAUSE).await;
+            }
+        }
+    }
+
+    /// Gives a change to a few validators. `Ok` claims nothing: repeat it until it shows.
+    pub async fn send_change(&self, change: &Change) -> Result<(), Error> {
+        let enough = self.certain().min(FORWARDERS);
+        self.agreed(enough, |at| self.post(at, "/v1/change", change)).await
+    }
+
+    /// All that this closed epoch has handed over to `successor`, verified, if it has more than the
+    /// `known` chains. Any one validator may deny that.
+    pub async fn handover(
+        &self,
+        successor: &Arc<ValidatorSet>,
+        known: Option<usize>,
+    ) -> Result<Option<Arrival>, Error> {
+        let query = known.map(|count| format!("?known={count}")).unwrap_or_default();
+        let path = &format!("/v1/change/handover{query}");
+        let ask = |at| async move {
+            let bytes = self.get_bytes(at, path, MOST_BYTES, self.0.config.request_time).await?;
+            let arrival: Option<Arrival> = decode(&bytes).map_err(Error::lie)?;
+            let successor = successor.clone();
+            // A list that repeats a chain would pass for a longer one.
+            let is_true = move |it: &Arrival| {
+                Some(it.leaves.len()) > known
+                    && it.leaves.is_sorted_by(|one, next| one.chain < next.chain)
+                    && it.is_for(&successor)
+            };
+            let checked = blocking(move || arrival.iter().all(is_true).then_some(arrival));
+            checked.await.ok_or_else(|| Error::lie("that is not what was handed over"))
+        };
+        self.hasty().first(ask).await
+    }
+
+    /// The genesis with this hash that `charter` has become, with all that a validator needs.
+    pub async fn opened(&self, charter: &Genesis, hash: Digest) -> Result<Genesis, Error> {
+        let closed = self.successor().await?;
+        let (source, path) = match &closed {
+            None => (self, "/v1/change/opening"),
+            Some(successor) => (successor, "/v1/genesis"),
+        };
+        let open = |bytes: Bytes| match closed {
+            None => charter.clone().opened(&bytes),
+            Some(_) => {
+                let theirs = serde_json::from_slice::<Genesis>(&bytes).ok()?.follows?;
+                charter.clone().opened(&lattice_protocol::encode(&(theirs.opening, theirs.records)))
+            }
+        };
+        let ask = async |at| {
+            let time = self.0.config.transfer_time;
+            let genesis = open(source.get_bytes(at, path, MOST_OPENING_BYTES, time).await?);
+            let genesis = genesis.filter(|it| it.hash() == hash && it.awaited().is_some());
+            genesis.ok_or_else(|| Error::lie("that is not the adopted opening"))
+        };
+        source.hasty().first_among(source.some(usize::MAX), LONG_SILENCE, ask).await
+    }
+
+    /// A client of the next epoch, if this one has closed.
+    pub async fn successor(&self) -> Result<Option<Self>, Error> {
+        let closed = |info: ChangeInfo| match info.phase {
+            PhaseInfo::Closed { successor, apis, .. } => Some((successor, apis)),
+            _ => None,
+        };
+        let Some((hash, apis)) = self.polling().change(None, closed).await? else {
+            return Ok(None);
+        };
+        let (pool, mut order) = (connections::pool_for(&apis), apis.clone());
+        order.shuffle(&mut rand::rng());
+        let fetch = async |api: String| {
+            let url = format!("{}/v1/change/genesis", api.trim_end_matches('/'));
+            let request = self.0.http.get(url).timeout(self.0.config.request_time);
+            let json = read(carry(&pool, request).await.ok()?, MOST_BYTES).await.ok()?;
+            let mut genesis: Genesis = serde_json::from_slice(&json).ok()?;
+            // The hash leaves the URLs out.
+            genesis.validators.iter_mut().zip(&apis).for_each(|(it, api)| it.api.clone_from(api));
+            genesis.follows.as_mut()?.predecessor_apis = self.validator_set().genesis().apis();
+            (genesis.hash() == hash).then(|| ValidatorSet::new(genesis.without_records()).ok())?
+        };
+        let mut answers = stream::iter(order).map(fetch).buffer_unordered(FORWARDERS);
+        while let Some(answer) = answers.next().await {
+            if let Some(validator_set) = answer {
+                return Ok(Some(Self::new(validator_set)));
+            }
+        }
+        let why = format!("no validator of the next epoch gives its genesis {hash} in this format");
+        Err(Code::Unavailable.because(why).into())
+    }
+
+    /// Waits for [`Self::successor`]. It asks only once some request has been answered `moved`.
+    pub async fn wait_successor(&self) -> Self {
+        loop {
+            let _ = self.0.has_moved.subscribe().wait_for(|has_moved| *has_moved).await;
+            match self.successor().await {
+                Ok(Some(successor)) => return successor,
+                Ok(None) => drop(self.0.has_moved.send_replace(false)),
+                Err(error) => tracing::warn!(%error, "cannot find the next epoch"),
+            }
+            sleep(SURVEY_PAUSE).await;
+        }
+    }
+
+    /// A client of the newest epoch that a quick look finds. It may be this one.
+    pub async fn newest(mut self) -> Self {
+        let is_closed = |info: ChangeInfo| matches!(info.phase, PhaseInfo::Closed { .. });
+        while timeout(SURVEY_PAUSE, self.glance()).await.ok().flatten().is_some_and(is_closed)
+            && let Ok(Some(successor)) = self.successor().await
+        {
+            self = successor;
+        }
+        self
+    }
+}

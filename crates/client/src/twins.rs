@@ -1,0 +1,113 @@
+//! Blocks that were signed for one epoch, and must go on in a later one.
+//!
+//! The chunk root follows from the number of validators, and the id from the chunk root. So such a
+//! block may become final as its *twin*: the same bundle on the same parent, or on that parent's twin,
+//! under another id. A team that took its block for lost would send the contents again.
+
+use crate::{Client, Code, Draft, Error, Progress, Undelivered, blocking, describes, draft};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::sleep;
+
+const PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// Whether they are the same but for what twins may differ in.
+pub(crate) fn are_alike(one: &Header, other: &Header) -> bool {
+    *one == Header { parent: one.parent, chunk_root: one.chunk_root, ..other.clone() }
+}
+
+/// A chain that has arrived in a later epoch.
+pub struct Crossing {
+    pub client: Client,
+    /// The same epoch. It may close in its turn, and the twins then cross again.
+    asking: Client,
+    final_number: u64,
+    /// From each old id to its twin's.
+    pub twins: BTreeMap<BlockId, BlockId>,
+}
+
+impl Client {
+    /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
+    pub async fn wait_arrival(mut self, chain: &ChainName) -> Crossing {
+        let mut pause = PAUSE;
+        let final_number = loop {
+            match self.current_chain(chain).await {
+                Ok(proven) => break proven.info.finalized.number,
+                Err(error) if error.code() == Some(Code::UnknownChain) => break 0,
+                Err(_) => {}
+            }
+            tokio::select! {
+                successor = self.wait_successor() => self = successor,
+                () = sleep(pause) => pause = LONGEST_PAUSE.min(pause + pause / 4),
+            }
+        };
+        let asking = Self::of_past(self.validator_set().clone());
+        Crossing { client: self, asking, final_number, twins: BTreeMap::new() }
+    }
+
+    /// As [`Self::deliver`], also through changes of the validators, for a block whose parent is
+    /// included. The proof may be its twin's.
+    pub async fn deliver_across(
+        &self,
+        key: &SigningKey,
+        draft: &Draft,
+        on_progress: impl Fn(Progress),
+    ) -> Result<Proof, Undelivered> {
+        let (mut client, mut draft) = (self.clone(), draft.clone());
+        loop {
+            let chain = &draft.header.body.chain;
+            let mut crossing = tokio::select! {
+                ending = client.deliver(&draft, &on_progress) => return ending,
+                crossing = async { client.wait_successor().await.wait_arrival(chain).await } => crossing,
+            };
+            draft = crossing.sign_again(key, draft).await;
+            client = crossing.client;
+        }
+    }
+}
+
+impl Crossing {
+    /// The block as the new epoch can take it, or has taken it. Give parents before their children.
+    pub async fn sign_again(&mut self, key: &SigningKey, draft: Draft) -> Draft {
+        let header = loop {
+            match self.header_of(&draft).await {
+                Ok(header) => break header,
+                Err(error) => tracing::warn!(block = %draft.id(), %error, "it cannot cross yet"),
+            }
+            sleep(LONGEST_PAUSE).await;
+        };
+        if header != draft.header.body {
+            self.twins.insert(draft.id(), header.id());
+        }
+        Draft { header: SignedHeader::new(self.client.validator_set(), key, header), ..draft }
+    }
+
+    /// A block that has ended keeps its header, so that its delivery finds that end.
+    async fn header_of(&self, draft: &Draft) -> Result<Header, Error> {
+        let (old, bundle) = (draft.header.body.clone(), draft.bundle.clone());
+        let parent = self.twins.get(&old.parent).copied().unwrap_or(old.parent);
+        let validator_set = self.client.validator_set().clone();
+        if old.number <= self.final_number {
+            let winner = match self.asking.final_block(&old.chain, old.number).await {
+                Err(error) if error.code() == Some(Code::Expired) => return Ok(old),
+                proof => proof?.header,
+            };
+            let is_alike =
+                are_alike(&old, &winner) && [old.parent, parent].contains(&winner.parent);
+            let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
+            return Ok(blocking(move || Some(winner).filter(is_twin)).await.unwrap_or(old));
+        }
+        let chunk_root = blocking(move || draft::chunk_root(&validator_set, &bundle)).await;
+        let twin = Header { parent, chunk_root, ..old.clone() };
+        // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.
+        if twin != old && old.number == self.final_number + 1 {
+            match self.asking.ruling(old.id()).await {
+                Ok(_) => return Ok(old),
+                Err(error) if !error.is_lasting() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(twin)
+    }
+}

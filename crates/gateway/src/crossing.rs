@@ -1,0 +1,238 @@
+//! Going on in the next epoch, with the queue (R17).
+//!
+//! A [`Gateway`] serves one epoch. When the chain has arrived in a later one, the queued blocks are
+//! signed again into a folder `epoch-N` of the data directory, which appears whole or not at all.
+//! Another `Gateway` starts on that, and takes over the requests that are under way.
+
+use super::{DiskError, Error, Gateway, founding};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use lattice_client::{Crossing, blocking};
+use lattice_http::{
+    Problem,
+    server::{Caller, Hint, Reads},
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use lattice_protocol::{BlockId, ChainName, Digest, Proof, Rules, ValidatorSet};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{OwnedMutexGuard, watch};
+
+const GENESIS: &str = "genesis.json";
+const TWINS: &str = "twins.json";
+
+/// A gateway's place among the epochs.
+pub(super) struct Epoch {
+    folder: PathBuf,
+    /// From the ids that blocks had in earlier epochs to those that they have here.
+    twins: BTreeMap<BlockId, BlockId>,
+    next: watch::Sender<Option<Arc<Gateway>>>,
+}
+
+impl Epoch {
+    pub fn in_folder(folder: &Path) -> Result<Self, DiskError> {
+        let path = folder.join(TWINS);
+        let twins = match fs::read(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+            json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+        };
+        let twins = twins.map_err(|error| DiskError::Io(path, error))?;
+        Ok(Self { folder: folder.into(), twins, next: watch::Sender::default() })
+    }
+}
+
+/// The folder of the newest epoch that `data` has been used in, and that epoch. It may be before or
+/// after the `given` one.
+pub(super) fn locate(
+    data: &Path,
+    given: &Arc<ValidatorSet>,
+) -> Result<(PathBuf, Arc<ValidatorSet>), DiskError> {
+    let entries = fs::read_dir(data).into_iter().flatten().flatten();
+    let epoch = |name: &str| name.strip_prefix("epoch-")?.parse::<u32>().ok();
+    let newest = entries.filter_map(|it| Some((epoch(it.file_name().to_str()?)?, it.path()))).max();
+    let Some((_, folder)) = newest else {
+        let owner = fs::read_to_string(data.join("owner")).unwrap_or_default();
+        let hash = owner.split(' ').nth(1).and_then(|hash| hash.parse().ok());
+        let mut earlier = std::iter::successors(Some(given.clone()), |it| it.predecessor());
+        let found = hash.and_then(|hash| earlier.find(|it| it.hash() == hash));
+        return Ok((data.into(), found.unwrap_or_else(|| given.clone())));
+    };
+    let path = folder.join(GENESIS);
+    let kept =
+        fs::read(&path).and_then(|it| ValidatorSet::from_json(&it).map_err(std::io::Error::other));
+    let kept = kept.map_err(|error| DiskError::Io(path, error))?;
+    let follows = |one: &ValidatorSet, other: &ValidatorSet| {
+        one.ancestry().any(|it| it.hash() == other.hash())
+    };
+    match (follows(&kept, given), follows(given, &kept)) {
+        // The given file may have newer URLs.
+        (true, true) => Ok((folder, given.clone())),
+        (false, false) => Err(DiskError::Foreign(data.into())),
+        _ => Ok((folder, kept)),
+    }
+}
+
+impl Gateway {
+    /// Stops for good, and writes the next epoch's folder.
+    pub(super) async fn cross(
+        &self,
+        data: &Path,
+        crossing: &mut Crossing,
+    ) -> Result<PathBuf, Error> {
+        std::mem::forget(self.writing.lock().await);
+        let (headers, dead) = self.change(|ledger| ledger.stop());
+        let mut queue = Vec::new();
+        for header in headers {
+            let id = header.id();
+            match self.on_disk(move |disk| disk.load(&header)).await {
+                Ok(draft) => queue.push(crossing.sign_again(&self.key, draft).await),
+                // It has become final meanwhile.
+                Err(_) if self.ledger.borrow().queued(id).is_none() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let mut twins = self.epoch.twins.clone();
+        twins.values_mut().for_each(|id| *id = *crossing.twins.get(id).unwrap_or(id));
+        twins.extend(&crossing.twins);
+        let (new, chain) = (crossing.client.validator_set().clone(), self.chain.clone());
+        let (epoch, blocks) = (new.epoch(), queue.len());
+        let (folder, old) = (data.join(format!("epoch-{epoch}")), self.epoch.folder.clone());
+        let files = [
+            (GENESIS, new.genesis().without_records().to_json()),
+            (TWINS, serde_json::json!(twins).to_string()),
+        ];
+        let write = move || {
+            // An attempt that was cut short may have written blocks that have ended since.
+            _ = fs::remove_dir_all(folder.with_added_extension(lattice_files::UNFINISHED));
+            founding::found_with(&folder, new, &chain, (&queue, &dead), &files)?;
+            _ = fs::remove_dir_all(old.join("queue"));
+            Ok::<_, DiskError>(folder)
+        };
+        let folder = blocking(write).await?;
+        tracing::info!(epoch, blocks, "the gateway has followed its chain into a later epoch");
+        Ok(folder)
+    }
+
+    pub(super) fn give_way_to(&self, next: Arc<Self>) {
+        self.change(super::Ledger::stop);
+        self.epoch.next.send_replace(Some(next));
+    }
+
+    pub(super) fn newest(self: &Arc<Self>) -> Arc<Self> {
+        let next = self.epoch.next.borrow().clone();
+        next.map_or_else(|| self.clone(), |next| next.newest())
+    }
+
+    pub(super) fn twin_of(&self, id: BlockId) -> BlockId {
+        self.epoch.twins.get(&id).copied().unwrap_or(id)
+    }
+
+    /// Waits for a post's turn, and gives the gateway that is to take it. All epochs share the turns.
+    pub(super) async fn take_turn(self: Arc<Self>) -> (Arc<Self>, OwnedMutexGuard<()>) {
+        let turn = self.turn.clone().lock_owned().await;
+        let newest = self.newest();
+        if !Arc::ptr_eq(&self, &newest) {
+            newest.catch_up().await;
+        }
+        (newest, turn)
+    }
+
+    /// Runs `read` at the newest gateway, and again if that gives way meanwhile.
+    pub(super) async fn across<F: Future>(
+        self: &Arc<Self>,
+        read: impl Fn(Arc<Self>) -> F,
+    ) -> F::Output {
+        loop {
+            let gateway = self.newest();
+            let mut next = gateway.epoch.next.subscribe();
+            tokio::select! {
+                answer = read(gateway) => return answer,
+                () = async { drop(next.wait_for(Option::is_some).await) } => {}
+            }
+        }
+    }
+}
+
+/// `status`, for a caller that has `asked` about it under this id or an earlier one.
+pub(super) fn as_asked(status: BlockStatus, asked: BlockId) -> BlockStatus {
+    BlockStatus { replaces: Some(asked).filter(|asked| *asked != status.id), ..status }
+}
+
+/// The answers of whichever gateway is the newest. An earlier id stands for its twin's.
+pub(super) struct Newest(pub Arc<Gateway>);
+
+#[async_trait]
+impl Reads for Newest {
+    async fn block(
+        &self,
+        id: BlockId,
+        until: Stage,
+        wait: Duration,
+        hint: Hint,
+    ) -> Result<BlockStatus, Problem> {
+        let read =
+            |it: Arc<Gateway>| async move { it.block(it.twin_of(id), until, wait, hint).await };
+        Ok(as_asked(self.0.across(read).await?, id))
+    }
+
+    async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
+        self.0.across(|it| async move { it.bundle(it.twin_of(id), caller).await }).await
+    }
+
+    async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
+        self.0.across(|it| async move { it.ruling(it.twin_of(id), wait).await }).await
+    }
+
+    async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
+        self.0.across(|it| async move { Reads::chain(&*it, name).await }).await
+    }
+
+    async fn rules(
+        &self,
+        name: &ChainName,
+        number: Option<u64>,
+        hash: Option<Digest>,
+    ) -> Result<Rules, Problem> {
+        self.0.across(|it| async move { Reads::rules(&*it, name, number, hash).await }).await
+    }
+
+    async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        self.0.across(|it| async move { it.final_block(name, number, wait).await }).await
+    }
+
+    async fn poll_final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        self.0.across(|it| async move { it.poll_final_block(name, number, wait).await }).await
+    }
+
+    fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {
+        Reads::stages(&*self.0, name)
+    }
+
+    async fn status(&self) -> NodeStatus {
+        self.0.newest().status().await
+    }
+
+    fn readiness(&self) -> Result<(), Problem> {
+        self.0.newest().readiness()
+    }
+
+    fn metrics(&self) -> String {
+        self.0.newest().metrics()
+    }
+}

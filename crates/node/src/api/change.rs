@@ -1,0 +1,113 @@
+//! The routes by which operators, clients and the next epoch follow a change of validators.
+
+use super::{Api, hand_in::checked};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Hint, Query, send},
+};
+use lattice_protocol::{Change, ChangeInfo, ValidatorIndex, encode};
+use lattice_relay::Rejection;
+use serde::Deserialize;
+use std::sync::Arc;
+use utoipa::IntoParams;
+
+/// Room for a signal with the URLs of the most validators.
+const MAX_CHANGE_BYTES: usize = crate::ceremony::MOST_URL_BYTES + (16 << 10);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Brief {
+    /// Leave the endorsements out.
+    #[serde(default)]
+    brief: bool,
+    /// But for this validator's.
+    endorser: Option<ValidatorIndex>,
+}
+
+/// How far a change of validators has come.
+#[utoipa::path(get, path = "/v1/change", params(Brief, Hint),
+    responses((status = 200, description = "As this epoch has it", body = ChangeInfo)))]
+pub async fn change(
+    State(api): State<Arc<Api>>,
+    Query(Brief { brief, endorser }): Query<Brief>,
+    Query(hint): Query<Hint>,
+) -> Result<Json<ChangeInfo>, Problem> {
+    // A closing is for good, so it is told also while this epoch has no quorum.
+    let own = api.validator.state();
+    let state =
+        if hint.hint && own.moved_to().is_some() { own } else { api.current_state(hint).await? };
+    let mut info = state.change_info(api.validator.validator_set());
+    info.endorsements.retain(|it| !brief || Some(it.validator) == endorser);
+    Ok(Json(info))
+}
+
+/// Takes a validator's endorsement, a successor's signal, or an arrival.
+#[utoipa::path(post, path = "/v1/change", request_body = Object,
+    responses((status = 202, description = "It is on its way to the relay chain")))]
+pub async fn send_change(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
+    checked(
+        api,
+        (body, MAX_CHANGE_BYTES),
+        |code| code == Code::Stale,
+        |api, change: Change| {
+            let checked = api.state()?.check_change(api.validator.validator_set(), &change);
+            checked.map_err(|why| match why {
+                Rejection::Signature(_) => Code::BadSignature.because(why),
+                Rejection::Duplicate | Rejection::Obsolete | Rejection::NotAdopted => {
+                    Code::Stale.because(why)
+                }
+                Rejection::Awaits(_) => Code::Busy.because(why),
+                _ => Code::BadRequest.because(why),
+            })?;
+            api.validator.consensus().forward(change.into());
+            Ok(())
+        },
+    )
+    .await
+}
+
+/// What turns the adopted charter into a genesis, in borsh.
+#[utoipa::path(get, path = "/v1/change/opening",
+    responses((status = 200, description = "Empty unless a successor is adopted", body = Binary,
+        content_type = "application/octet-stream")))]
+pub async fn opening(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    send(&api.limits, api.validator.state().frozen_opening().cloned().unwrap_or_default())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Known {
+    /// Answer with nothing unless more chains than this are handed over.
+    known: Option<usize>,
+}
+
+/// The chains that this closed epoch has handed over, with their proof, in borsh.
+#[utoipa::path(get, path = "/v1/change/handover", params(Known),
+    responses((status = 200, description = "An optional arrival", body = Binary,
+        content_type = "application/octet-stream")))]
+pub async fn handover(
+    State(api): State<Arc<Api>>,
+    Query(Known { known }): Query<Known>,
+) -> Result<Response, Problem> {
+    let newest = api.newest.borrow().clone();
+    let arrival = newest
+        .filter(|it| it.state.leaf_count() > known && it.finality_certificate.headers.len() == 1)
+        .and_then(|it| it.state.arrival(it.finality_certificate.clone()));
+    send(&api.limits, encode(&arrival).into())
+}
+
+/// This validator's genesis without its chains' modules, which is all that a client needs.
+#[utoipa::path(get, path = "/v1/change/genesis",
+    responses((status = 200, description = "The genesis", body = Object)))]
+pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+    let light = || api.validator.validator_set().genesis().without_records().to_json().into();
+    let json = send(&api.limits, api.clients_genesis.get_or_init(light).clone())?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}

@@ -1,0 +1,122 @@
+//! R13: what a plan has if it founds the next epoch of a running network.
+
+use super::Card;
+use anyhow::{Context, ensure};
+use lattice_protocol::{
+    Digest, Genesis, PublicKey, Seats, Succession, ValidatorIndex, ValidatorSet,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The URLs go onto the old relay chain in one entry.
+pub const MOST_URL_BYTES: usize = 100 << 10;
+/// A card stands for three pairs of ports, so far apart. Epochs use them in turn.
+const PORT_STEP: u16 = 100;
+const TURNS: u16 = 3;
+
+#[derive(Clone, Debug, borsh::BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Following {
+    pub epoch: u32,
+    pub predecessor: Digest,
+    pub predecessor_apis: Vec<String>,
+    pub seats: Seats,
+    /// Each validator's address and URL in the new epoch.
+    pub places: Vec<(String, String)>,
+}
+
+/// `place` with its port so many turns on. It is `host:port`, or a URL.
+fn shifted(place: &str, turn: u16) -> Option<String> {
+    if turn == 0 {
+        return Some(place.into());
+    }
+    let start = place.find("://").map_or(0, |at| at + 3);
+    let (authority, path) =
+        place.split_at(place[start..].find('/').map_or(place.len(), |at| start + at));
+    let (host, port) = authority.rsplit_once(':')?;
+    Some(format!("{host}:{}{path}", port.parse::<u16>().ok()?.checked_add(turn * PORT_STEP)?))
+}
+
+/// The card's place whose turn comes after that of the one `in_use`. A new place has the first turn.
+fn next_place(card: &str, in_use: Option<&String>) -> Option<String> {
+    let turn = (0..TURNS).find(|&turn| in_use.is_some() && shifted(card, turn).as_ref() == in_use);
+    shifted(card, turn.map_or(0, |turn| (turn + 1) % TURNS))
+}
+
+impl Following {
+    /// `cards` are the next epoch's validators. `replaced` gives the index that a new key takes over,
+    /// with any punishment. The `pardoned` are rid of theirs.
+    pub fn new(
+        old: &ValidatorSet,
+        cards: &[Card],
+        replaced: &BTreeMap<PublicKey, ValidatorIndex>,
+        pardoned: &[ValidatorIndex],
+    ) -> anyhow::Result<Self> {
+        let mut cards = Vec::from_iter(cards);
+        cards.sort_by_key(|card| card.identity);
+        let former =
+            |card: &Card| old.index_of(&card.identity).or(replaced.get(&card.identity).copied());
+        let formers = Vec::from_iter(cards.iter().map(|card| former(card)));
+        for index in replaced.values().chain(pardoned) {
+            ensure!(old.member(*index).is_some(), "the last epoch has no validator {index}");
+            let heirs = formers.iter().filter(|it| **it == Some(*index)).count();
+            ensure!(heirs == 1, "{heirs} cards stand for validator {index}, and one must");
+        }
+        let members = &old.genesis().validators;
+        let mut taken =
+            BTreeSet::from_iter(members.iter().flat_map(|it| [it.address.clone(), it.api.clone()]));
+        let mut places = Vec::new();
+        for (card, former) in cards.iter().zip(&formers) {
+            let member = former.and_then(|index| old.member(index));
+            let mut next = |place: &String, in_use| {
+                next_place(place, in_use).filter(|next| taken.insert(next.clone())).with_context(|| {
+                    format!(
+                        "two epochs run side by side, and the card of {} has no free port in turn \
+                         after {place:?}; its owner can print one with another address or URL",
+                        card.identity
+                    )
+                })
+            };
+            let address = next(&card.address, member.map(|it| &it.address))?;
+            places.push((address, next(&card.api, member.map(|it| &it.api))?));
+        }
+        let url_bytes: usize = places.iter().map(|(_, api)| api.len() + 4).sum();
+        ensure!(url_bytes <= MOST_URL_BYTES, "the URLs may have {MOST_URL_BYTES} bytes in all");
+        let was = formers.into_iter().map(|it| it.filter(|index| !pardoned.contains(index)));
+        let Succession { epoch, predecessor, predecessor_apis, seats, .. } =
+            Succession::after(old, was.collect());
+        let seats = seats.expect("a charter has them");
+        Ok(Self { epoch, predecessor, predecessor_apis, seats, places })
+    }
+
+    /// Whether it says of its predecessor what `old` does. Only the URLs may differ.
+    pub fn follows(&self, old: &ValidatorSet) -> bool {
+        (self.predecessor, self.epoch) == (old.hash(), old.epoch() + 1)
+            && self.seats.predecessor_keys == old.genesis().keys()
+    }
+
+    /// Makes a charter of what the ceremony has founded.
+    pub(super) fn charter(&self, mut genesis: Genesis) -> Genesis {
+        let Self { epoch, predecessor, predecessor_apis, seats, places } = self.clone();
+        for (member, place) in genesis.validators.iter_mut().zip(places) {
+            (member.address, member.api) = place;
+        }
+        let (seats, opening, records) = (Some(seats), Default::default(), Default::default());
+        let follows = Succession { epoch, predecessor, predecessor_apis, seats, opening, records };
+        Genesis { follows: Some(follows), ..genesis }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn ports_are_used_in_turn() {
+    let after = |card, in_use: &str| next_place(card, Some(&in_use.into()));
+    assert_eq!(after("a:7400", "a:7400").unwrap(), "a:7500");
+    assert_eq!(after("[::1]:7400", "[::1]:7500").unwrap(), "[::1]:7600");
+    assert_eq!(after("a:7400", "a:7600").unwrap(), "a:7400");
+    assert_eq!(after("b:7400", "a:7400").unwrap(), "b:7400");
+    assert_eq!(after("https://a:7480/x:1", "https://a:7480/x:1").unwrap(), "https://a:7580/x:1");
+    for stuck in ["https://a", "https://[::1]/relay", "a:65500"] {
+        assert_eq!(after(stuck, stuck), None);
+    }
+}
