@@ -1,6 +1,7 @@
 //! `docs/carry-over.md`, followed with the real programs of the first release. Each step is killed
 //! again and again before it ends.
 
+mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod history;

@@ -7,6 +7,7 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -30,7 +31,7 @@ fn first_release() -> PathBuf {
 
 pub struct Site {
     folder: tempfile::TempDir,
-    old: PathBuf,
+    old: LazyLock<PathBuf>,
     http: reqwest::blocking::Client,
 }
 
@@ -46,7 +47,7 @@ impl Drop for Site {
 impl Site {
     pub fn new() -> Self {
         let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        Self { folder: tempfile::tempdir().unwrap(), old: first_release(), http }
+        Self { folder: tempfile::tempdir().unwrap(), old: LazyLock::new(first_release), http }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
