@@ -25,8 +25,8 @@ mod sizes;
 mod stages;
 mod status;
 mod survey;
-mod vouchers;
 mod twins;
+mod vouchers;
 mod warm;
 mod watch;
 

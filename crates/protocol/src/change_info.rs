@@ -1,5 +1,5 @@
-//! How far a change of validators has come, as one epoch's state has it. All times are relay time
-//! without its stalls.
+//! How far a change of validators has come, as one epoch's state has it. Ages are attested time,
+//! and the other times are relay time without its stalls.
 
 use crate::{ChainName, Digest, Endorsement, ValidatorIndex};
 use serde::{Deserialize, Serialize};

@@ -102,7 +102,8 @@ impl Predecessor {
         match self.validator_set.opening().and_then(|opening| opening.awaited.as_ref()) {
             None => has_retired(&state, params),
             Some(&Awaited { retention_ms, .. }) => {
-                state.settled_age_ms() > Some(proof_life_ms(&Params { retention_ms, ..params.clone() }))
+                state.settled_age_ms()
+                    > Some(proof_life_ms(&Params { retention_ms, ..params.clone() }))
             }
         }
     }

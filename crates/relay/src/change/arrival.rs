@@ -3,7 +3,7 @@
 //!
 //! A chain that is away is not among the state's chains, so nothing can be said or proven of its tip.
 
-use super::{record, scaled_ms};
+use super::{Stopwatch, record, scaled_ms};
 use crate::{
     Event, Registered, Rejection, State,
     draft::Draft,
@@ -34,8 +34,7 @@ struct Progress {
     closing: Option<Closing>,
     /// Where each chain was when it arrived.
     tips: BTreeMap<ChainName, Tip>,
-    /// In steady time.
-    settled_ms: Option<u64>,
+    settled: Option<Stopwatch>,
 }
 
 commit_whole!(Progress);
@@ -111,12 +110,12 @@ impl State {
 
     /// Whether this epoch has all its chains.
     pub fn is_settled(&self) -> bool {
-        self.progress().is_none_or(|progress| progress.settled_ms.is_some())
+        self.progress().is_none_or(|progress| progress.settled.is_some())
     }
 
-    /// How long ago the last chain arrived, without the relay chain's stalls.
+    /// How long ago the last chain arrived, at least.
     pub fn settled_age_ms(&self) -> Option<u64> {
-        Some(self.now.steady_ms - self.progress()?.settled_ms?)
+        Some(self.progress()?.settled?.age_ms(self))
     }
 
     /// The predecessor's closing, once an arrival has shown it.
@@ -139,7 +138,7 @@ impl State {
     /// The heights of the signals that are due. Validators release their shares for no others.
     pub(crate) fn awaited_signals(&self) -> impl Iterator<Item = u64> {
         let due = self.progress().into_iter().flat_map(|it| {
-            let due = [(READY_HEIGHT, it.is_ready), (RECEIPT_HEIGHT, it.settled_ms.is_some())];
+            let due = [(READY_HEIGHT, it.is_ready), (RECEIPT_HEIGHT, it.settled.is_some())];
             due.into_iter().zip(it.signals).filter(|((_, is_due), made)| *is_due && made.is_none())
         });
         due.map(|((height, _), _)| height)
@@ -167,7 +166,7 @@ impl State {
 
     /// A settled epoch takes none, so retired keys can disable nobody.
     pub(super) fn vet_arrival(&self, Arrival { leaves, .. }: &Arrival) -> Result<(), Rejection> {
-        let progress = self.progress().filter(|it| it.settled_ms.is_none());
+        let progress = self.progress().filter(|it| it.settled.is_none());
         let progress = progress.ok_or(Rejection::Obsolete)?;
         if !leaves.is_sorted_by(|one, next| one.chain < next.chain) {
             Err(Rejection::OutOfRange("the order of an arrival's chains"))
@@ -230,7 +229,7 @@ impl Draft<'_> {
     pub(super) fn advance_arrivals(&mut self) {
         let (state, validator_set) = (&mut self.state, self.validator_set);
         let Some(Arrivals { away, progress }) = &state.changes.arrivals else { return };
-        let now_ms = state.now.steady_ms;
+        let (now_ms, clock_ms) = (state.now.steady_ms, state.clock_ms());
         if !progress.is_ready {
             // Closing cannot be undone, and a bare quorum may hold liars who then fall silent.
             let awaited = validator_set.opening().and_then(|opening| opening.awaited.as_ref());
@@ -241,9 +240,11 @@ impl Draft<'_> {
             if state.absent(validator_set).len() <= allowed {
                 state.edit_progress().is_ready = true;
             }
-        } else if progress.settled_ms.is_none() && progress.closing.is_some() && away.is_empty() {
-            state.edit_progress().settled_ms = Some(now_ms);
+        } else if progress.settled.is_none() && progress.closing.is_some() && away.is_empty() {
+            state.edit_progress().settled = Some(Stopwatch::Set(clock_ms));
             self.events.push(Event::Settled);
+        } else if let Some(running) = progress.settled.and_then(|since| since.started(clock_ms)) {
+            state.edit_progress().settled = Some(running);
         }
     }
 }

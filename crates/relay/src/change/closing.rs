@@ -1,7 +1,7 @@
 //! R15 to R17: the old epoch closes once its successor is ready, and lets each chain go when none
 //! of its blocks is pending.
 
-use super::{Phase, record};
+use super::{Phase, Stopwatch, record};
 use crate::{
     Event, Rejection, State,
     draft::Draft,
@@ -49,14 +49,13 @@ impl Commit for Leaves {
 pub(super) struct Closed {
     successor: Shared<Successor>,
     leaves: Shared<Leaves>,
-    /// In steady time.
-    receipt_ms: Option<u64>,
+    receipt: Option<Stopwatch>,
 }
 
 impl Commit for Closed {
     fn commit(&self, out: &mut Vec<u8>) {
-        let Self { successor, leaves, receipt_ms } = self;
-        write(out, &(successor.hash(), leaves.hash(), receipt_ms));
+        let Self { successor, leaves, receipt } = self;
+        write(out, &(successor.hash(), leaves.hash(), receipt));
     }
 }
 
@@ -68,7 +67,7 @@ impl Closed {
             successor: self.successor.hash,
             apis: self.successor.apis.clone(),
             staying: staying.cloned().collect(),
-            receipt_age_ms: self.receipt_ms.map(|ms| state.now.steady_ms - ms),
+            receipt_age_ms: self.receipt.map(|since| since.age_ms(state)),
         }
     }
 
@@ -121,7 +120,7 @@ impl State {
         let (proposal, successor, is_here) = match (&self.changes.phase, signal.beacon.height) {
             (Phase::Adopted(it), READY_HEIGHT) => (it.proposal, it.successor, false),
             (Phase::Closed(it), height @ (READY_HEIGHT | RECEIPT_HEIGHT)) => {
-                let is_here = height == READY_HEIGHT || it.receipt_ms.is_some();
+                let is_here = height == READY_HEIGHT || it.receipt.is_some();
                 (it.successor.proposal, it.successor.hash, is_here)
             }
             _ => return Err(Rejection::NotAdopted),
@@ -144,13 +143,14 @@ impl Draft<'_> {
         if !signal.is_from(&proposal.beacon_key) {
             return Err(BadSignature("successor's signal").into());
         }
+        let clock_ms = self.state.clock_ms();
         match &mut self.state.changes.phase {
-            Phase::Closed(closed) => closed.receipt_ms = Some(self.state.now.steady_ms),
+            Phase::Closed(closed) => closed.receipt = Some(Stopwatch::Set(clock_ms)),
             phase => {
                 let (hash, apis) = (signal.successor, signal.apis.clone());
                 let successor = Shared::new(Successor { proposal, hash, apis });
                 let leaves = Shared::default();
-                *phase = Phase::Closed(Closed { successor, leaves, receipt_ms: None });
+                *phase = Phase::Closed(Closed { successor, leaves, receipt: None });
                 self.events.push(Event::Closed { successor: hash });
             }
         }
@@ -158,7 +158,11 @@ impl Draft<'_> {
     }
 
     pub(super) fn hand_over(&mut self) {
-        let Phase::Closed(Closed { leaves, .. }) = &mut self.state.changes.phase else { return };
+        let clock_ms = self.state.clock_ms();
+        let Phase::Closed(Closed { leaves, receipt, .. }) = &mut self.state.changes.phase else {
+            return;
+        };
+        *receipt = receipt.map(|since| since.started(clock_ms).unwrap_or(since));
         if leaves.0.len() == self.state.chains.len() {
             return;
         }

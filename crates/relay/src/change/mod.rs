@@ -32,6 +32,25 @@ fn scaled_ms(params: &Params, usual_ms: u64, least_ms: u64) -> u64 {
     (usual_ms * params.retention_ms.min(DAY_MS) / DAY_MS).max(least_ms)
 }
 
+/// True time since an event, by the attested clock, which neither leaders nor a jump of the clocks
+/// can hurry. The step in which the event falls does not count.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Stopwatch {
+    Set(u64),
+    Running(u64),
+}
+
+impl Stopwatch {
+    /// What it becomes at a height with this clock, if that changes it.
+    fn started(self, clock_ms: u64) -> Option<Self> {
+        matches!(self, Self::Set(ms) if ms != clock_ms).then_some(Self::Running(clock_ms))
+    }
+
+    fn age_ms(self, state: &State) -> u64 {
+        if let Self::Running(ms) = self { state.clock_ms() - ms } else { 0 }
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Phase {
     /// It may adopt a successor from this steady time on.

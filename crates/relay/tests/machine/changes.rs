@@ -116,8 +116,15 @@ fn a_chain_crosses_whole_and_only_one_epoch_at_a_time_includes_its_blocks() {
     assert_eq!(final_block(&mut new, 0).header.number, 6);
 
     old.step(&[new.signal()]);
-    old.idle(1000);
+    for net in [&mut old, &mut new] {
+        // Relay time counts for nothing, and nor does the step of the clock that holds the event.
+        net.idle(5000);
+        for (from_ms, to_ms) in [(0, 900_000), (900_000, 901_000)] {
+            net.step(&[net.attested(lattice_protocol::Attestation::Clock { from_ms, to_ms })]);
+        }
+    }
     assert!(matches!(phase(&old), PhaseInfo::Closed { receipt_age_ms: Some(1000), .. }));
+    assert_eq!(new.state.settled_age_ms(), Some(1000));
     assert_eq!(rejection(&old, new.signal()), Rejection::Duplicate);
 }
 
@@ -373,6 +380,23 @@ fn an_invalid_block_at_the_closing_is_judged_where_it_began_and_its_punishment_f
     let mut chartered = plus(&new, 0);
     chartered.0.follows.as_mut().unwrap().seats.as_mut().unwrap().was[usize::from(heir)] = None;
     assert_eq!(disabled(&new.clone().hand_over(&chartered)), [new_index(&old, &new, kept)]);
+}
+
+#[test]
+fn a_chain_on_trial_moves_afterwards_and_its_lapsed_block_stays_barred() {
+    let mut old = network(4, 1);
+    let serial = old.include(&chain(0));
+    let header = old.block(serial).header.body.clone();
+    old.draw(serial);
+    let mut new = old.close(&plus(&old, 0));
+    old.idle(lattice_relay::GRACE_MS);
+    old.step(&Vec::from_iter((0..3).map(|one| old.late(one, &[serial]))));
+    new.step(&[arrival(old.arrival())]);
+    assert!(old.state.is_on_trial(serial) && new.state.is_away(&chain(0)));
+    old.step(&crate::votes(&old, 0..3, serial, lattice_protocol::Verdict::Valid));
+    new.step(&[arrival(old.arrival())]);
+    assert!(new.state.is_settled() && new.state.admit(&new.sign(header)).is_err());
+    new.include(&chain(0));
 }
 
 #[test]
