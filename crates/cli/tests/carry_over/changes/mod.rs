@@ -60,7 +60,7 @@ fn network(site: &Site, retention_ms: u64) -> Vec<Running> {
     };
     let running = founded.genesis.validators.iter().enumerate().map(start).collect();
     site.apis("genesis.json").iter().for_each(|api| drop(site.json(&format!("{api}/v1/chains"))));
-    fs::copy(format!("{ROOT}/chains/toy/toy.wat"), site.path("rules.wat")).unwrap();
+    fs::copy(format!("{ROOT}/examples/checksum.wat"), site.path("rules.wat")).unwrap();
     let team = site.run("new keygen team.key");
     let terms = format!("--producer {team} --interval-ms 1000 --burst 1 --fuel 10000000");
     site.run(&format!("new chain register {FIRST} --key registrar.key busy rules.wat {terms}"));
