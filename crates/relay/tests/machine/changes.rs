@@ -119,12 +119,12 @@ fn a_chain_crosses_whole_and_only_one_epoch_at_a_time_includes_its_blocks() {
     for net in [&mut old, &mut new] {
         // Relay time counts for nothing, and nor does the step of the clock that holds the event.
         net.idle(5000);
-        for (from_ms, to_ms) in [(0, 900_000), (900_000, 901_000)] {
+        for (from_ms, to_ms) in [(0, 900_000), (900_000, 1_000_000)] {
             net.step(&[net.attested(lattice_protocol::Attestation::Clock { from_ms, to_ms })]);
         }
     }
-    assert!(matches!(phase(&old), PhaseInfo::Closed { receipt_age_ms: Some(1000), .. }));
-    assert_eq!(new.state.settled_age_ms(), Some(1000));
+    assert!(matches!(phase(&old), PhaseInfo::Closed { receipt_age_ms: Some(100_000), .. }));
+    assert_eq!(new.state.settled_age_ms(), Some(100_000));
     assert_eq!(rejection(&old, new.signal()), Rejection::Duplicate);
 }
 
