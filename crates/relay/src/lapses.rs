@@ -92,6 +92,12 @@ impl State {
         block.awaits_verdicts() && self.age_ms(block) >= GRACE_MS
     }
 
+    /// The pending blocks that are old enough to have been called late.
+    pub fn past_grace(&self) -> impl Iterator<Item = &Arc<Pending>> {
+        let is_old = |block: &&Arc<Pending>| block.included_ms + GRACE_MS <= self.time_ms;
+        self.pending.values().map(Shared::arc).take_while(is_old)
+    }
+
     /// As with votes, the entry is ready if any of its blocks is.
     pub(crate) fn vet_late(
         &self,

@@ -20,10 +20,12 @@ mod pool;
 mod process;
 mod run;
 mod serve;
+mod spent;
 mod wire;
 mod worker;
 
 pub use run::Run;
+pub use spent::{Spent, slowness};
 
 use bytes::Bytes;
 use compiled::Compiled;

@@ -5,7 +5,8 @@
 //! or fails in any other way, the block is interpreted, and the verdict is the same.
 
 use crate::{
-    Rules, Sandbox,
+    Rules, Sandbox, Spent,
+    spent::scaled,
     wire::{Answer, Form, Order, RunOrder},
     worker::{Signal, Worker},
 };
@@ -40,6 +41,9 @@ pub struct Run {
     form: Form,
     has_tried_native: bool,
     cpu_time: Duration,
+    /// In the attempts that were given up, and on the reference core in this one.
+    earlier: Spent,
+    attempt: Duration,
 }
 
 impl Run {
@@ -50,9 +54,21 @@ impl Run {
         bundle: Bytes,
         part: Part,
     ) -> Self {
-        let (worker, has_tried_native, cpu_time) = Default::default();
+        let (worker, has_tried_native, cpu_time, earlier, attempt) = Default::default();
         let form = Form::Module;
-        Self { sandbox, rules, parent_head, bundle, part, worker, form, has_tried_native, cpu_time }
+        Self {
+            sandbox,
+            rules,
+            parent_head,
+            bundle,
+            part,
+            worker,
+            form,
+            has_tried_native,
+            cpu_time,
+            earlier,
+            attempt,
+        }
     }
 
     /// Runs one slice. `None` means that there is more to do. A step after the end begins again.
@@ -97,6 +113,12 @@ impl Run {
         self.cpu_time
     }
 
+    /// The same for the reference core, and how much of that counts against the block.
+    pub fn spent(&self) -> Spent {
+        let attempt = if self.is_native() { Spent::native } else { Spent::interpreted };
+        self.earlier.then(attempt(self.attempt))
+    }
+
     /// Whether its last step ran compiled code.
     pub fn is_native(&self) -> bool {
         self.form == Form::Native
@@ -122,7 +144,10 @@ impl Run {
                 break;
             }
         }
-        self.cpu_time += worker.used() - before;
+        let used = worker.used() - before;
+        self.cpu_time += used;
+        // A short run is within any block's time, and not worth a benchmark.
+        self.attempt += if worker.used() > 2 * SHORT_RUN { scaled(used) } else { used };
         let Some(Answer { ending, unconfined }) = answer? else {
             if self.form == Form::Native && worker.has_outrun(time) {
                 return Err(io::Error::other(format!("their native code takes over {time:.1?}")));
@@ -140,7 +165,7 @@ impl Run {
 
     fn begin(&mut self, form: Form, program: Bytes) -> io::Result<()> {
         self.end_worker();
-        self.form = form;
+        (self.earlier, self.attempt, self.form) = (self.spent(), Duration::ZERO, form);
         let (limits, wanted) = (self.rules.limits, (self.rules.hash, form));
         let worker = self.worker.insert(self.sandbox.pool.take(wanted)?);
         let program = (worker.holds.replace(wanted) != Some(wanted)).then_some(program);

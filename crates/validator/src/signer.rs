@@ -10,8 +10,8 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Level, Nonce, Signed, SigningKey, TicketCommitment, Tickets,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+    BlockId, Digest, Draw, Late, Level, Nonce, Serial, Signed, SigningKey, TicketCommitment,
+    Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
 use lattice_store::{Key, SegmentStore};
@@ -156,6 +156,12 @@ impl Signer {
         let own = verdicts.iter().filter(|(recorded, pending)| recorded.block == pending.id);
         let verdicts = own.map(|(recorded, pending)| (pending.serial, recorded.verdict)).collect();
         Signed::new(&self.validator_set, &self.identity, Votes { validator: self.me, verdicts })
+    }
+
+    /// R19. It is no verdict, so it needs no record.
+    pub fn late(&self, serials: Vec<Serial>) -> Signed<Late> {
+        let late = Late { validator: self.me, serials };
+        Signed::new(&self.validator_set, &self.identity, late)
     }
 
     /// R3.

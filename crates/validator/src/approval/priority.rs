@@ -4,26 +4,30 @@
 //! and most of them then never run. No approval waits for ever: its rank is a time, and ages.
 
 use super::assignments::{Assignments, Drawn};
-use crate::{context::Context, disputes::voting::Voter, scheduler::Share};
+use crate::{
+    context::Context,
+    disputes::{lapses, voting::Voter},
+    scheduler::Share,
+};
 use lattice_policy::{assignment, participation};
-use lattice_protocol::{Serial, Verdict, WINDOW};
+use lattice_protocol::{Verdict, WINDOW};
 use lattice_relay::Pending;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-/// What a place in the disputes' queue adds to a rank.
-const QUEUE_PLACE_MS: u64 = 1000;
-/// Blocks that look invalid go first. Then earlier rounds, blocks without a certificate, and
-/// earlier places, in that order. These two are more than there can be of each.
-const ROUNDS: u64 = 16;
-const QUEUE_PLACES: u64 = 4096;
+/// A dispute is due this long after its block's inclusion, unless the block looks invalid. So a flood
+/// of false ones leaves the workers to new blocks' approvals at first, and still ends in time.
+const DISPUTE_DUE_MS: u64 = 12_000;
+/// What each later round adds. Most of those checks are never needed.
+const ROUND_DUE_MS: u64 = 3000;
 
-/// A block that needs this validator's verdict. Lower ranks go first.
+/// A block that needs this validator's verdict.
 pub struct Owed {
     pub pending: Arc<Pending>,
     pub share: Share,
+    /// The relay time at which it is due.
     pub rank: u64,
     /// It was drawn or called, so the verdict is also an approval.
     pub drawn: bool,
@@ -33,15 +37,16 @@ pub struct Owed {
 
 /// The blocks on which this validator owes a verdict that it does not have yet.
 pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed> {
-    let queue: BTreeMap<Serial, u64> = ctx.state.dispute_queue().into_iter().zip(0..).collect();
+    let queue = BTreeSet::from_iter(ctx.state.dispute_queue());
     // How many disputed blocks of each chain may yet be found invalid, and make later ones moot.
     let mut doubted = BTreeMap::<_, u64>::new();
     // Those with a block that we have found invalid.
     let mut condemned = BTreeSet::new();
-    let mut all = Vec::new();
-    let disputed = ctx.state.disputed().map(|pending| pending.serial);
+    let mut all = lapses::trials(ctx, |serial| voter.is_adopting(serial));
+    let called_late = ctx.state.past_grace().filter(|pending| !pending.late.is_empty());
+    let contested = ctx.state.disputed().chain(called_late).map(|pending| pending.serial);
     let serials =
-        BTreeSet::from_iter(assignments.unmet().chain(disputed).filter(|_| ctx.may_sign()));
+        BTreeSet::from_iter(assignments.unmet().chain(contested).filter(|_| ctx.may_sign()));
     for pending in serials.into_iter().filter_map(|serial| ctx.state.pending_at(serial)) {
         let drawn = assignments.drawn(pending.serial);
         let chain = &pending.header.body.chain;
@@ -64,24 +69,24 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
             condemned.insert(chain);
         }
         if verdict.is_none() && !voter.is_adopting(pending.serial) {
-            let last_place = is_first_doubt.then_some(queue.len() as u64);
-            let place = queue.get(&pending.serial).copied().or(last_place);
-            let owed = rank(ctx, pending, drawn, place);
-            let ahead = || ahead_of_its_turn(ctx, pending, queue.len() as u64 + 1);
-            all.extend(owed.or_else(|| ahead().filter(|_| !condemned.contains(chain))));
+            let owed = rank(ctx, pending, drawn, is_first_doubt || queue.contains(&pending.serial));
+            let ahead = || ahead_of_its_turn(ctx, pending).filter(|_| !condemned.contains(chain));
+            all.extend(match owed.or_else(ahead) {
+                Some(owed) if owed.called => Some(owed),
+                uncalled => lapses::inquiry(pending).or(uncalled),
+            });
         }
     }
     all
 }
 
-/// `place` is the block's in the disputes' queue.
 fn rank(
     ctx: &Context,
     pending: &Arc<Pending>,
     drawn: Option<Drawn>,
-    place: Option<u64>,
+    is_queued: bool,
 ) -> Option<Owed> {
-    let participant = place.map(|place| as_participant(ctx, pending, place));
+    let participant = is_queued.then(|| as_participant(ctx, pending));
     let Some(Drawn { tranche, is_high }) = drawn else { return participant };
     match participant {
         Some(participant) if is_high && round(ctx, pending) == 0 => {
@@ -99,10 +104,10 @@ fn rank(
 
 /// One after another, a slow chain's disputes would take minutes, however many workers were idle. So
 /// its later ones are begun too, and go on if a quick block comes between.
-fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Option<Owed> {
-    let is_worth_it = ctx.scheduler.is_slow(Share::Dispute, &pending.header.body.chain)
+fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>) -> Option<Owed> {
+    let is_worth_it = ctx.scheduler.is_slow(&pending.header.body.chain)
         || ctx.scheduler.has_slow_run(pending.serial);
-    (is_worth_it && pending.is_disputed()).then(|| as_participant(ctx, pending, place))
+    (is_worth_it && pending.is_disputed()).then(|| as_participant(ctx, pending))
 }
 
 fn round(ctx: &Context, pending: &Pending) -> u64 {
@@ -117,11 +122,11 @@ fn is_called(ctx: &Context, pending: &Pending) -> bool {
     })
 }
 
-fn as_participant(ctx: &Context, pending: &Arc<Pending>, place: u64) -> Owed {
+fn as_participant(ctx: &Context, pending: &Arc<Pending>) -> Owed {
     let round = round(ctx, pending);
     let is_suspect = !pending.approved && pending.looks_invalid();
-    let tier = if is_suspect { round } else { ROUNDS + 2 * round + u64::from(pending.approved) };
-    let rank = (tier * QUEUE_PLACES + place) * QUEUE_PLACE_MS;
+    let after_ms = if is_suspect { 0 } else { DISPUTE_DUE_MS + round * ROUND_DUE_MS };
+    let rank = pending.timeline().included_ms + after_ms;
     let called = is_called(ctx, pending);
     Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called }
 }

@@ -3,7 +3,7 @@
 use super::Schedule;
 use crate::scenario::Action;
 use lattice_executor::toy::thread_cpu_time;
-use lattice_validator::{Case, Check, CheckStep, Validation};
+use lattice_validator::{Case, Check, CheckStep, Spent, Validation};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -46,6 +46,11 @@ impl Check for Slow<Box<dyn Check>> {
 
     fn take_cores(&mut self, idle: usize) -> usize {
         self.inner.take_cores(idle)
+    }
+
+    /// A slow machine's benchmark is as slow.
+    fn spent(&self) -> Spent {
+        self.inner.spent()
     }
 
     fn cpu_elsewhere(&self) -> Duration {

@@ -4,20 +4,21 @@
 //!     cargo test -p lattice-sim --test sim costly_neighbours:: -- --nocapture
 
 mod costliest;
+mod lapses;
 
 use crate::play::{add_chains, add_hostile_chains, load, network, setting, state, with_liars};
 use lattice_adversary::Behaviour::{BackInvalid, NoShow};
 use lattice_protocol::{
-    Allowance, ChainUpdate, Entry, KeySigned, Limits, Params, Serial, Signed, SigningKey, Tip,
-    ValidatorIndex, Verdict, Votes,
+    Allowance, ChainUpdate, Entry, KeySigned, Limits, MAX_CPU_MS, Params, Reservation, Serial,
+    Signed, SigningKey, Tip, ValidatorIndex, Verdict, Votes,
 };
 use lattice_sim::{Flaw, PROMISED_WAIT_MS, Truth, World, simulate};
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 const TICK_MS: u64 = 100;
 /// A run is given up once a block has waited this long.
 const PATIENCE_MS: u64 = 300_000;
-/// Ten times what the cap on fuel allows. One chain must not hold up others even if its runs take so long.
+/// Longer than any test waits for a block.
 const VERY_LONG_MS: u64 = 104_000;
 
 fn caps() -> Limits {
@@ -45,20 +46,29 @@ fn allowance(world: &World, chain: usize) -> Allowance {
 
 /// The registrar gives the chain this fuel and memory.
 async fn allow(world: &mut World, chain: usize, limits: Limits) {
-    allow_every(world, chain, limits, allowance(world, chain).interval_ms).await;
+    allow_all(world, chain..chain + 1, limits, None).await;
 }
 
-async fn allow_every(world: &mut World, chain: usize, limits: Limits, interval_ms: u32) {
+/// The same for several chains, and perhaps with another time for a block.
+async fn allow_all(world: &mut World, chains: Range<usize>, limits: Limits, cpu_ms: Option<u32>) {
     let Limits { fuel, memory_bytes, .. } = limits;
-    let (old, name) = (allowance(world, chain), world.producers[chain].chain.name.clone());
-    let limits = Limits { fuel, memory_bytes, ..old.limits };
-    let (new, from_number) = (Allowance { limits, interval_ms, ..old }, Some(1));
-    let update =
-        ChainUpdate::SetAllowance { chain: name, sequence: 0, allowance: new, from_number };
-    let signed = KeySigned::new(world.validator_set(), &SigningKey::new(&world.registrar), update);
-    world.handle(world.checker().honest()[0]).unwrap().submit_chain_update(signed).unwrap();
-    world.expect("it is allowed", 20_000, |world| allowance(world, chain) == new).await;
-    world.producers[chain].chain.rules.limits = limits;
+    let mut granted = Vec::new();
+    for chain in chains {
+        let (old, name) = (allowance(world, chain), world.producers[chain].chain.name.clone());
+        let limits = Limits { fuel, memory_bytes, ..old.limits };
+        let reservation = cpu_ms.map_or(old.reservation, Reservation::full);
+        let (new, from_number) = (Allowance { limits, reservation, ..old }, Some(1));
+        let update =
+            ChainUpdate::SetAllowance { chain: name, sequence: 0, allowance: new, from_number };
+        let signed =
+            KeySigned::new(world.validator_set(), &SigningKey::new(&world.registrar), update);
+        world.handle(world.checker().honest()[0]).unwrap().submit_chain_update(signed).unwrap();
+        world.producers[chain].chain.rules.limits = limits;
+        granted.push((chain, new));
+    }
+    let has_all =
+        |world: &World| granted.iter().all(|&(chain, new)| allowance(world, chain) == new);
+    world.expect("it is allowed", 60_000, has_all).await;
     world.run_for(1000).await;
 }
 
@@ -105,10 +115,10 @@ async fn longest_honest_wait_ms(world: &mut World, mut meddle: impl FnMut(&World
     let longest_ms = journeys.iter().map(|one| one.wait_ms(0, world.now_ms())).max().unwrap();
     let finals = journeys.iter().filter(|one| one.final_ms.is_some()).count();
     let disputes = state(world, 0).pending().filter(|block| block.is_disputed()).count();
-    let evicted = world.counts().get("dropped:check_evicted");
+    let stopped = world.counts().get("dropped:check_stopped");
     println!(
         "{finals} of {} honest blocks are final, and the longest wait is {longest_ms} ms; \
-         {disputes} disputes are open, and {evicted} checks were evicted",
+         {disputes} disputes are open, and {stopped} checks were stopped",
         journeys.len()
     );
     longest_ms
@@ -125,8 +135,6 @@ fn wait_beside_one_owner(memory_bytes: u64) -> u64 {
     let mut setup = network(10);
     add_chains(&mut setup, 2, load(6000, 2000, 1.0));
     let hog = add_hostile_chains(&mut setup, 1, load(6000, 2000, 0.0)).start;
-    // A backer's time limit follows the fuel, so it would otherwise end the long runs after 24 s.
-    setup.policy.backing_run_ms *= 10;
     let mut wait_ms = 0;
     simulate(&setup, async |world| {
         world.run_heights(3).await;
@@ -167,7 +175,7 @@ fn wait_beside_quick_evictors(evictors: usize) -> u64 {
     // does not throttle the evictors. The validators still have only three.
     setup.least_checkers = Some(99);
     let long = add_hostile_chains(&mut setup, 1, load(6000, 2000, 0.0)).start;
-    let quick = add_hostile_chains(&mut setup, evictors, load(6000, 2000, 0.0));
+    let quick = add_hostile_chains(&mut setup, evictors, load(3000, 2000, 200.0));
     let (mut wait_ms, mut included) = (0, Vec::new());
     simulate(&setup, async |world| {
         world.run_heights(3).await;
@@ -246,7 +254,7 @@ fn control_the_long_run_alone_does_not_hold_it_up() {
 fn blocks_beside_full_queues(cost_ms: f64) -> u64 {
     let mut setup = network(4);
     add_chains(&mut setup, 1, load(12_000, 100, cost_ms));
-    let hostile = add_hostile_chains(&mut setup, 24, load(6000, 100, 0.0));
+    let hostile = add_hostile_chains(&mut setup, 24, load(6000, 100, 480.0));
     let mut gained = 0;
     simulate(&setup, async |world| {
         world.run_heights(3).await;
@@ -316,11 +324,11 @@ async fn longest_life_ms(world: &mut World, ticks: u64, meddle: impl Fn(&World, 
         }
     }
     let counts = world.counts();
-    let [included, checked, evicted] =
-        ["relay:included", "done:checked", "dropped:check_evicted"].map(|name| counts.get(name));
+    let [included, checked, stopped] =
+        ["relay:included", "done:checked", "dropped:check_stopped"].map(|name| counts.get(name));
     println!(
         "a block was pending for {longest_ms} ms; {included} were included, {checked} checks \
-         finished, and {evicted} were evicted"
+         finished, and {stopped} were stopped"
     );
     longest_ms
 }
@@ -364,8 +372,10 @@ fn one_invalid_block_at_the_cap_on_fuel_ends_in_time() {
     assert_promised(life_ms);
 }
 
-/// No validator lies. A chain with the cap on fuel hands in one valid block, beside a busy chain.
-fn assert_a_slow_valid_block_is_included(cost_ms: u64) {
+/// No validator lies. A chain with the caps on fuel and time hands in one valid block, which takes
+/// all that time, beside a busy chain. The machines take `slowness` times as long as they should.
+fn assert_a_slow_valid_block_is_included(slowness: u64) {
+    let cost_ms = u64::from(MAX_CPU_MS);
     let mut setup = network(4);
     // At this load a period then lasts about as long as a busy network's does.
     setup.period_heights = 100;
@@ -374,11 +384,12 @@ fn assert_a_slow_valid_block_is_included(cost_ms: u64) {
     let mut is_included = false;
     simulate(&setup, async |world| {
         world.run_heights(3).await;
-        allow(world, chain, caps()).await;
+        allow_all(world, chain..chain + 1, caps(), Some(MAX_CPU_MS)).await;
+        world.machines.iter().for_each(|machine| machine.set_check_factor(slowness as f64));
         world.produce();
         let producer = world.producers[chain].clone();
         let truth = make(world, chain, producer.tip(), None, cost_ms);
-        for _ in 0..(cost_ms + 30_000) / 2000 {
+        for _ in 0..(slowness * cost_ms + 30_000) / 2000 {
             producer.hand_in_to(&truth, (0..3).collect());
             world.run_for(2000).await;
             is_included = state(world, 0).chain(&producer.chain.name).unwrap().included.number > 0;
@@ -391,17 +402,8 @@ fn assert_a_slow_valid_block_is_included(cost_ms: u64) {
     assert!(is_included, "it was never included");
 }
 
-/// A block of half a minute would need more fuel than any genesis may allow.
+/// Its check must not outlast the time in which its backers' certificate is good.
 #[test]
-fn a_valid_block_is_included_although_its_backers_are_half_as_fast_as_they_should_be() {
-    let fuel = 32_000 * 10_000_000 / 52;
-    let lavish = Params { caps: Limits { fuel, ..caps() }, ..Params::default() };
-    assert_eq!(lavish.caps_in_force(), caps());
-    assert_a_slow_valid_block_is_included(2 * worst_ms(caps()));
-}
-
-/// Its check must not outlast the periods in which its backers' certificate is good.
-#[test]
-fn a_valid_block_that_uses_the_cap_on_fuel_in_the_slowest_way_is_included() {
-    assert_a_slow_valid_block_is_included(worst_ms(caps()));
+fn a_valid_block_at_the_cap_on_time_is_included_although_its_backers_are_five_times_too_slow() {
+    [1, 5].into_iter().for_each(assert_a_slow_valid_block_is_included);
 }

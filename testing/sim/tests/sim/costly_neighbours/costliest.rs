@@ -1,29 +1,64 @@
 //! The costliest allowances that a genesis accepts, on validators with just the workers that it states.
-//! Every chain is hostile, and spends all its fuel in the slowest way.
+//! Every chain is hostile, and has liars back blocks that take more than they declare.
 
 use super::*;
-use lattice_protocol::WINDOW;
-use lattice_relay::{calm_pending_ms, checkers_for};
+use lattice_protocol::{CREDIT_MS, MAX_CPU_MS, Machines, Thresholds};
+use lattice_relay::machines_for;
 use lattice_sim::Setup;
 use std::cell::Cell;
 
-/// Chains that keep the workers full of checks that are just too short to count as slow.
-const QUICK_CHAINS: usize = 2;
-const QUICK_MS: u64 = 480;
-/// The last blow comes when every chain has long had all that it may have pending.
+/// False disputes come when every chain has long had all that it may have pending.
 const BLOW_TICK: u64 = 150;
+const BUNDLE_BYTES: u32 = 2000;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Blow {
     /// Each liar accuses another block, and then does not vote.
     FalseDisputes,
-    /// From then on the first chain's blocks are invalid.
+    /// The last chain's blocks are invalid.
     InvalidBlocks,
 }
 
-fn stating(checkers: u32, mut setup: Setup) -> Setup {
-    setup.least_checkers = Some(checkers);
-    setup.hardware.as_mut().unwrap().checkers = checkers as usize;
+/// What every chain is allowed.
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    cpu_ms: u32,
+    interval_ms: u32,
+    limits: Limits,
+}
+
+impl Grant {
+    fn usual() -> Self {
+        Self { cpu_ms: 800, interval_ms: 6000, limits: Limits::default() }
+    }
+
+    /// One block is its whole credit, so a lapse spares the validators no other.
+    fn longest(limits: Limits) -> Self {
+        Self { cpu_ms: MAX_CPU_MS, interval_ms: CREDIT_MS as u32, limits }
+    }
+
+    /// The most that keeps a block out of overtime, and the slowest use of all its fuel.
+    fn costs_ms(self) -> [u64; 2] {
+        [2 * u64::from(self.cpu_ms), worst_ms(self.limits).max(VERY_LONG_MS)]
+    }
+}
+
+/// As many chains as a genesis takes that truthfully states so many workers.
+fn filled(workers: u32, grant: Grant, mut setup: Setup) -> Setup {
+    setup.machines = Machines { workers, ..Machines::default() };
+    setup.hardware.as_mut().unwrap().checkers = workers as usize;
+    setup.least_checkers = Some(u32::MAX);
+    let allowance = Allowance {
+        limits: Limits { bundle_bytes: BUNDLE_BYTES, ..grant.limits },
+        reservation: Reservation::full(grant.cpu_ms),
+        interval_ms: grant.interval_ms,
+        burst: 16,
+        module_quota: 0,
+    };
+    let needs =
+        |count| machines_for(Thresholds::new(setup.validators.into()), vec![allowance; count]);
+    let chains = (1..).take_while(|&count| needs(count).workers <= workers).last().unwrap();
+    add_hostile_chains(&mut setup, chains, load(grant.interval_ms, BUNDLE_BYTES, 0.0));
     setup
 }
 
@@ -31,7 +66,8 @@ fn stating(checkers: u32, mut setup: Setup) -> Setup {
 fn smuggle_run(world: &World, chain: usize, mut tip: Tip, cost_ms: u64) -> Tip {
     let (producer, liars) = (&world.producers[chain], lying_backers(world, chain));
     let state = state(world, world.checker().honest()[0]);
-    while tip.number < state.chain(&producer.chain.name).unwrap().finalized.number + WINDOW {
+    let chain_state = state.chain(&producer.chain.name).unwrap();
+    while tip.number < chain_state.finalized.number + chain_state.window() {
         let truth = make(world, chain, tip, None, cost_ms);
         producer.hand_in_to(&truth, liars.clone());
         tip = truth.header.body.tip();
@@ -40,124 +76,86 @@ fn smuggle_run(world: &World, chain: usize, mut tip: Tip, cost_ms: u64) -> Tip {
 }
 
 /// Each liar accuses one of the newest blocks that it has not backed, and that nobody has accused.
-fn accuse_all(world: &World, liars: ValidatorIndex, chains: usize) {
+fn accuse_all(world: &World, liars: ValidatorIndex) {
     let state = state(world, liars);
-    let names = Vec::from_iter(world.producers[..chains].iter().map(|it| &it.chain.name));
-    let open = state.pending().filter(|it| names.contains(&&it.header.body.chain));
-    let mut open = Vec::from_iter(open.filter(|block| block.dispute.is_none()));
+    let mut open = Vec::from_iter(state.pending().filter(|block| block.dispute.is_none()));
     for liar in (0..liars).filter(|&liar| state.may_accuse(liar)) {
         let Some(at) = open.iter().rposition(|it| !it.backers.contains(&liar)) else { continue };
         accuse(world, liar, open.remove(at).serial);
     }
 }
 
-/// As many chains as the genesis takes with room for so many `blocks` each. All but the quick ones
-/// have these limits.
-fn longest_life_at(checkers: u32, limits: Limits, blocks: u64, blow: Blow) -> u64 {
-    let mut setup = stating(checkers, with_liars(10, &[BackInvalid, NoShow]));
-    let fits = |chains: &usize| checkers_for(*chains, limits, blocks) <= checkers;
-    let chains = (1..).take_while(fits).last().unwrap();
-    let slow = chains - QUICK_CHAINS.min(chains / 2);
-    add_hostile_chains(&mut setup, chains, load(200, 2000, 0.0));
-    let mut life_ms = 0;
+fn longest_life_at(workers: u32, grant: Grant, cost_ms: u64, blow: Blow) -> u64 {
+    let setup = filled(workers, grant, with_liars(10, &[BackInvalid, NoShow]));
+    let (chains, mut life_ms) = (0..setup.chains.len(), 0);
+    println!("{workers} workers, {} chains of {grant:?}, {cost_ms} ms, {blow:?}", chains.end);
     simulate(&setup, async |world| {
         world.run_heights(3).await;
-        // The shortest that is granted to a chain with room for one block.
-        let interval_ms = calm_pending_ms(world.validator_set().params());
-        for chain in 0..slow {
-            allow_every(world, chain, limits, interval_ms).await;
-        }
-        let tips = Vec::from_iter(world.producers.iter().map(|it| Cell::new(it.tip())));
+        allow_all(world, chains.clone(), grant.limits, Some(grant.cpu_ms)).await;
+        let is_struck = Cell::new(false);
         let attack = |world: &World, tick: u64| {
-            for chain in (0..chains).filter(|_| tick.is_multiple_of(5)) {
-                let cost_ms = if chain < slow { worst_ms(limits) } else { QUICK_MS };
-                let is_invalid = blow == Blow::InvalidBlocks && chain == 0 && tick >= BLOW_TICK;
-                if chain < slow {
+            for chain in chains.clone().filter(|_| tick.is_multiple_of(5)) {
+                let is_invalid = blow == Blow::InvalidBlocks && chain + 1 == chains.end;
+                let (state, name) = (state(world, 0), &world.producers[chain].chain.name);
+                let pending = state.pending().filter(|it| it.header.body.chain == *name).count();
+                if pending < CREDIT_MS as usize / grant.interval_ms as usize {
                     smuggle(world, chain, is_invalid.then_some(Flaw::WrongHead), cost_ms);
-                } else {
-                    tips[chain].set(smuggle_run(world, chain, tips[chain].get(), cost_ms));
                 }
-                // The honest backers' share of the workers is kept full as well.
+                // The honest backers are kept busy as well.
                 let producer = &world.producers[chain];
                 let junk = make(world, chain, producer.tip(), Some(Flaw::WrongHead), cost_ms);
                 producer.hand_in_to(&junk, (3..10).collect());
             }
             if blow == Blow::FalseDisputes && tick >= BLOW_TICK && tick.is_multiple_of(20) {
-                accuse_all(world, 3, slow);
+                accuse_all(world, 3);
             }
+            let tally = || world.checker().tally();
+            is_struck.set(is_struck.get() || tally().disputes + tally().invalid_included > 0);
         };
         life_ms = longest_life_ms(world, BLOW_TICK + 400, attack).await;
-        assert!(state(world, 3).recent_disputes().count() > 0, "the blow was never struck");
+        assert!(is_struck.get(), "the blow was never struck");
     })
     .unwrap();
     life_ms
 }
 
-fn assert_all_end_in_time(checkers: u32, limits: Limits) {
-    for blow in [Blow::FalseDisputes, Blow::InvalidBlocks] {
-        assert_promised(longest_life_at(checkers, limits, 1, blow));
+fn assert_all_end_in_time(workers: u32, grant: Grant) {
+    let mut lives_ms = Vec::new();
+    for cost_ms in grant.costs_ms() {
+        let blows = [Blow::FalseDisputes, Blow::InvalidBlocks];
+        lives_ms.extend(blows.map(|blow| longest_life_at(workers, grant, cost_ms, blow)));
     }
+    lives_ms.into_iter().for_each(assert_promised);
 }
 
 #[test]
 #[ignore = "slow"]
-fn three_checkers_end_all_that_they_admit() {
-    assert_all_end_in_time(3, Limits::default());
-    assert_all_end_in_time(3, Limits { fuel: caps().fuel, ..Limits::default() });
+fn three_workers_end_all_that_they_admit_at_the_default_limits() {
+    assert_all_end_in_time(3, Grant::usual());
 }
 
 #[test]
 #[ignore = "slow"]
-fn sixteen_checkers_end_all_that_they_admit_at_the_default_limits() {
-    assert_all_end_in_time(16, Limits::default());
+fn three_workers_end_all_that_they_admit_at_the_cap_on_time() {
+    assert_all_end_in_time(3, Grant::longest(Limits { fuel: caps().fuel, ..Limits::default() }));
 }
 
 #[test]
 #[ignore = "slow"]
-fn eight_checkers_end_all_that_they_admit_at_the_cap_on_fuel() {
-    assert_all_end_in_time(8, Limits { fuel: caps().fuel, ..Limits::default() });
+fn the_default_genesis_ends_all_that_it_admits_at_the_cap_on_memory() {
+    assert_all_end_in_time(Machines::default().workers, Grant::longest(caps()));
 }
 
 #[test]
-#[ignore = "slow"]
-fn eight_checkers_end_all_that_they_admit_at_the_cap_on_memory() {
-    assert_all_end_in_time(8, Limits { memory_bytes: caps().memory_bytes, ..Limits::default() });
-    assert_all_end_in_time(8, caps());
+#[ignore = "long"]
+fn the_default_genesis_ends_all_that_it_admits_at_the_default_limits() {
+    assert_all_end_in_time(Machines::default().workers, Grant::usual());
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn the_default_genesis_ends_sixty_hostile_chains_blocks_on_the_checkers_that_it_states() {
-    let checkers = Params::default().least_checkers;
-    for blow in [Blow::FalseDisputes, Blow::InvalidBlocks] {
-        assert_promised(longest_life_at(checkers, Limits::default(), 3, blow));
-    }
-}
-
-/// The default genesis states 157 checkers, and the reference hardware has three.
-#[test]
-#[ignore = "slow"]
-#[should_panic(expected = "it took")] // Open bug 41.
-fn all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware() {
-    let mut setup = with_liars(7, &[BackInvalid]);
-    let chains = add_hostile_chains(&mut setup, 36, load(6000, 2000, 0.0));
-    setup.least_checkers = Some(Params::default().least_checkers);
-    let mut life_ms = 0;
-    simulate(&setup, async |world| {
-        world.run_heights(3).await;
-        for chain in chains.clone() {
-            allow(world, chain, Limits::default()).await;
-        }
-        let cost_ms = worst_ms(Limits::default());
-        let attack = |world: &World, tick: u64| {
-            for chain in chains.clone().filter(|_| tick.is_multiple_of(15)) {
-                smuggle(world, chain, None, cost_ms);
-            }
-        };
-        life_ms = longest_life_ms(world, 60, attack).await;
-    })
-    .unwrap();
-    assert_promised(life_ms);
+#[ignore = "long"]
+fn fourteen_workers_end_all_that_they_admit_at_the_cap_on_memory() {
+    assert_all_end_in_time(14, Grant::longest(caps()));
 }
 
 /// Few validators are drawn for a block here, so most must run it for its dispute. One after another,
@@ -165,21 +163,25 @@ fn all_that_the_default_genesis_admits_ends_in_time_on_the_reference_hardware() 
 #[test]
 #[ignore = "slow"]
 fn a_flood_of_false_disputes_on_one_chains_costliest_blocks_ends_in_time() {
-    let mut setup = stating(22, with_liars(58, &[BackInvalid, NoShow]));
+    let grant = Grant { interval_ms: 1000, ..Grant::longest(caps()) };
+    let mut setup = filled(4, grant, with_liars(58, &[BackInvalid, NoShow]));
     (setup.soundness_bits, setup.period_heights) = (1, 30);
-    add_hostile_chains(&mut setup, 1, load(200, 2000, 0.0));
-    let (limits, liars) =
-        (Limits { fuel: caps().fuel, ..Limits::default() }, crate::play::third(&setup));
-    let mut life_ms = 0;
+    let (liars, mut life_ms) = (crate::play::third(&setup), 0);
     simulate(&setup, async |world| {
         world.run_heights(3).await;
-        allow(world, 0, limits).await;
+        allow_all(
+            world,
+            0..1,
+            Limits { fuel: caps().fuel, ..Limits::default() },
+            Some(grant.cpu_ms),
+        )
+        .await;
         world
             .expect("its group has two liars", 200_000, |it| lying_backers(it, 0).len() == 2)
             .await;
         let attack = |world: &World, tick: u64| match tick {
-            0 => _ = smuggle_run(world, 0, world.producers[0].tip(), worst_ms(limits)),
-            _ if tick.is_multiple_of(5) => accuse_all(world, liars, 1),
+            0 => _ = smuggle_run(world, 0, world.producers[0].tip(), grant.costs_ms()[0]),
+            _ if tick.is_multiple_of(5) => accuse_all(world, liars),
             _ => {}
         };
         life_ms = longest_life_ms(world, 300, attack).await;

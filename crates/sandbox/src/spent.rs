@@ -1,0 +1,97 @@
+//! How long a run has taken, in the time of the reference core.
+//!
+//! Blocks declare their time for that core. A slower one must not call them late, so each machine
+//! times a fixed piece of work beside its runs. A faster one does not scale up: that would only make
+//! its backers decline blocks that the genesis's machines can carry.
+
+use lattice_executor::{Limits, Program, toy};
+use parking_lot::Mutex;
+use std::{
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+/// The interpreter has taken up to 12 times as long as compiled code. Whether a machine has that code
+/// is not the block's doing. But rules that no machine can compile must still run out of time.
+const INTERPRETER_FACTOR: u32 = 16;
+
+/// Interpreting suffers more than most work from a core that is shared, and so errs on the safe side.
+const BENCHMARK_ROUNDS: u32 = 45_000;
+/// What they take on the reference core.
+const REFERENCE_TIME: Duration = Duration::from_micros(1000);
+/// A machine's speed changes with its neighbours and its heat.
+const BENCHMARK_LIFE: Duration = Duration::from_secs(1);
+
+/// A run's CPU time, as the reference core would have taken it. Waiting and compiling are no part of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Spent {
+    /// Under whichever engine, and with attempts that were given up.
+    pub all: Duration,
+    /// What is held against the block's declared time: the longest attempt, as compiled code.
+    pub counted: Duration,
+}
+
+impl Spent {
+    /// Of a run that was only interpreted.
+    pub fn interpreted(all: Duration) -> Self {
+        Self { all, counted: all / INTERPRETER_FACTOR }
+    }
+
+    /// Of a run that was only native code.
+    pub fn native(all: Duration) -> Self {
+        Self { all, counted: all }
+    }
+
+    /// With a later attempt at the same run.
+    pub fn then(self, again: Self) -> Self {
+        Self { all: self.all + again.all, counted: self.counted.max(again.counted) }
+    }
+}
+
+/// Of runs that are parts of one block.
+impl std::iter::Sum for Spent {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            all: sum.all + part.all,
+            counted: sum.counted + part.counted,
+        })
+    }
+}
+
+/// How many times as long as the reference core this one takes just now. It costs a millisecond.
+pub fn slowness() -> f64 {
+    static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
+        let limits = Limits { fuel: toy::fuel_for(BENCHMARK_ROUNDS, 4), memory_bytes: 1 << 20 };
+        Program::prepare(&toy::module(0), limits).expect("the toy is admitted")
+    });
+    let (program, mut bundle) = (&*PROGRAM, vec![0; 4]);
+    toy::set_cost(&mut bundle, BENCHMARK_ROUNDS);
+    let began = toy::thread_cpu_time();
+    _ = program.run([0; 32], bundle.into());
+    (toy::thread_cpu_time() - began).div_duration_f64(REFERENCE_TIME)
+}
+
+/// This machine's CPU time as the reference core's. A slowness counts at once, and fades slowly.
+pub(crate) fn scaled(time: Duration) -> Duration {
+    static LATELY: Mutex<Option<(Instant, f64)>> = Mutex::new(None);
+    let lately = *LATELY.lock();
+    let factor = match lately {
+        Some((measured_at, factor)) if measured_at.elapsed() < BENCHMARK_LIFE => factor,
+        _ => {
+            let now = slowness().max(1.0);
+            let factor = lately.map_or(now, |(_, before)| now.max((before + now) / 2.0));
+            LATELY.lock().insert((Instant::now(), factor)).1
+        }
+    };
+    time.div_f64(factor)
+}
+
+#[cfg(test)]
+#[test]
+fn neither_the_interpreter_nor_an_attempt_that_was_given_up_makes_a_block_late() {
+    let ms = Duration::from_millis;
+    let crashed_and_interpreted = Spent::native(ms(90)).then(Spent::interpreted(ms(1200)));
+    assert_eq!(crashed_and_interpreted, Spent { all: ms(1290), counted: ms(90) });
+    assert_eq!(Spent::interpreted(ms(16_000)).counted, ms(1000));
+    assert!(scaled(ms(100)) <= ms(100), "a fast machine is no stricter");
+}

@@ -1,0 +1,103 @@
+//! Whose slice is next.
+
+use super::{Lane, Owner, Scheduler, Share, Slot};
+
+const SLICE_MS: f64 = 25.0;
+/// A check counts as due later by this many times its time, up to a most. So a short block does not
+/// wait for long ones that came just before it.
+const LENGTH_WEIGHT: u64 = 4;
+const MOST_LENGTH_MS: u64 = 8000;
+/// Hand-ins go before the checks that have been due for less than this.
+const LEAD_MS: u64 = 2000;
+
+/// Work that goes ahead of its place for a part of the time, or it could get nothing.
+#[derive(Clone, Copy)]
+pub(super) enum Turn {
+    /// Each slow lane has a tenth of one worker.
+    Trial,
+    Overtime,
+    /// Hand-ins within their chains' reservations have a third of the workers.
+    Backing,
+    /// Overtime shares evenly with hand-ins beyond them, which may never stop coming.
+    Surplus,
+}
+
+impl Turn {
+    const ALL: [Self; 4] = [Self::Trial, Self::Overtime, Self::Backing, Self::Surplus];
+}
+
+/// By [`Turn`]: its part of all the work that is done, and what it is owed.
+pub(super) struct Turns([(f64, f64); 4]);
+
+impl Turns {
+    pub fn new(workers: usize) -> Self {
+        let tenth = 0.1 / workers as f64;
+        Self([tenth, tenth, 1.0 / 3.0, 0.5].map(|part| (part, 0.0)))
+    }
+
+    /// A slice is paid for ahead, or every idle worker would take the same turn.
+    pub fn begin(&mut self, turn: Option<Turn>) {
+        turn.into_iter().for_each(|turn| self.0[turn as usize].1 -= SLICE_MS);
+    }
+
+    pub fn end(&mut self, turn: Option<Turn>, work_ms: u64) {
+        turn.into_iter().for_each(|turn| self.0[turn as usize].1 += SLICE_MS - work_ms as f64);
+        for (part, owed_ms) in &mut self.0 {
+            *owed_ms = (*owed_ms + *part * work_ms as f64).min(2.0 * SLICE_MS);
+        }
+    }
+}
+
+impl Scheduler {
+    /// The next check, and the turn that it takes if it goes by one.
+    pub(super) fn choose(&self) -> Option<(Owner, Option<Turn>)> {
+        let first =
+            |lane| self.first(lane, |slot| Some(self.order(slot, self.due_among_all_ms(slot))));
+        let is_hand_in = |slot: &Slot, is_put_off| {
+            slot.task.share == Share::Backing && self.is_put_off(slot) == is_put_off
+        };
+        let on_time = first(Lane::OnTime);
+        let taker = |turn| match turn {
+            Turn::Trial => first(Lane::Trial),
+            Turn::Overtime => first(Lane::Overtime),
+            Turn::Backing => self.first(Lane::OnTime, |slot| {
+                is_hand_in(slot, false).then(|| self.order(slot, slot.task.due_ms))
+            }),
+            Turn::Surplus if is_hand_in(&self.slots[&on_time?], true) => first(Lane::Overtime),
+            Turn::Surplus => None,
+        };
+        let mut owed = Turn::ALL.into_iter().filter(|&turn| self.turns.0[turn as usize].1 > 0.0);
+        owed.find_map(|turn| Some((taker(turn)?, Some(turn)))).or_else(|| {
+            let slow = || first(Lane::Overtime).or_else(|| first(Lane::Trial));
+            Some((on_time.or_else(slow)?, None))
+        })
+    }
+
+    /// The first of those that have a place in the `order`. If it lacks its memory, only runs that have
+    /// theirs go on. Small runs could otherwise keep a large one out for ever.
+    fn first(&self, lane: Lane, order: impl Fn(&Slot) -> Option<(u64, u64)>) -> Option<Owner> {
+        let first = |must_have_started: bool| {
+            let ready =
+                self.slots.iter().filter(|(_, it)| it.task.lane == lane && it.check.is_some());
+            let ready = ready.filter(|(_, slot)| slot.started || !must_have_started);
+            Some(ready.filter_map(|(&owner, slot)| Some((order(slot)?, owner))).min()?.1)
+        };
+        let owner = first(false)?;
+        let Slot { started, task, .. } = &self.slots[&owner];
+        if *started || self.fits(lane, task.footprint) { Some(owner) } else { first(true) }
+    }
+
+    /// A hand-in gains nothing on included blocks by waiting, since only those are within the credits.
+    fn due_among_all_ms(&self, Slot { task, .. }: &Slot) -> u64 {
+        if task.share == Share::Backing { self.now_ms.saturating_sub(LEAD_MS) } else { task.due_ms }
+    }
+
+    /// In overtime, runs that are only being interpreted go first. Of the late ones, that which has
+    /// overrun least does, so that endless ones hold up no other.
+    fn order(&self, slot: &Slot, due_ms: u64) -> (u64, u64) {
+        let terms = slot.task.terms;
+        let length_ms = (LENGTH_WEIGHT * terms.time_ms).min(MOST_LENGTH_MS);
+        let overrun = slot.counted_ms.saturating_sub(1) / terms.limit_ms();
+        (overrun, due_ms + length_ms + self.delay_ms(slot))
+    }
+}

@@ -1,0 +1,225 @@
+//! R19. Each test tries to get a free try, an honest validator punished or an honest chain suspended.
+//! The checker fails any run in which an honest producer's block lapses.
+
+use super::*;
+use lattice_adversary::Behaviour::{self, OverCall};
+use lattice_protocol::{Late, RulingKind};
+use lattice_sim::{Machine, Setup};
+use lattice_validator::{Declined, HandIn, Limit};
+
+const DECLARED_MS: f64 = 500.0;
+/// Far more than the grace, even on an idle worker.
+const SLOW_MS: u64 = 40_000;
+const HOSTILE: usize = 1;
+
+/// The first chain is honest. A third lie, and never call an ally's block late or vote against it.
+fn setup(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
+    let mut setup = with_liars(validators, behaviours);
+    add_chains(&mut setup, 1, load(6000, 2000, DECLARED_MS));
+    add_hostile_chains(&mut setup, 1, load(2000, 2000, DECLARED_MS));
+    setup.least_checkers = Some(99);
+    setup
+}
+
+/// Has two liars get these blocks included, each on the one before.
+async fn plant(world: &mut World, blocks: &[(Option<Flaw>, u64)]) -> Vec<Arc<Truth>> {
+    world.run_heights(3).await;
+    world
+        .expect("its group has two liars", 200_000, |it| lying_backers(it, HOSTILE).len() == 2)
+        .await;
+    let (mut tip, mut all) = (world.producers[HOSTILE].tip(), Vec::new());
+    for &(flaw, cost_ms) in blocks {
+        let truth = make(world, HOSTILE, tip, flaw, cost_ms);
+        world.producers[HOSTILE].hand_in_to(&truth, lying_backers(world, HOSTILE));
+        world
+            .expect("it is included", 20_000, |it| it.checker().ending(truth.id()).is_some())
+            .await;
+        tip = truth.header.body.tip();
+        all.push(truth);
+    }
+    all
+}
+
+async fn expect_lapse(world: &mut World, truth: &Truth) {
+    let has_lapsed = |it: &World| it.checker().ending(truth.id()) == Some(Some(RulingKind::Lapsed));
+    world.expect("it lapses", 40_000, has_lapsed).await;
+}
+
+/// Gives how many were cleared, convicted and disabled.
+async fn expect_trials(world: &mut World) -> [u64; 3] {
+    world.expect("the trials end", 600_000, |it| it.checker().on_trial() == 0).await;
+    let counts = world.counts();
+    [counts.get("relay:cleared"), counts.get("relay:convicted"), world.checker().tally().disabled]
+}
+
+/// What the honest members of the hostile chain's group say to this block.
+async fn answers(world: &World, truth: &Truth) -> Vec<Result<(), Declined>> {
+    let honest = world.checker().honest();
+    let mut backers =
+        state(world, honest[0]).backers(world.validator_set(), &truth.header.body.chain);
+    backers.retain(|backer| honest.contains(backer));
+    let ask = async |&backer: &ValidatorIndex| {
+        let (header, bundle) = (truth.header.clone(), truth.bundle.clone());
+        let hand_in = HandIn { header, backers: backers.clone(), bundle };
+        world.handle(backer).unwrap().hand_in(hand_in).await.map(drop)
+    };
+    futures::future::join_all(backers.iter().map(ask)).await
+}
+
+#[test]
+fn honest_backers_decline_a_block_that_overruns_and_say_why() {
+    simulate(&setup(10, &[]), async |world| {
+        world.run_heights(3).await;
+        let block = |cost_ms| make(world, HOSTILE, world.producers[HOSTILE].tip(), None, cost_ms);
+        for answer in answers(world, &block(2 * DECLARED_MS as u64)).await {
+            let Err(declined @ Declined::Limit(Limit::RunTime { .. })) = answer else {
+                panic!("{answer:?}")
+            };
+            assert!(declined.to_string().contains("cpu_ms"));
+        }
+        assert!(answers(world, &block(DECLARED_MS as u64)).await.iter().any(Result::is_ok));
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_slow_valid_block_lapses_and_its_chain_goes_on_once_it_is_cleared() {
+    simulate(&setup(10, &[BackInvalid]), async |world| {
+        let slow = plant(world, &[(None, SLOW_MS)]).await.remove(0);
+        world.produce();
+        expect_lapse(world, &slow).await;
+        world.run_for(2000).await;
+        let next = make(world, HOSTILE, world.producers[HOSTILE].tip(), None, 1);
+        let waits = |it: &Result<_, Declined>| {
+            it.as_ref().is_err_and(|it| it.to_string().contains("trial"))
+        };
+        assert!(answers(world, &next).await.iter().all(waits));
+
+        assert_eq!(expect_trials(world).await, [1, 0, 0]);
+        world.include(HOSTILE, &next).await;
+        world.expect("the next is final", 10_000, |it| it.checker().is_final(next.id())).await;
+        world.expect_intact(9, &slow).await;
+        let waits_ms =
+            world.checker().journeys().into_iter().map(|it| it.wait_ms(0, world.now_ms()));
+        assert!(waits_ms.max().unwrap() < 6000, "the honest chain was held up");
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_block_that_overruns_but_ends_within_the_grace_is_final() {
+    simulate(&setup(10, &[BackInvalid]), async |world| {
+        let slow = plant(world, &[(None, 10_000)]).await.remove(0);
+        world.expect("it is final", 20_000, |it| it.checker().is_final(slow.id())).await;
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_slow_invalid_block_is_no_free_try() {
+    simulate(&setup(10, &[BackInvalid, NoShow]), async |world| {
+        let blocks = plant(world, &[(Some(Flaw::WrongHead), SLOW_MS)]).await;
+        expect_lapse(world, &blocks[0]).await;
+        assert_eq!(expect_trials(world).await, [0, 1, 2]);
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_slow_valid_parent_shields_no_invalid_child() {
+    simulate(&setup(10, &[BackInvalid, NoShow]), async |world| {
+        let line = [(None, SLOW_MS), (None, 1), (Some(Flaw::WrongHead), SLOW_MS), (None, SLOW_MS)];
+        let blocks = plant(world, &line).await;
+        expect_lapse(world, &blocks[0]).await;
+        assert_eq!(expect_trials(world).await, [1, 1, 2]);
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_false_accusation_of_a_block_that_lapses_is_still_punished() {
+    simulate(&setup(10, &[BackInvalid, NoShow]), async |world| {
+        let slow = plant(world, &[(None, SLOW_MS)]).await.remove(0);
+        world.run_for(1000).await;
+        let block = state(world, 9).pending_block(&slow.id()).unwrap().clone();
+        accuse(world, (0..3).find(|liar| !block.backers.contains(liar)).unwrap(), block.serial);
+        expect_lapse(world, &slow).await;
+        assert_eq!(expect_trials(world).await, [1, 0, 1]);
+    })
+    .unwrap();
+}
+
+/// Few are drawn for a block here, and the liars are silent. So every honest validator must run it
+/// on the others' word.
+#[test]
+#[ignore = "slow"]
+fn a_block_lapses_in_time_although_most_validators_were_not_drawn_for_it() {
+    let mut setup = setup(58, &[BackInvalid, NoShow]);
+    (setup.soundness_bits, setup.period_heights) = (1, 30);
+    simulate(&setup, async |world| {
+        let blocks = plant(world, &[(Some(Flaw::WrongHead), SLOW_MS)]).await;
+        expect_lapse(world, &blocks[0]).await;
+        assert_eq!(expect_trials(world).await, [0, 1, 2]);
+    })
+    .unwrap();
+}
+
+/// Every machine is sixty times too slow for two minutes, so that honest blocks outlast the grace. The
+/// liars call them all late, and so do three honest validators whose benchmarks have missed that.
+#[test]
+fn liars_and_slow_machines_get_no_honest_chain_suspended() {
+    simulate(&setup(10, &[OverCall, NoShow]), async |world| {
+        world.run_heights(3).await;
+        world.machines.iter().for_each(|machine| machine.set_check_factor(60.0));
+        world.produce();
+        let mut most_late = 0;
+        for _ in 0..120 {
+            let state = state(world, 9);
+            most_late = state.pending().map(|it| it.late.len()).fold(most_late, usize::max);
+            for validator in 3..6 {
+                let late =
+                    Late { validator, serials: state.past_grace().map(|it| it.serial).collect() };
+                let identity = world.machines[usize::from(validator)].keys.seed.identity();
+                let entry = Entry::Late(Signed::new(world.validator_set(), &identity, late));
+                world.handle(validator).unwrap().consensus().submit(entry);
+            }
+            world.run_for(1000).await;
+        }
+        assert_eq!((most_late, world.counts().get("done:called_late")), (6, 0));
+        world.machines.iter().for_each(|machine| machine.set_check_factor(1.0));
+        world.producers.iter().for_each(|producer| producer.retire());
+        world.expect("all are final", 60_000, |it| it.checker().is_settled()).await;
+    })
+    .unwrap();
+}
+
+/// The trial outlasts the time for which chunks are kept after a ruling.
+#[test]
+#[ignore = "slow"]
+fn restarts_and_wipes_neither_prevent_a_lapse_nor_end_a_trial() {
+    let mut setup = setup(10, &[BackInvalid]);
+    setup.retention_ms = 60_000;
+    simulate(&setup, async |world| {
+        let slow = plant(world, &[(Some(Flaw::WrongHead), 3 * SLOW_MS)]).await.remove(0);
+        let restart_all = |world: &mut World| {
+            world.machines.iter_mut().for_each(Machine::crash);
+            world.machines.iter_mut().for_each(Machine::start);
+        };
+        world.run_for(10_000).await;
+        restart_all(world);
+        expect_lapse(world, &slow).await;
+        for validator in 3..10 {
+            world.run_for(20_000).await;
+            let machine = world.machine(validator);
+            machine.crash();
+            machine.disk.wipe();
+            machine.start();
+            world.run_for(10_000).await;
+            world.expect("it has its chunk", 60_000, |it| it.holds(validator, &slow)).await;
+            restart_all(world);
+        }
+        assert_eq!(world.checker().on_trial(), 1);
+        assert_eq!(expect_trials(world).await, [0, 1, 2]);
+    })
+    .unwrap();
+}
