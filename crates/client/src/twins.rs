@@ -14,7 +14,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Whether they are the same but for what twins may differ in.
 pub(crate) fn are_alike(one: &Header, other: &Header) -> bool {
-    *one == Header { parent: one.parent, chunk_root: one.chunk_root, ..other.clone() }
+    are_restated(one, &Header { parent: one.parent, chunk_root: one.chunk_root, ..other.clone() })
+}
+
+/// Whether they are the same but for their stated time and parts.
+pub(crate) fn are_restated(one: &Header, other: &Header) -> bool {
+    *one == Header { cpu_ms: one.cpu_ms, parts: one.parts, ..other.clone() }
 }
 
 /// A chain that has arrived in a later epoch.

@@ -152,9 +152,13 @@ fn move_the_gateway(site: &Site) -> (Running, String) {
 fn expect_the_same_chains(before: &Value, sealed: &Value, after: &Value) {
     assert_eq!(after.as_array().unwrap().len(), 3);
     for chain in 0..3 {
-        for kept in ["name", "owner", "producers", "rules", "limits", "allowance", "suspended"] {
+        for kept in ["name", "owner", "producers", "rules", "limits", "suspended"] {
             assert_eq!(after[chain][kept], before[chain][kept], "{kept}");
         }
+        // The first release had no reservations.
+        let mut allowance = after[chain]["allowance"].clone();
+        assert!(allowance.as_object_mut().unwrap().remove("reservation").is_some());
+        assert_eq!(allowance, before[chain]["allowance"]);
         for kept in
             ["final", "included", "sequence", "registrar_sequence", "upload", "module_bytes"]
         {

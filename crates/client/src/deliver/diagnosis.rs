@@ -131,6 +131,11 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         return Some(Ok(proof));
     } else if header.extends(&winner.tip()) {
         return None;
+    } else if crate::twins::are_restated(winner, header) {
+        // A refusal would have its producer send the contents again.
+        Undelivered::Undetermined(format!(
+            "the same bundle is final as {id}, with another time or parts"
+        ))
     } else if !proof.links.is_empty() && crate::twins::are_alike(winner, header) {
         Undelivered::Undetermined(format!("the final block {id} may be its twin of a later epoch"))
     } else if id == header.parent {
@@ -141,4 +146,16 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         Undelivered::Orphaned
     };
     Some(Err(why))
+}
+
+#[cfg(test)]
+#[test]
+fn a_block_is_not_refused_for_being_final_with_another_stated_time() {
+    let proof: Proof =
+        serde_json::from_str(include_str!("../../../../golden/release-1/proof.json")).unwrap();
+    let end = |header| against_final(&header, proof.clone()).unwrap().unwrap_err();
+    let restated = Header { cpu_ms: Some(5), ..proof.header.clone() };
+    let rival = Header { bundle_bytes: restated.bundle_bytes + 1, ..restated.clone() };
+    assert!(matches!(end(restated), Undelivered::Undetermined(_)));
+    assert!(matches!(end(rival), Undelivered::Refused(_)));
 }
