@@ -12,7 +12,7 @@ use lattice_client::{Draft, describes};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
     BlockId, ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
-    format::{GATEWAY_DISK, UnknownVersion},
+    format::{FIRST_GATEWAY_DISK, GATEWAY_DISK, UnknownVersion},
 };
 use parking_lot::Mutex;
 use std::{
@@ -275,7 +275,11 @@ fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     let mut written = String::new();
     file.read_to_string(&mut written).map_err(at(&path))?;
     if let Some((version, _)) = written.split_once(' ') {
-        let known = GATEWAY_DISK.check(version.parse::<u64>().unwrap_or(0));
+        let version = version.parse::<u64>().unwrap_or(0);
+        if FIRST_GATEWAY_DISK.check(version).is_ok() {
+            return Err(DiskError::Foreign(root.to_owned()));
+        }
+        let known = GATEWAY_DISK.check(version);
         known.map_err(|unknown| DiskError::Version(root.to_owned(), unknown))?;
     }
     let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
