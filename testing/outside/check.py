@@ -30,7 +30,7 @@ def arguments():
     # (journal/outside-third-round.md). They take about three and four minutes: use them, or `--all`, before a release.
     # What more they find was not measured.
     parser.add_argument("--short", action="store_true", help="a minute, in place of five")
-    parser.add_argument("--wide", action="store_true", help="40 validators, narrow admission and a hostile owner")
+    parser.add_argument("--wide", action="store_true", help="40 validators, bursts beyond a credit and a hostile owner")
     parser.add_argument("--answers", action="store_true", help="rival blocks, lost disks, and many questions")
     parser.add_argument("--all", action="store_true", help="the full form, the wide one and that for answers, in turn")
     parser.add_argument("--bin", type=pathlib.Path, default="target/release", help="holds lattice and lattice-rogue")

@@ -14,7 +14,7 @@ LIMITS = ("busy", "too-slow", "timed-out")
 # The library sends 16 KiB of a bundle unasked, after the request's head.
 UNASKED_BYTES = 20 << 10
 # The limits that docs/api.md says are met before the bundle is read.
-EARLY = re.compile(r"newest relay block|not final|earlier one is approved|backing to do|that it is backing")
+EARLY = re.compile(r"newest relay block|not final|of its credit|backing to do|that it is backing")
 # However small the network is, this many are expected to check without a call.
 FIRST_CHECKERS = 12
 
@@ -74,7 +74,7 @@ def a_refusal_names_its_limit(h, verify):
         is_new = "number" not in e and not e.get("bad")
         if is_new and e["status"] in (403, 429) and rules.sha256(tuple(e["recipe"])) in given:
             yield f"turned away, yet saved: {brief(e)}"
-    yield from lacks(h, a_refusal_by_admission=any("until an earlier one is approved" in e["got"]["detail"] for e in refusals(h)))
+    yield from lacks(h, a_refusal_by_admission=any("the chain's credit" in e["got"]["detail"] for e in refusals(h)))
 
 
 def suspensions(h):

@@ -15,8 +15,8 @@ from wires import Wires
 
 # Every run has a loopback address of its own, so the ports can be fixed.
 MESH, API, GATEWAYS, LINKS, TAPS = 18000, 18100, 18200, 18300, 17900
-# An idle network then takes no more blocks at once than a busy one.
-NARROW = ("--idle-blocks", 0)
+# The chains are registered at rates that the default machines do not carry.
+AMPLE = ("--cores", 1000, "--link-mbit", 100_000, "--blocks-per-s", 10_000)
 # With this, a process dies with the check even if the check is killed.
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 
@@ -93,8 +93,7 @@ class Network:
         self.producer = self.must("keygen", "producer.key")
         self.stranger = self.must("keygen", "stranger.key")
         cards = [f"home{i}/card" for i in everyone]
-        admission = NARROW if self.plan.wide else ()
-        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *admission, *cards)
+        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", registrar, *AMPLE, *cards)
         meeting = ("--folder", "shared", "--plan", plan)
         at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"home{i}/seed.key"), everyone, 64)
         genesis = self.must("ceremony", "verify", *meeting)

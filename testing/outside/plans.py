@@ -30,7 +30,7 @@ class Plan:
     # Whether the machine is taken to be fast enough for "well within 6 s".
     timed: bool
     seed: int = 7
-    # Adds narrow admission, the registrar, a hostile owner and questions about readiness.
+    # Adds bursts beyond a credit, the registrar, a hostile owner and questions about readiness.
     wide: bool = False
     # The validators whose answers to hand-ins are recorded, by their place among the founders' cards.
     tapped: tuple = ()

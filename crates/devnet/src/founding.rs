@@ -89,8 +89,7 @@ impl Founding {
         }
         let ports = Ports::reserve(2 * usize::from(size) + options.chains.len())?;
         let settings = options.tuning.fit(size.into(), 1);
-        let mut params = settings.params();
-        lattice_relay::make_room(&mut params, &chains, |_| true);
+        let params = settings.params();
         let Founded { genesis, validators, registrar } =
             deal(&mut rand::rng(), size, params, chains, |v| addresses(&ports, v));
         let validator_set = ValidatorSet::new(genesis)?;

@@ -57,15 +57,13 @@ impl Gateway {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
                 }
-                Progress::Delayed(why) => {
-                    tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
-                }
+                Progress::Delayed(why) => self.note_obstacle(header, &why, false),
                 Progress::Stored(_) => self.reach(header, Stage::Backed),
             });
             let ending = ending.await;
             match &ending {
                 Err(Undelivered::Undetermined(_)) => {}
-                Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why),
+                Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why, true),
                 _ => return ending,
             }
             if self.ledger.borrow().has_passed(header) {

@@ -83,10 +83,14 @@ impl Gateway {
         status
     }
 
-    pub(super) fn note_obstacle(&self, header: &Header, why: &str) {
+    /// The status names any obstacle, but only one that `is_lasting` ends a post's wait.
+    pub(super) fn note_obstacle(&self, header: &Header, why: &str, is_lasting: bool) {
         tracing::warn!(target: "lattice::block", block = %header.id(), why, "not saved yet");
         if self.obstacle_to(&self.ledger.borrow(), header.number - 1).is_none() {
-            self.obstacle.send_replace(Some((header.tip(), why.into())));
+            self.obstacle.send_if_modified(|obstacle| {
+                *obstacle = Some((header.tip(), why.into()));
+                is_lasting
+            });
         }
     }
 
@@ -97,7 +101,7 @@ impl Gateway {
         holds.then(|| format!("block {} to reach its backers: {why}", block.number))
     }
 
-    /// Returns once another try has met such an obstacle. Only people can remove it, so whoever waits
+    /// Returns once another try has met a lasting obstacle. Only people can remove it, so whoever waits
     /// for the block should hear of it.
     pub(super) async fn obstructed(&self, number: u64) {
         let mut tries = self.obstacle.subscribe();

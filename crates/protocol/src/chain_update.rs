@@ -43,11 +43,11 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn mean_cpu_ms(&self) -> u32 {
-        self.reservation.mean_cpu_ms.unwrap_or(u32::MAX).min(self.reservation.cpu_ms)
+        self.reservation.mean_cpu_ms.unwrap_or(self.reservation.cpu_ms)
     }
 
     pub fn mean_bundle_bytes(&self) -> u32 {
-        self.reservation.mean_bundle_bytes.unwrap_or(u32::MAX).min(self.limits.bundle_bytes)
+        self.reservation.mean_bundle_bytes.unwrap_or(self.limits.bundle_bytes)
     }
 }
 

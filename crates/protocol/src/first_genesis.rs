@@ -110,7 +110,6 @@ impl From<Params> for crate::Params {
             caps,
             module_bytes,
             total_module_bytes,
-            least_checkers: old.least_checkers,
             ..Self::default()
         }
     }

@@ -8,13 +8,9 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// No block may have more, whatever the genesis says. Its slowest use takes 12 s, and an invalid block
-/// is run three times in a row: twice by its accuser, and then in its dispute.
-const MAX_FUEL: u64 = 2_000_000_000;
-
-/// What the stated load needs: sixty chains of 6 s with the default limits, and three blocks of each
-/// pending, as they are while a third lie.
-const DEFAULT_CHECKERS: u32 = 157;
+/// No block may have more, whatever the genesis says. The fastest rules use it in the most time that
+/// a block may declare. Its slowest use takes minutes, which only a trial spends.
+const MAX_FUEL: u64 = 80_000_000_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
@@ -99,14 +95,6 @@ pub struct Params {
     pub module_bytes: u32,
     /// What all chains' module quotas may add up to. Modules are most of a snapshot.
     pub total_module_bytes: u32,
-    /// Under overload, a chain may bring as many blocks as are approved in this time.
-    pub approval_span_ms: u32,
-    /// How many blocks all chains together may bring at once to a new or idle network. Each may
-    /// bring two at least.
-    pub idle_blocks: u32,
-    /// The workers for checks that every validator has at least. The relay chain includes no more
-    /// work than so many can end in time, and the registrar's allowances must fit them.
-    pub least_checkers: u32,
     /// The registrar grants only what these carry when every block is disputed.
     pub machines: Machines,
 }
@@ -116,6 +104,11 @@ impl Params {
     /// stalled.
     pub fn stall_ms(&self) -> u64 {
         5000 + 4 * u64::from(self.block_time_ms + self.leader_timeout_ms)
+    }
+
+    /// Ten relay blocks of an idle network. A sign of overload counts for this long.
+    pub fn span_ms(&self) -> u64 {
+        10 * u64::from(self.block_time_ms.max(1000))
     }
 
     /// The genesis's caps, within what the protocol allows.
@@ -138,9 +131,6 @@ impl Params {
             },
             module_bytes: MAX_MODULE_BYTES,
             total_module_bytes: 128 << 20,
-            approval_span_ms: block_time_ms.max(1000).saturating_mul(10),
-            idle_blocks: 256,
-            least_checkers: DEFAULT_CHECKERS,
             machines: Machines::default(),
         }
     }
@@ -156,14 +146,12 @@ impl Params {
                 "caps.bundle_bytes (1 to 10 MiB)",
                 (1..=MAX_BUNDLE_BYTES).contains(&self.caps.bundle_bytes),
             ),
-            ("least_checkers", self.least_checkers > 0),
             ("machines.workers", self.machines.workers > 0),
             ("machines.link_mbit", self.machines.link_mbit > 0),
             ("machines.blocks_per_s", self.machines.blocks_per_s > 0),
             ("module_bytes (1 to 4 MiB)", (1..=MAX_MODULE_BYTES).contains(&self.module_bytes)),
             // A snapshot is one record on the disk.
             ("total_module_bytes (up to 512 MiB)", self.total_module_bytes <= 512 << 20),
-            ("approval_span_ms", (1000..=3_600_000).contains(&self.approval_span_ms)),
         ];
         ranges.iter().find(|range| !range.1).map_or(Ok(()), |bad| Err(GenesisError::Param(bad.0)))
     }

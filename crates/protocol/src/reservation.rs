@@ -40,7 +40,8 @@ impl Default for Machines {
     }
 }
 
-/// What a chain reserves: one mean block in each of its intervals.
+/// What a chain reserves: one mean block in each of its intervals. A mean above the most lets it
+/// have more blocks pending.
 #[derive(
     Clone,
     Copy,

@@ -32,17 +32,15 @@ impl State {
         validator_set: &ValidatorSet,
         name: &ChainName,
         new: &Allowance,
-        asked: Option<u64>,
     ) -> Result<(), Rejection> {
         let params = validator_set.params();
         vet_limits(new.limits, params.caps_in_force(), CAPS)?;
         Rejection::at_least("the least interval", new.interval_ms, 1)?;
         Rejection::at_least("the least burst", new.burst, 1)?;
         Rejection::at_most("the largest burst", new.burst, MAX_BURST)?;
-        Rejection::at_least("the least time for a block", new.mean_cpu_ms(), 1)?;
+        Rejection::at_least("the least time for a block", new.reservation.cpu_ms, 1)?;
         Rejection::at_most("the most time for a block", new.reservation.cpu_ms, MAX_CPU_MS)?;
         self.vet_reservation(validator_set, name, new)?;
-        self.vet_capacity(params, name, new, asked)?;
         // A chain whose quota was cut still holds the modules that it had.
         let promised = |chain: &Chain| chain.module_bytes().max(chain.module_quota.into());
         let others: u64 = self.chains().filter(|chain| chain.name != *name).map(promised).sum();

@@ -2,7 +2,6 @@
 
 use crate::{
     Registered, Upload,
-    admission::FIRST_WINDOW,
     lapses::Lapses,
     outgoing::Outgoing,
     shared::{Commit, Shared, write},
@@ -64,8 +63,6 @@ pub struct Chain {
     pub(crate) serials: Vec<Serial>,
     /// The token bucket is full at this relay time.
     pub(crate) full_ms: u64,
-    /// How many of its blocks may await approval.
-    pub(crate) window: u64,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
     /// Its invalid and orphaned blocks with the highest numbers. Their rulings expire, and nothing
@@ -104,7 +101,6 @@ impl Chain {
             outgoing: Vec::new(),
             serials: Vec::new(),
             full_ms: 0,
-            window: FIRST_WINDOW,
             invalid: BTreeSet::new(),
             drops: BTreeSet::new(),
             last_forgotten_drop: 0,
@@ -187,14 +183,16 @@ impl Chain {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
 
-    pub(crate) fn spend_token(&mut self, time_ms: u64) {
-        self.full_ms = self.full_ms.max(time_ms).saturating_add(self.token_ms());
+    pub(crate) fn spend_token(&mut self, header: &Header, time_ms: u64) {
+        let price_ms = self.weight_ms(header).div_ceil(REFILL_SPEED.into());
+        self.full_ms = self.full_ms.max(time_ms).saturating_add(price_ms);
     }
 
     /// The bucket's debt is a time. After a change of the rate or the burst it could be more than the
     /// new bucket holds, and the chain would stand still until the rest was paid.
     pub(crate) fn cap_debt(&mut self, time_ms: u64) {
-        let depth_ms = u64::from(self.burst) * self.token_ms();
+        let dearest_ms = self.most_weight_ms().div_ceil(REFILL_SPEED.into());
+        let depth_ms = u64::from(self.burst.saturating_sub(1)) * self.token_ms() + dearest_ms;
         self.full_ms = self.full_ms.min(time_ms.saturating_add(depth_ms));
     }
 
@@ -249,7 +247,6 @@ impl Commit for Chain {
             outgoing,
             serials,
             full_ms,
-            window,
             invalid,
             drops,
             last_forgotten_drop,
@@ -258,7 +255,7 @@ impl Commit for Chain {
         } = self;
         let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
-        write(out, &(rules.hash, upgrades, serials, full_ms, window, invalid, suspects));
+        write(out, &(rules.hash, upgrades, serials, full_ms, invalid, suspects));
         write(out, &(former_producers, largest_bundle_bytes, shortest_interval_ms, largest_burst));
         write(
             out,

@@ -12,24 +12,23 @@
 //! | commitments to tickets | `commitments` |
 //! | the order of leaders | `leaders` |
 //! | who may back a block | `groups` |
-//! | how many blocks each chain may bring | `admission`, `capacity` |
 //! | which chunks are owed, and until when (R3) | `records`, `ticks` |
+//! | how many blocks each chain may bring | `reservations`, `credit`, `work` |
 //! | inclusion (R4) | `inclusion` |
 //! | the draw (R5) and approval certificates (R6) | `approval` |
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
 //! | lapses and trials (R19) | `lapses` |
 //! | finality (R8) | `finality` |
 
-mod admission;
 mod allowance;
 mod approval;
 mod ballots;
-mod capacity;
 mod chain;
 mod chain_updates;
 mod change;
 mod clock;
 mod commitments;
+mod credit;
 mod disputes;
 mod draft;
 mod epochs;
@@ -64,7 +63,6 @@ mod witness;
 mod work;
 
 pub use allowance::MAX_BURST;
-pub use capacity::{calm_pending_ms, checkers_for, make_room, worst_cost_ms};
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};

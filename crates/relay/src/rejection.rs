@@ -39,8 +39,11 @@ pub enum Refusal {
     LapsedAgain { left_ms: u64 },
     #[error("the limit on one chain's blocks that are not final is {window}")]
     WindowFull { window: u64 },
-    #[error("the limit is the chain's block number {last}, until an earlier one is approved")]
-    AwaitsApproval { last: u64 },
+    #[error(
+        "the chain's credit for blocks that are not final is {limit} {unit}, and this would need \
+         {needed}"
+    )]
+    Credit { unit: &'static str, needed: u64, limit: u64 },
 }
 
 /// Room can open at any relay block, so nobody is sent away for much longer than one takes.
@@ -52,7 +55,7 @@ impl Refusal {
         if matches!(self, Self::OnTrial | Self::LapsedAgain { .. }) {
             return Some(4 * RETRY_MS);
         }
-        matches!(self, Self::Away | Self::WindowFull { .. } | Self::AwaitsApproval { .. })
+        matches!(self, Self::Away | Self::WindowFull { .. } | Self::Credit { .. })
             .then_some(RETRY_MS)
     }
 }

@@ -57,8 +57,10 @@ impl State {
         let scheduled = chain.schedule().map(|(_, kept)| kept);
         let rules = scheduled.chain(chain.outgoing.iter().map(|it| &it.rules));
         let bundle_bytes = rules.map(|kept| kept.rules.limits.bundle_bytes).max().unwrap_or(0);
-        let largest = Work::block(chain.reservation.cpu_ms, bundle_bytes);
-        Work::credit(allowance).or_more(largest)
+        let largest = Work::block(allowance.reservation.cpu_ms, bundle_bytes);
+        // The number of pending blocks is no rate, and may be more than the blocks of 30 s.
+        let pending = Work { blocks: 0, ..self.pending_work(chain) };
+        Work::credit(allowance).or_more(largest).or_more(pending)
     }
 
     /// Whether all credits still fit, once this chain exists and has this allowance. One that takes
@@ -72,6 +74,9 @@ impl State {
         let others = self.chains().filter(|chain| chain.name != *name);
         let others = others.map(|chain| self.held(chain, &chain.allowance()));
         let own = self.chain(name).map_or(Work::credit(new), |chain| self.held(chain, new));
+        if self.chain(name).is_some_and(|old| own.is_within(self.held(old, &old.allowance()))) {
+            return Ok(());
+        }
         vet_work(validator_set, others.chain([own]).sum())
     }
 }

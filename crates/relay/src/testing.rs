@@ -5,10 +5,9 @@ use lattice_protocol::{
     Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote, AvailabilityVotes,
     Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
     ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Head, Header, KeySigned,
-    Level, Limits, LooseApprovals, Params, Proof, Registration, RelayHeader, Rules,
+    Level, Limits, LooseApprovals, Params, Proof, Registration, RelayHeader, Reservation, Rules,
     SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey, StateWitness, Tickets, Tip,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, WINDOW, deal, finalize_as,
-    merkle::Tree,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as, merkle::Tree,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -45,22 +44,29 @@ impl Net {
         net
     }
 
-    /// The genesis states enough checkers for each chain to fill its window, whatever `params` say.
+    /// Each chain has the credit to fill its window, whatever `params` say.
     pub fn at_genesis(validators: ValidatorIndex, chains: usize, params: Params) -> Self {
-        let needed = crate::checkers_for(chains, rules(0).limits, WINDOW);
-        let (least_checkers, machines) = (needed.max(48), lattice_protocol::Machines::AMPLE);
-        Self::founded(validators, chains, Params { least_checkers, machines, ..params }, rules(0))
+        let params = Params { machines: lattice_protocol::Machines::AMPLE, ..params };
+        Self::founded(validators, chains, params, |it| {
+            let Reservation { cpu_ms, mean_cpu_ms, mean_bundle_bytes } = &mut it.reservation;
+            *mean_cpu_ms = Some(4 * (*cpu_ms + 6));
+            *mean_bundle_bytes = Some(4 * it.rules.limits.bundle_bytes.max(100_000));
+        })
     }
 
     pub fn founded(
         validators: ValidatorIndex,
         chains: usize,
         params: Params,
-        rules: Rules,
+        change: impl Fn(&mut Registration),
     ) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(validators.into());
         let producer = SigningKey::new(&Seed::random(&mut rng));
-        let register = |index| Registration::new(chain(index), producer.public(), rules.clone());
+        let register = |index| {
+            let mut new = Registration::new(chain(index), producer.public(), rules(0));
+            change(&mut new);
+            new
+        };
         let chains = (0..chains).map(register).collect();
         let founded = deal(&mut rng, validators, params, chains, |_| Default::default());
         let validator_set = ValidatorSet::new(founded.genesis).expect("a dealt genesis");

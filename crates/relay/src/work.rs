@@ -1,6 +1,6 @@
 //! What blocks take of a validator, and the machines that some pending work needs.
 
-use lattice_protocol::{Allowance, CREDIT_MS, Machines, Thresholds};
+use lattice_protocol::{Allowance, CREDIT_MS, Header, Machines, Thresholds};
 use std::iter::Sum;
 
 /// Beside its rules, a block takes this long to start, and this long for each MiB to rebuild.
@@ -32,6 +32,12 @@ impl Work {
         }
     }
 
+    /// Each further part starts anew.
+    pub fn declared(header: &Header, cpu_ms: u32) -> Self {
+        let whole = Self::block(cpu_ms, header.bundle_bytes);
+        Self { ms: whole.ms + BLOCK_MS * u64::from(header.parts.get() - 1), ..whole }
+    }
+
     pub fn mean(allowance: &Allowance) -> Self {
         Self::block(allowance.mean_cpu_ms(), allowance.mean_bundle_bytes())
     }
@@ -45,6 +51,10 @@ impl Work {
 
     pub fn times(self, count: u64) -> Self {
         self.join(self, |one, _| one.saturating_mul(count))
+    }
+
+    pub fn is_within(self, most: Self) -> bool {
+        self.ms <= most.ms && self.bytes <= most.bytes && self.blocks <= most.blocks
     }
 
     /// The higher of each pair.

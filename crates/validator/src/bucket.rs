@@ -68,9 +68,10 @@ impl ChainBuckets {
         self.bucket(chain).wait(now, price, burst_ms * bursts)
     }
 
-    pub fn charge(&mut self, now: u64, chain: &Chain) {
-        let ((price, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));
-        bucket.charge(now, price);
+    /// A block that weighs more than an interval leaves a debt.
+    pub fn charge(&mut self, now: u64, chain: &Chain, weight_ms: u64) {
+        let ((_, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));
+        bucket.charge(now, weight_ms.div_ceil(2));
         self.buckets.insert(chain.name.clone(), Charged { bucket, at: now, burst_ms });
     }
 
@@ -119,7 +120,7 @@ mod tests {
         let [caught, other] = [net.producer.public(), net.registrar.public()].map(|producer| {
             let mut taken = 0;
             while buckets.wait(0, chain, &producer) == 0 {
-                buckets.charge(0, chain);
+                buckets.charge(0, chain, chain.interval_ms.into());
                 taken += 1;
             }
             taken
@@ -135,12 +136,12 @@ mod tests {
         for mut buckets in [super::ChainBuckets::default(), super::ChainBuckets::for_holders()] {
             chain.interval_ms = 20_000;
             while buckets.wait(0, &chain, &key) == 0 {
-                buckets.charge(0, &chain);
+                buckets.charge(0, &chain, chain.interval_ms.into());
             }
             chain.interval_ms = 200;
             for now in (100..1000).step_by(100) {
                 assert_eq!(buckets.wait(now, &chain, &key), 0);
-                buckets.charge(now, &chain);
+                buckets.charge(now, &chain, chain.interval_ms.into());
             }
         }
     }
@@ -153,10 +154,10 @@ mod tests {
         let (mut backer, mut holder) =
             (super::ChainBuckets::default(), super::ChainBuckets::for_holders());
         while backer.wait(0, chain, &producer) == 0 {
-            backer.charge(0, chain);
-            holder.charge(0, chain);
+            backer.charge(0, chain, chain.interval_ms.into());
+            holder.charge(0, chain, chain.interval_ms.into());
         }
-        (0..chain.burst).for_each(|_| holder.charge(0, chain));
+        (0..chain.burst).for_each(|_| holder.charge(0, chain, chain.interval_ms.into()));
         assert_eq!(holder.wait(0, chain, &producer), 0);
     }
 }

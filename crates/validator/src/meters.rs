@@ -71,7 +71,7 @@ impl Meters {
             chunks_asked: context.counter("chunks_asked", "Requests for chunks and bundles"),
             pending: context.gauge("pending", "Included blocks that have not ended"),
             waiting_chains: context
-                .gauge("waiting_chains", "Chains that must wait for an approval"),
+                .gauge("waiting_chains", "Chains that have used up their credit"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),
             invalid: context.counter("invalid", "Blocks that a dispute found invalid"),

@@ -11,8 +11,8 @@ pub struct Overload {
 }
 
 impl Overload {
-    pub fn new(span_ms: u32) -> Self {
-        Self { span_ms: span_ms.into(), until: 0, late_at: None, starved_until: 0 }
+    pub fn new(span_ms: u64) -> Self {
+        Self { span_ms, until: 0, late_at: None, starved_until: 0 }
     }
 
     /// Under overload some validator is always idle for a moment, and producers would find it, so

@@ -19,12 +19,6 @@ pub struct Caps {
     /// All chains' module quotas together, up to 512 MiB. Each snapshot can be this large
     #[arg(long, value_name = "BYTES", default_value_t = Params::default().total_module_bytes)]
     total_module_bytes: u32,
-    /// Blocks that all chains together may bring at once to an idle network
-    #[arg(long, value_name = "N", default_value_t = Params::default().idle_blocks)]
-    idle_blocks: u32,
-    /// The `checkers` that every validator has at least. All chains' limits must fit them
-    #[arg(long, value_name = "N", default_value_t = Params::default().least_checkers)]
-    least_checkers: u32,
     /// The cores that every validator has at least. All chains' reservations must fit them
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..),
           default_value_t = Machines::default().workers + Machines::SPARE_CORES)]
@@ -44,8 +38,6 @@ impl Caps {
         params.caps.bundle_bytes = self.max_bundle_bytes;
         params.module_bytes = self.max_module_bytes;
         params.total_module_bytes = self.total_module_bytes;
-        params.idle_blocks = self.idle_blocks;
-        params.least_checkers = self.least_checkers;
         let blocks_per_s = self.blocks_per_s;
         params.machines = Machines { blocks_per_s, ..Machines::new(self.cores, self.link_mbit) };
         params

@@ -1,7 +1,8 @@
 //! What a gateway says of itself.
 
 use crate::stand_in::{Validators, until};
-use lattice_client::wire::ChainInfo;
+use axum::response::IntoResponse;
+use lattice_client::{Code, wire::ChainInfo};
 use std::time::Instant;
 
 /// Bug 242.
@@ -37,4 +38,18 @@ async fn its_status_counts_the_wait_of_its_own_queue() {
     assert_eq!(status["queue"], serde_json::json!({"blocks": 3, "interval_ms": 6000, "burst": 16}));
     let words = third["waiting_for"].to_string();
     assert!(words.contains("the 2 before it") && words.contains("6000 ms"), "{words}");
+}
+
+#[tokio::test]
+async fn a_blocks_status_names_the_limit_for_which_backers_refuse_it() {
+    let validators = Validators::start(4).await;
+    validators.script(|_, path| {
+        let refusal = Code::Busy.because("the chain's credit is 4130 ms");
+        matches!(path, ["hand-in" | "admission", ..]).then(|| refusal.into_response())
+    });
+    let gateway = validators.gateway().await;
+    let (_, posted) = gateway.patiently("", "one").await;
+    let path = format!("/v1/blocks/{}", posted["id"].as_str().unwrap());
+    let names_it = async || gateway.get(&path).await.1["waiting_for"].to_string().contains("4130");
+    until(async || names_it().await.then_some(())).await;
 }

@@ -27,7 +27,7 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::Lapsed => Code::Stale,
         Refusal::OnTrial | Refusal::LapsedAgain { .. } => Code::Busy,
         Refusal::KnownInvalid => Code::InvalidBlock,
-        Refusal::WindowFull { .. } | Refusal::AwaitsApproval { .. } => Code::Busy,
+        Refusal::WindowFull { .. } | Refusal::Credit { .. } => Code::Busy,
     };
     timed(code, refusal, refusal.retry_after_ms())
 }

@@ -2,10 +2,9 @@
 //! real one must still end within a minute.
 
 use super::{Finding, Grade, millis};
-use crate::Config;
 use lattice_erasure::{Code, ProvenChunk};
 use lattice_executor::{Limits, Program, toy};
-use lattice_protocol::{Params, Thresholds, USUAL_BUNDLE_BYTES};
+use lattice_protocol::{Thresholds, USUAL_BUNDLE_BYTES};
 use rand::Rng;
 use std::{
     thread,
@@ -17,21 +16,6 @@ const MEASURED_FOR: Duration = Duration::from_millis(500);
 const FLOOD_BUDGET_S: f64 = 30.0;
 /// Backing and approvals each keep as much of the checkers' time.
 const DISPUTES_SHARE: f64 = 1.0 / 3.0;
-
-/// The relay chain includes as much work as the genesis says that validators can check.
-pub fn against_genesis(params: &Params, config: &Config) -> Finding {
-    let (checkers, cores) = (config.checker_count(), config.checkers_with_a_core());
-    let stated = params.least_checkers as usize;
-    let found = format!(
-        "it has {checkers} checkers, {cores} with a core, and the genesis counts on {stated}"
-    );
-    let advice = if checkers > cores {
-        "lower `checkers` to the number of cores; more take memory, and check no faster"
-    } else {
-        "give it a core for each, or hostile chains' blocks may take over a minute to end"
-    };
-    Finding::new("checkers", Grade::of(cores < stated, checkers > cores), found, advice)
-}
 
 pub fn examine(thresholds: Thresholds, checkers: usize, rules_ms: u32) -> Finding {
     let advice = "give it more or faster cores, and raise `checkers` to match";

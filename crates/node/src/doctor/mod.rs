@@ -3,6 +3,7 @@
 mod cpu;
 mod disk;
 mod inbound;
+mod machine;
 mod metrics;
 mod peers;
 mod tcp;
@@ -97,7 +98,7 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));
-    findings.push(cpu::against_genesis(validator_set.params(), config));
+    findings.extend(machine::examine(validator_set.params().machines, config));
     findings.push(cpu::examine(
         validator_set.thresholds(),
         config.checkers_with_a_core(),

@@ -85,7 +85,7 @@ impl State {
     }
 
     /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,
-    /// the quota and the checkers of old rules, and an orphaning takes the included tip back.
+    /// the quota and the capacity of old rules, and an orphaning takes the included tip back.
     /// Whoever has seen the update could then still have it obeyed.
     pub fn blocks_may_lift(
         &self,
@@ -109,6 +109,11 @@ impl State {
         }
         // Another chain only ever makes room by moving on, so its last rules are the best case.
         let (name, mut later) = (signed.body.chain(), self.clone());
+        for chain in self.chains().filter(|it| !(it.serials.is_empty() && it.outgoing.is_empty())) {
+            let chain = later.edit_chain(&chain.name);
+            chain.serials.clear();
+            chain.outgoing.retain(|_| chain.name == *name);
+        }
         for other in self.chains().filter(|other| other.name != *name) {
             if let Some(from) = other.reachable_starts(None).skip(1).last() {
                 later.edit_chain(&other.name).skip_to(from);
@@ -166,7 +171,7 @@ impl State {
         from_number: Option<u64>,
     ) -> Result<(), Rejection> {
         chain.vet_start(chain.limits_from(from_number))?;
-        self.vet_allowance(validator_set, &chain.name, allowance, from_number)
+        self.vet_allowance(validator_set, &chain.name, allowance)
     }
 
     pub(crate) fn vet_registration(
@@ -182,7 +187,7 @@ impl State {
         vet_producers(&new.producers)?;
         vet_module_size(validator_set.params(), bytes)?;
         Rejection::at_most("the chain's module quota", bytes, new.module_quota)?;
-        self.vet_allowance(validator_set, &new.name, &new.allowance(), None)
+        self.vet_allowance(validator_set, &new.name, &new.allowance())
     }
 }
 

@@ -1,6 +1,5 @@
 //! The state machine and the pool, with real keys and signatures.
 
-mod admission;
 mod approval;
 mod capacity;
 mod chain_updates;

@@ -100,7 +100,7 @@ impl Holder {
                 ctx.meters.dropped("chain_over_rate");
                 return None;
             }
-            self.buckets.charge(ctx.now, chain);
+            self.buckets.charge(ctx.now, chain, chain.weight_ms(&header.body));
         }
         self.writing.insert((block, period), backers.into_iter().collect());
         ctx.job(AvailabilityJob::Hold {

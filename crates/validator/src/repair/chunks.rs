@@ -90,7 +90,7 @@ fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
 }
 
 fn end_of_yielding(ctx: &Context) -> u64 {
-    ctx.now + YIELDED_SPANS * u64::from(ctx.validator_set.params().approval_span_ms)
+    ctx.now + YIELDED_SPANS * ctx.validator_set.params().span_ms()
 }
 
 pub struct Repair {

@@ -64,7 +64,7 @@ impl Allowances {
     /// Only what is stored is charged, so blocks that cannot be rebuilt crowd nothing out.
     pub fn charge(&mut self, ctx: &Context, header: &SignedHeader) {
         if let Some(chain) = ctx.state.chain(&header.body.chain) {
-            self.of(ctx, header).charge(ctx.now, chain);
+            self.of(ctx, header).charge(ctx.now, chain, chain.shortest_interval_ms.into());
         }
     }
 }

@@ -9,8 +9,6 @@ use super::MOST_SLICE_MS;
 
 /// The sums are halved when they hold this much real time.
 const MEMORY_MS: u64 = 10_000;
-/// Workers are starved if slices take this many times their CPU time.
-const STARVED_FACTOR: u64 = 4;
 
 /// How long one slice took.
 #[derive(Clone, Copy, Debug)]
@@ -61,11 +59,6 @@ impl Speed {
     pub fn real_ms(&self, work_ms: u64) -> u64 {
         work_ms.saturating_mul(self.real_ms) / self.cpu_ms
     }
-
-    /// One pause of the machine is too little evidence.
-    pub fn is_starved(&self) -> bool {
-        self.real_ms >= (STARVED_FACTOR * self.cpu_ms).max(2 * MOST_SLICE_MS)
-    }
 }
 
 #[cfg(test)]
@@ -76,15 +69,15 @@ mod tests {
     fn a_wait_for_a_core_is_no_work_but_a_wait_of_one_slice_alone_is() {
         let mut speed = Speed::default();
         (0..20).for_each(|_| _ = speed.on_slice(25, 1500));
-        assert!(speed.is_starved() && speed.on_slice(25, 1500) < 30);
+        assert!(speed.on_slice(25, 1500) < 30);
         (0..1000).for_each(|_| _ = speed.on_slice(25, 25));
-        assert!(!speed.is_starved() && speed.on_slice(1, 400) > 300);
+        assert!(speed.on_slice(1, 400) > 300);
     }
 
     #[test]
     fn one_pause_is_no_starvation() {
         let mut speed = Speed::default();
         speed.on_slice(1, 60_000);
-        assert!(!speed.is_starved());
+        assert!(speed.real_ms(100) < 4 * 2 * MOST_SLICE_MS);
     }
 }

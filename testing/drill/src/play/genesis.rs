@@ -30,13 +30,9 @@ pub fn tuning(scenario: &Scenario, asked: Tuning) -> Result<Tuning> {
 pub fn params(plan: &Plan, fitted: &Fitted, chains: &[Registration]) -> Params {
     if let Some(hardware) = plan.hardware {
         let (retention_ms, machines) = (fitted.retention_ms, hardware.machines(plan.links));
-        let mut params = Params { retention_ms, machines, ..Params::default() };
-        lattice_relay::make_room(&mut params, chains, |_| true);
-        return params;
+        return Params { retention_ms, machines, ..Params::default() };
     }
-    // The scenarios' limits were set with the room that this gives hostile chains.
-    let mut params = Params { least_checkers: 48, ..fitted.params() };
-    lattice_relay::make_room(&mut params, chains, |chain| plan.chains[chain].is_honest());
+    let mut params = fitted.params();
     let allowances = chains.iter().map(Registration::allowance);
     params.machines = lattice_relay::machines_for(plan.thresholds, allowances);
     let quotas = chains.iter().map(|chain| chain.module_quota).sum();

@@ -21,7 +21,8 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
     let Ok(header) = decode::<Header>(&Mutator::scramble(rng, &encode(honest), &[])) else {
         return;
     };
-    if header == *honest {
+    // Another declared time is no flaw.
+    if (Header { cpu_ms: honest.cpu_ms, ..header.clone() }) == *honest {
         return;
     }
     let runs = (header.parent_head, header.head) == (honest.parent_head, honest.head);

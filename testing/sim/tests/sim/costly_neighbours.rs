@@ -173,7 +173,6 @@ fn wait_beside_quick_evictors(evictors: usize) -> u64 {
     add_chains(&mut setup, 1, load(6000, 2000, 1000.0));
     // With so many, each of eight chains at the caps may have three blocks pending, so the relay chain
     // does not throttle the evictors. The validators still have only three.
-    setup.least_checkers = Some(99);
     let long = add_hostile_chains(&mut setup, 1, load(6000, 2000, 0.0)).start;
     let quick = add_hostile_chains(&mut setup, evictors, load(3000, 2000, 200.0));
     let (mut wait_ms, mut included) = (0, Vec::new());

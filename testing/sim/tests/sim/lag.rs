@@ -115,7 +115,7 @@ fn a_holder_signs_for_no_chunk_on_answers_from_before_a_step() {
 }
 
 #[test]
-fn a_backer_that_keeps_waking_late_holds_a_chain_to_its_window() {
+fn a_backer_that_keeps_waking_late_cuts_a_chains_credit() {
     simulate(&Setup::new(3, 4), async |world| {
         world.run_heights(1).await;
         let producer = world.producers[0].clone();
@@ -130,7 +130,7 @@ fn a_backer_that_keeps_waking_late_holds_a_chain_to_its_window() {
 
 /// Under load something wakes the event loop all the time, so no two wakings are far apart.
 #[test]
-fn a_backer_whose_ticks_are_late_holds_a_chain_to_its_window_although_requests_keep_waking_it() {
+fn a_backer_whose_ticks_are_late_cuts_a_chains_credit_although_requests_keep_waking_it() {
     simulate(&Setup::new(3, 4), async |world| {
         world.run_heights(1).await;
         let (producer, backer) = (world.producers[0].clone(), world.handle(0).unwrap());

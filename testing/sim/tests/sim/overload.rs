@@ -34,7 +34,7 @@ fn backers_whose_workers_are_behind_still_finish_blocks() {
 
 /// Hand-ins that were refused for any of the limits on load.
 fn refused(world: &World) -> u64 {
-    let limits = ["unapproved", "queue", "room", "rate"];
+    let limits = ["credit", "pace", "queue", "room", "rate"];
     limits.iter().map(|limit| world.counts().get(&format!("dropped:hand_in_{limit}"))).sum()
 }
 
@@ -113,10 +113,10 @@ fn assert_prompt_and_fair(figures: &Figures) {
 
 #[test]
 #[ignore = "slow"]
-fn when_approval_is_the_bottleneck_the_windows_keep_accepted_waits_short() {
+fn when_approval_is_the_bottleneck_the_cut_credits_keep_accepted_waits_short() {
     let figures = overload(25, 400, |setup| setup.policy.backing_queue_ms = 1 << 40);
     assert_prompt_and_fair(&figures);
-    assert!(figures.counts.get("dropped:hand_in_unapproved") > 0);
+    assert!(figures.counts.get("dropped:hand_in_pace") > 0);
 }
 
 #[test]

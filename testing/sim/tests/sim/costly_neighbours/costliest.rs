@@ -47,7 +47,6 @@ impl Grant {
 fn filled(workers: u32, grant: Grant, mut setup: Setup) -> Setup {
     setup.machines = Machines { workers, ..Machines::default() };
     setup.hardware.as_mut().unwrap().checkers = workers as usize;
-    setup.least_checkers = Some(u32::MAX);
     let allowance = Allowance {
         limits: Limits { bundle_bytes: BUNDLE_BYTES, ..grant.limits },
         reservation: Reservation::full(grant.cpu_ms),

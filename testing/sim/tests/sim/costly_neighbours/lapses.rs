@@ -17,7 +17,6 @@ fn setup(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
     let mut setup = with_liars(validators, behaviours);
     add_chains(&mut setup, 1, load(6000, 2000, DECLARED_MS));
     add_hostile_chains(&mut setup, 1, load(2000, 2000, DECLARED_MS));
-    setup.least_checkers = Some(99);
     setup
 }
 
