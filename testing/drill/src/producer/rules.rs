@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_block_that_the_cap_shortens_is_reported_and_the_briefs_blocks_never_are() {
-        assert!(shortening(16_000.0, 200_000).is_some_and(|what| what.contains("10000 ms")));
+        assert!(shortening(16_000.0, 200_000).is_some_and(|what| what.contains("9999 ms")));
         assert_eq!(shortening(16_000.0, 100_000), None);
         assert_eq!(shortening(100.0, MOST_ROUNDS_PER_MS), None);
     }
