@@ -20,6 +20,8 @@ use std::{
 };
 
 const TERMS: &str = "terms.json";
+/// The terms, once their sealing has been called off.
+const UNSEALED: &str = "unsealed.json";
 const PLAN: &str = "plan.json";
 const PACKAGE: &str = "carry-over.json";
 const GENESIS: &str = "genesis.json";
@@ -99,9 +101,12 @@ impl Registrar {
     /// chains whose limits are not what they were.
     pub async fn unseal(&self) -> Result<Vec<ChainName>> {
         self.check_unsigned()?;
-        let noted = self.noted()?;
+        let (terms, unsealed) = (self.folder.join(TERMS), self.folder.join(UNSEALED));
+        // A repeat gives no order, since any sealing by then is another folder's, which may be signed.
+        let is_repeat = !terms.exists() && unsealed.exists();
+        let noted = if is_repeat { read_json(&unsealed)? } else { self.noted()? };
         self.network.names().await.context("the old network must be running")?;
-        let names = Vec::from_iter(noted.keys().cloned());
+        let names = Vec::from_iter(noted.keys().filter(|_| !is_repeat).cloned());
         let restore = |now: &Standing| {
             let former = &noted[&now.name];
             let fuel = former.allowance.limits.fuel;
@@ -116,9 +121,15 @@ impl Registrar {
         for (name, former) in noted {
             let now =
                 self.patiently(PATIENCE, async || Ok(self.network.terms(&name).await?)).await?;
+            ensure!(
+                !is_repeat || now.has_fuel(),
+                "{name} has been sealed since; give the folder of that run"
+            );
             changed.extend((!now.has_rules_of(&former)).then_some(name));
         }
-        std::fs::remove_file(self.folder.join(TERMS))?;
+        if !is_repeat {
+            std::fs::rename(terms, unsealed)?;
+        }
         lattice_files::sync(&self.folder)?;
         Ok(changed)
     }

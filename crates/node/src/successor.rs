@@ -78,7 +78,8 @@ pub(crate) fn check_apart(data: &Path, identity: &Identity) -> anyhow::Result<()
     ensure!(
         !follows.iter().any(|it| crate::data::belongs_to(data, it.predecessor, key.public())),
         "{} is from the last epoch, and stays with the old validator; run the new one with the \
-         configuration that `lattice change join` or `lattice change accept` wrote",
+         configuration that `lattice change join` or `lattice change accept` wrote (see \
+         docs/changing-validators.md or docs/carry-over.md)",
         data.display()
     );
     Ok(())

@@ -102,6 +102,8 @@ fn sign(site: &Site) {
     };
     sign_a_copy("stale");
     assert!(site.run_crashing(&format!("new change unseal {REGISTRAR} change")));
+    // Bug 357. A run that is killed with its work done is repeated too.
+    site.run(&format!("new change unseal {REGISTRAR} change"));
     site.run(&format!(
         "old chain upgrade {OLD} --key team.key idle rules.wat --from 3 --fuel 5000000"
     ));
