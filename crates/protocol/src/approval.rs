@@ -4,8 +4,8 @@
 //! signers (R9).
 
 use crate::{
-    Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, Serial, Sifted,
-    Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+    Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, SavedCertificate,
+    Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -103,6 +103,16 @@ impl Approvals {
         validator_set: &ValidatorSet,
         all: &[(BlockId, &Self)],
     ) -> Result<(), BadSignature> {
+        Self::check_beside(validator_set, all, &[])
+    }
+
+    /// The same, together with the plain sum of a relay block's `saved` certificates, which is cheaper.
+    /// It proves that each of their signers signed, but not that each of those would pass alone.
+    pub fn check_beside(
+        validator_set: &ValidatorSet,
+        all: &[(BlockId, &Self)],
+        saved: &[(BlockId, &SavedCertificate)],
+    ) -> Result<(), BadSignature> {
         const BAD: BadSignature = BadSignature("sum of approvals");
         let subject = |one: &(BlockId, &Self)| validator_set.message("approvals", one);
         let unknown =
@@ -115,7 +125,13 @@ impl Approvals {
             let signed = (message(validator_set, block), signature.point().ok_or(BAD)?);
             groups.push((validator_set.voting_sum(signers), vec![signed]));
         }
-        bls::verify_each(&groups).then_some(()).ok_or(BAD)?;
+        if !bls::verify_both(&crate::saved::by_signers(validator_set, saved)?, &groups) {
+            return Err(match (groups.len(), saved.len()) {
+                (0, _) => BadSignature("saved certificate"),
+                (_, 0) => BAD,
+                _ => BadSignature("saved certificate or sum of approvals"),
+            });
+        }
         unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
         Ok(())
     }

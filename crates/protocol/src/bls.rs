@@ -7,7 +7,8 @@ use crate::{
 };
 pub(crate) use blst::min_sig::{PublicKey, SecretKey, Signature};
 use blst::{
-    MultiPoint, blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar, p1_affines,
+    MultiPoint, blst_fp12, blst_p1, blst_p1_affine, blst_p2_affine, blst_scalar,
+    min_sig::AggregateSignature, p1_affines,
 };
 use std::sync::LazyLock;
 
@@ -165,16 +166,32 @@ fn points((_, signed): &ByOneKey) -> p1_affines {
 
 /// Checks that every signature is good by itself, as one weighted sum.
 pub(crate) fn verify_each(groups: &[ByOneKey]) -> bool {
-    let signatures = signatures(groups);
-    if signatures.len() <= 1 {
+    verify_both(&[], groups)
+}
+
+/// [`verify_sum`] for `summed` and [`verify_each`] for `groups`, for the price of one final pairing.
+pub(crate) fn verify_both(summed: &[ByOneKey], groups: &[ByOneKey]) -> bool {
+    let (unweighted, signatures) = (signatures(summed), signatures(groups));
+    if signatures.is_empty() {
+        return verify_sum(summed);
+    }
+    if signatures.len() == 1 && unweighted.is_empty() {
         return verify_sum(groups);
     }
-    if !signatures.iter().all(|signature| signature.validate(true).is_ok()) {
+    let sum = (!unweighted.is_empty()).then(|| unweighted.add().to_signature());
+    if !signatures.iter().chain(&sum).all(|signature| signature.validate(true).is_ok()) {
         return false;
     }
     probe::spend(Work::BlsWeigh { points: 2 * signatures.len() });
     // The weights are a hash of everything checked, so nobody can choose signatures to suit them.
     let mut hasher = blake3::Hasher::new_derive_key("lattice-relay batch weights");
+    let mut hashes = Vec::from_iter(summed.iter().map(|one| points(one).add()));
+    hasher.update(&(summed.len() as u64).to_le_bytes());
+    for ((key, _), &message) in summed.iter().zip(&hashes) {
+        let message = AggregateSignature::from(message).to_signature();
+        hasher.update(&key.compress()).update(&message.compress());
+    }
+    sum.iter().for_each(|sum| _ = hasher.update(&sum.compress()));
     let messages: Vec<_> = groups.iter().map(points).collect();
     for ((key, signed), messages) in groups.iter().zip(&messages) {
         let key = key.compress();
@@ -191,9 +208,11 @@ pub(crate) fn verify_each(groups: &[ByOneKey]) -> bool {
         (own, unused) = unused.split_at(messages.as_slice().len() * WEIGHT_BITS / 8);
         messages.mult(own, WEIGHT_BITS)
     };
-    let hashes = messages.iter().map(weighted).collect();
-    let keys: Vec<_> = groups.iter().map(|group| group.0).collect();
-    pairs_up(&keys, hashes, signatures.mult(&weights, WEIGHT_BITS).into())
+    hashes.extend(messages.iter().map(weighted));
+    let keys: Vec<_> = summed.iter().chain(groups).map(|group| group.0).collect();
+    let mut total = signatures.mult(&weights, WEIGHT_BITS);
+    sum.iter().for_each(|sum| total.add_aggregate(&AggregateSignature::from_signature(sum)));
+    pairs_up(&keys, hashes, total.into())
 }
 
 /// One validator's key, and its signature on a message that many sign.
@@ -253,7 +272,7 @@ fn weighted_sum_holds(message: &Hashed, parts: &[Part]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use blst::{BLST_ERROR::BLST_SUCCESS, min_sig::AggregateSignature};
+    use blst::BLST_ERROR::BLST_SUCCESS;
 
     fn group(seed: u8, count: u8) -> ByOneKey {
         let key = SecretKey::key_gen(&[seed; 32], &[]).unwrap();
@@ -289,6 +308,20 @@ mod tests {
                 (swapped[a].1[i].1, swapped[b].1[j].1) = (good[b].1[j].1, good[a].1[i].1);
                 assert!(!verify_each(&swapped));
             }
+        }
+    }
+
+    #[test]
+    fn no_error_in_the_plain_sum_cancels_one_among_the_weighted() {
+        let (summed, each) = ([group(1, 2), group(2, 1)], [group(3, 1), group(4, 1)]);
+        for count in [1, 2] {
+            let (mut summed, mut each) = (summed.clone(), each[..count].to_vec());
+            assert!(verify_both(&summed, &each));
+            let (good_sum, good_each) = (summed.clone(), each.clone());
+            std::mem::swap(&mut summed[0].1[0].1, &mut each[0].1[0].1);
+            assert!(verify_sum(&[&summed[..], &each].concat()), "without weights it would pass");
+            assert!(!verify_both(&summed, &each));
+            assert!(!verify_both(&good_sum, &each) && !verify_both(&summed, &good_each));
         }
     }
 

@@ -154,19 +154,10 @@ impl SavedCertificate {
         unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
         Ok(())
     }
-
-    /// Checks their sum, which is cheaper again. It proves just as well that every signer signed,
-    /// but not that each certificate would pass alone, so none is remembered.
-    pub fn check_sum(
-        validator_set: &ValidatorSet,
-        all: &[(BlockId, &Self)],
-    ) -> Result<(), BadSignature> {
-        bls::verify_sum(&by_signers(validator_set, all)?).then_some(()).ok_or(BAD)
-    }
 }
 
 /// Certificates with the same signers have the same key, and so can share a pairing.
-fn by_signers(
+pub(crate) fn by_signers(
     validator_set: &ValidatorSet,
     all: &[(BlockId, &SavedCertificate)],
 ) -> Result<Vec<bls::ByOneKey>, BadSignature> {

@@ -5,8 +5,8 @@
 
 use crate::{Pending, Rejection, State, draft::Draft, event::about};
 use lattice_protocol::{
-    ApprovalCertificate, Approvals, Assignment, BadSignature, Beacon, Draw, Entry, Level, Serial,
-    ValidatorIndex, ValidatorSet,
+    ApprovalCertificate, Approvals, Assignment, BadSignature, Beacon, BlockId, Draw, Entry, Level,
+    Serial, ValidatorIndex, ValidatorSet,
 };
 
 const FORGED: BadSignature = BadSignature("approval certificate");
@@ -125,17 +125,16 @@ impl State {
         stripped
     }
 
-    /// Checks the sums of the certificates among `entries` as one batch, which is then remembered.
-    pub(crate) fn check_certificates<'a>(
+    /// The sums of the certificates among `entries`, to be checked as one batch.
+    pub(crate) fn sums<'a>(
         &self,
         validator_set: &ValidatorSet,
         entries: impl IntoIterator<Item = &'a Entry>,
-    ) -> Result<(), BadSignature> {
-        let sums = entries.into_iter().filter_map(|entry| {
+    ) -> Vec<(BlockId, &'a Approvals)> {
+        Vec::from_iter(entries.into_iter().filter_map(|entry| {
             let Entry::Certificate(one) = entry else { return None };
             Some((self.vet_approvals(validator_set, &one.approvals).ok()?.id, &one.approvals))
-        });
-        Approvals::check_each(validator_set, &Vec::from_iter(sums)).or(Err(FORGED))
+        }))
     }
 
     /// Every validator must verify and store evidence, so false disputes must not attract any.
@@ -181,7 +180,7 @@ impl Draft<'_> {
         if approvals.signers.len() != validator_set.needs().at(level) {
             return Err(FORGED.into());
         }
-        approvals.check(validator_set, &draw.block).or(Err(FORGED))?;
+        approvals.check(validator_set, &draw.block)?;
         for assignment in &certificate.assignments {
             self.state.commitments.reveal(draw.seat.draw, assignment);
         }

@@ -81,9 +81,9 @@ fn nobody_can_approve_for_another() {
     {
         let approvals = Approvals { signature: other.signature, ..real.approvals.clone() };
         let forged = ApprovalCertificate { approvals: approvals.clone(), ..real.clone() };
-        assert_eq!(rejection(&net, Entry::Certificate(forged)), FORGED);
-        let forged = rejection(&disputed, Entry::Evidence(approvals));
-        assert_eq!(forged, BadSignature("sum of approvals").into());
+        let bad_sum = BadSignature("sum of approvals").into();
+        assert_eq!(rejection(&net, Entry::Certificate(forged)), bad_sum);
+        assert_eq!(rejection(&disputed, Entry::Evidence(approvals)), bad_sum);
     }
 }
 

@@ -125,9 +125,21 @@ fn a_leader_cannot_shift_value_between_two_sums() {
     // Together they still add up to what the signers signed.
     std::mem::swap(&mut first.approvals.signature, &mut second.approvals.signature);
     let shifted = [first, second].map(Entry::Certificate);
-    assert_eq!(net.try_step(&shifted).unwrap_err(), FORGED);
+    assert_eq!(net.try_step(&shifted).unwrap_err(), BadSignature("sum of approvals").into());
     let real = certificate(&net, 1, &[2, 3]);
     assert_eq!(lead(&net, &[&shifted[..], std::slice::from_ref(&real)].concat()), [real]);
+}
+
+#[test]
+fn nor_between_a_sum_and_a_saved_certificate() {
+    let mut net = Net::new(4, 2);
+    burst(&mut net, &[1000]);
+    let (mut sum, mut candidate) =
+        (net.certificate_of(0, &[0, 1]), net.candidate(net.header(&chain(1), 0)));
+    assert!(net.try_step(&[Entry::Certificate(sum.clone()), entry(candidate.clone())]).is_ok());
+    std::mem::swap(&mut sum.approvals.signature, &mut candidate.saved.signature);
+    let shifted = net.try_step(&[Entry::Certificate(sum), entry(candidate)]).unwrap_err();
+    assert_eq!(shifted, BadSignature("saved certificate or sum of approvals").into());
 }
 
 #[test]
