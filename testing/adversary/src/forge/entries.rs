@@ -5,13 +5,16 @@ use crate::outbound::Outbound;
 use lattice_consensus::{Consensus, wire::ConsensusMessage};
 use lattice_net::{Lane, To};
 use lattice_protocol::{
-    Beacon, Entry, Signed, TicketCommitment, TicketSecret, ValidatorIndex, Verdict, Votes,
+    ApprovalCertificate, Approvals, Assignment, Beacon, Entry, Signed, Signers, TicketCommitment,
+    TicketSecret, ValidatorIndex, Verdict, Votes,
 };
-use lattice_relay::State;
+use lattice_relay::{Pending, State};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
 /// More than a leader has room for from one sender.
 const COMMITMENTS: usize = 5;
+/// One is enough to spoil a leader's batch, if it is the first for its block.
+const CERTIFICATES: usize = 2;
 /// Honest validators send to two.
 const LEADERS: usize = 4;
 
@@ -34,6 +37,9 @@ pub fn send(outbound: &Outbound, consensus: &Consensus, rng: &mut impl Rng) {
     let real = state.pending().find_map(|block| Some(block.beacon?.signature));
     let beacon = |&height| Some(Entry::Beacon(Beacon { height, signature: real? }));
     entries.extend(state.awaited_beacons().iter().filter_map(beacon));
+    let open = state.pending().filter(|block| block.is_being_checked()).take(CERTIFICATES);
+    let needed = liar.validator_set.thresholds().faulty() + 1;
+    entries.extend(open.filter_map(|block| certificate(&state, block, needed)));
 
     let mut leaders = consensus.leaders(LEADERS);
     leaders.retain(|&leader| !liar.is_ally(leader));
@@ -41,6 +47,16 @@ pub fn send(outbound: &Outbound, consensus: &Consensus, rng: &mut impl Rng) {
         let message = ConsensusMessage::Entries(entries).encode();
         outbound.links.send(To::Some(leaders), Lane::Log, message);
     }
+}
+
+/// It has the right shape, and its sum is a real signature on something else.
+fn certificate(state: &State, block: &Pending, needed: usize) -> Option<Entry> {
+    let counts = |&one: &_| state.has_ticket(one, block) && !state.is_disabled(one);
+    let signers: Signers = block.holders.iter().filter(counts).take(needed).collect();
+    let guess = |validator| Assignment { validator, secret: TicketSecret::ZERO };
+    let assignments = signers.iter().map(guess).collect();
+    let approvals = Approvals { serial: block.serial, signers, signature: block.beacon?.signature };
+    Some(Entry::Certificate(ApprovalCertificate { approvals, assignments }))
 }
 
 /// What one of the `honest` validators who have not voted yet would say.

@@ -61,6 +61,8 @@ impl fmt::Display for Proposals {
                 writeln!(f, "{name:32}{:8}{median:8}{max:8}", times.len())?;
             }
         }
-        writeln!(f)
+        let sizes = || self.0.values().map(|one| one.bytes);
+        let (all, largest) = (sizes().sum::<usize>() / 1000, sizes().max().unwrap_or(0) / 1000);
+        writeln!(f, "those relay blocks have {all} kB in all, and the largest {largest}\n")
     }
 }
