@@ -1,7 +1,7 @@
 //! R6 where the draw decides. At the real soundness setting that takes about a hundred validators,
 //! so these lower it. The checker recomputes every certificate at the same setting.
 
-use lattice_adversary::Behaviour::{ApproveBlindly, BackInvalid};
+use lattice_adversary::Behaviour::{ApproveBlindly, BackInvalid, TrickleForgeries};
 use lattice_protocol::decode;
 use lattice_sim::{Conduct, Fate, Flaw, Setup, World, simulate};
 use lattice_validator::wire::Message;
@@ -42,4 +42,17 @@ fn liars_who_win_the_draw_at_a_low_setting_break_no_rule() {
         world.require(world.counts().get("relay:liars_won_the_draw") > 0, "the win is counted");
     })
     .unwrap();
+}
+
+#[test]
+fn a_third_that_forges_its_approvals_is_found_and_holds_up_no_block() {
+    let liars = (0..7).map(|liar| (liar, vec![TrickleForgeries])).collect();
+    let chains = vec![Conduct::Honest; 3];
+    let run =
+        simulate(&Setup { soundness_bits: 0, liars, chains, ..Setup::new(1, 22) }, async |world| {
+            world.produce();
+            world.expect("blocks are final", 60_000, |w| w.checker().tally().finalized >= 25).await;
+        })
+        .unwrap();
+    assert!(run.counts.get("dropped:bad_approval") > 0, "no sum was spoiled");
 }

@@ -1,7 +1,8 @@
 //! Blocks are included only once a quorum has committed to tickets for them.
 
 use crate::play::{
-    LIMIT_MS, Times, add_chains, assert_no_stall, load, play, setting, third, until_s, with_liars,
+    LIMIT_MS, Times, add_chains, assert_no_stall, load, play, setting, state, third, until_s,
+    with_liars,
 };
 use lattice_adversary::Behaviour::{
     Censor, ForgeEntries, NoShow, WithholdChunks, WithholdCommitments, WithholdProposal,
@@ -32,9 +33,12 @@ fn blocks_with_the_fewest_tickets_are_approved_in_time() {
     add_chains(&mut setup, 56, until_s(OUTAGE_S + 1, load(2000, 200, 1.0)));
     let absent = usize::from(setup.validators - third(&setup))..;
     let times = Times { lies_from_s: OUTAGE_S, duration_s: 90 };
+    let mut fewest = usize::MAX;
     let waits = play(&setup, times, async |world, at_ms| {
         let switch = if at_ms < OUTAGE_S * 1000 { Machine::kill } else { Machine::start };
         world.machines[absent.clone()].iter_mut().for_each(switch);
+        fewest = state(world, 0).pending().map(|block| block.tickets).fold(fewest, usize::min);
     });
+    assert_eq!(fewest, absent.start, "the tickets of those who were down must have run out");
     waits.assert_under(LIMIT_MS);
 }
