@@ -1,11 +1,12 @@
 //! Running a chain's rules on the client's own machine.
 
+use crate::Work;
 use bytes::Bytes;
 use lattice_executor::{Fault, Invalid, Limits, Outcome, Program, Refused};
-use lattice_protocol::{Digest, Head, PartCount, Rules};
-use lattice_sandbox::Sandbox;
+use lattice_protocol::{Digest, Head, PartCount, Rules, RunTime};
+use lattice_sandbox::{Run, Sandbox, Spent};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::OnceCell;
 
 /// Prepared rules that are kept. The oldest make room.
@@ -41,6 +42,12 @@ pub enum RunError {
     /// No verdict.
     #[error("the rules could not be run: {0}")]
     Fault(String),
+    /// No verdict either, but honest backers would decline it.
+    #[error(
+        "the chain's rules take {took_ms} ms on it, and it declares {declared_ms}; put less work in \
+         it, or declare more cpu_ms, of which the registrar allows the chain {allowed_ms}"
+    )]
+    TooSlow { took_ms: u64, declared_ms: u32, allowed_ms: u32 },
 }
 
 /// Runs rules as validators do: in the program's [`Sandbox`], or without one in this process.
@@ -63,20 +70,61 @@ impl Runner {
         bundle: Bytes,
         parts: PartCount,
     ) -> Result<Ran, RunError> {
-        let parts = parts.get();
-        let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
-        let outcome = if let Some(sandbox) = Sandbox::own() {
-            let (hash, module) = (rules.hash().0, rules.module.clone());
-            let rules = lattice_sandbox::Rules { hash, module, limits };
-            sandbox.start_parts(&rules, parent_head.0, &bundle, parts).finish(parts.into())
+        Ok(self.run_timed(rules, parent_head, bundle, parts)?.0)
+    }
+
+    /// The same, and holds the block to its time as a backer would. Its chain may have `allowed_ms`.
+    pub fn run_within(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        bundle: Bytes,
+        (work, allowed_ms): (Work, u32),
+    ) -> Result<Ran, RunError> {
+        let declared_ms = work.cpu_ms.unwrap_or(u32::MAX).min(allowed_ms);
+        let limit_ms =
+            RunTime::new(declared_ms, bundle.len() as u32, work.parts).backing_limit_ms();
+        let attempt = || {
+            let (ran, took) = self.run_timed(rules, parent_head, bundle.clone(), work.parts)?;
+            let took_ms = took.as_millis() as u64;
+            let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms };
+            (took_ms <= limit_ms).then_some(ran).ok_or(too_slow)
+        };
+        match attempt() {
+            // A busy neighbour can spoil one run.
+            Err(RunError::TooSlow { .. }) => attempt(),
+            ending => ending,
+        }
+    }
+
+    /// Compiles the rules now, so that their runs' times are true ones. Gives whether that worked.
+    pub fn compile(&self, rules: &Rules) -> bool {
+        Sandbox::own().is_some_and(|sandbox| sandbox.compile(&sandbox_rules(rules)).is_ok())
+    }
+
+    /// With the time that counts against the block. Without compiled code, that is an underestimate.
+    pub fn run_timed(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        bundle: Bytes,
+        parts: PartCount,
+    ) -> Result<(Ran, Duration), RunError> {
+        let (parts, confined) = (parts.get(), sandbox_rules(rules));
+        let (outcome, spent) = if let Some(sandbox) = Sandbox::own() {
+            let mut run = sandbox.start_parts(&confined, parent_head.0, &bundle, parts);
+            (run.finish(parts.into()), run.runs().map(Run::spent).sum())
         } else {
-            let program = self.program(rules, limits).map_err(Fault::new);
-            program.and_then(|program| {
+            let program = self.program(rules, confined.limits).map_err(Fault::new);
+            let outcome = program.and_then(|program| {
                 program.start_parts(parent_head.0, &bundle, parts).finish(parts.into())
-            })
+            });
+            (outcome, Spent::default())
         };
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
-            Outcome::Head { head, fuel_used } => Ok(Ran { head: Head(head), fuel: fuel_used }),
+            Outcome::Head { head, fuel_used } => {
+                Ok((Ran { head: Head(head), fuel: fuel_used }, spent.counted))
+            }
             Outcome::Invalid(why @ (Invalid::OutOfFuel | Invalid::Memory)) if parts > 1 => {
                 Err(RunError::Invalid(format!("{why}, of which each part has 1/{parts}")))
             }
@@ -95,4 +143,9 @@ impl Runner {
         programs.truncate(PROGRAMS);
         Ok(program)
     }
+}
+
+fn sandbox_rules(rules: &Rules) -> lattice_sandbox::Rules {
+    let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
+    lattice_sandbox::Rules { hash: rules.hash().0, module: rules.module.clone(), limits }
 }

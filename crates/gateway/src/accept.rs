@@ -318,14 +318,16 @@ impl Gateway {
             Some(head) => head,
             None => {
                 let rules = self.rules_soon(number, hash).await?;
+                let time = (work, terms.allowance.reservation.cpu_ms);
                 let (client, bundle) = (self.client.clone(), bundle.clone());
                 match blocking(move || {
-                    client.runner().run_parts(&rules, parent.head, bundle, work.parts)
+                    client.runner().run_within(&rules, parent.head, bundle, time)
                 })
                 .await
                 {
                     Ok(ran) => ran.head,
                     Err(why @ RunError::Invalid(_)) => return Err(Code::InvalidBlock.because(why)),
+                    Err(why @ RunError::TooSlow { .. }) => return Err(Code::TooSlow.because(why)),
                     Err(why @ RunError::Fault(_)) => return Err(Code::Unavailable.because(why)),
                 }
             }

@@ -129,7 +129,7 @@ impl Gateway {
                 Ok(Some(Draft { header: signed.clone(), bundle, chain_updates, key: None }))
             }
             Ok(_) | Err(RunError::Invalid(_)) => flawed(),
-            Err(fault @ RunError::Fault(_)) => Err(Code::Unavailable.because(fault).into()),
+            Err(fault) => Err(Code::Unavailable.because(fault).into()),
         }
     }
 }

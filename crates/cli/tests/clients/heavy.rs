@@ -48,3 +48,20 @@ pub fn the_largest_block_in_parts_becomes_final_and_comes_back(net: &Devnet, cha
     assert_eq!(json!([next["stage"], next["header"]["parts"]]), json!(["final", 3]));
     assert_eq!(next["head"], hex::encode(toy::head(5, head, &bundle)));
 }
+
+pub fn a_block_that_overruns_its_time_is_turned_away(net: &Devnet, chain: &str) {
+    let (gateway, key) = (net.gateway(chain), net.key(chain));
+    let rules = net.file("slow.wasm", &toy::module(6));
+    net.prints(&["chain", "upgrade", chain, &rules, "--key", key, "--from=1"]);
+    let bundle = 24_000_000_u32.to_le_bytes();
+    let file = net.file("slow.bundle", &bundle);
+    let cpu_ms = net.json(&["chain", "check", &rules, &file])["cpu_ms"].as_u64().unwrap();
+    assert!((40..800).contains(&cpu_ms), "{cpu_ms} ms");
+
+    let block = post(gateway, chain, "current=true&wait=final", &bundle).json();
+    assert_eq!(block["stage"], "final");
+    post(gateway, chain, "cpu_ms=1", &bundle).problem(422, "it declares 1;");
+    // With a head, only the backers run it.
+    let head = hex::encode(toy::head(6, toy::head(6, [0; 32], &bundle), &bundle));
+    net.refuses(&["submit", chain, &file, "--key", key, "--cpu-ms=1", "--head", &head], "cpu_ms");
+}

@@ -37,6 +37,23 @@ fn a_long_run_has_its_rules_compiled_and_changes_over() {
     });
 }
 
+#[test]
+fn only_native_code_counts_in_full_against_a_blocks_time() {
+    with_a_sandbox(|sandbox| {
+        let toy = rules(toy::module(0), LIMITS);
+        let mut long = start(sandbox, &toy, u32::MAX);
+        assert!(long.step().is_none() && !long.is_native());
+        assert_eq!(long.spent().counted, long.spent().all / 16);
+        sandbox.compile(&toy).unwrap();
+        let mut native = start(sandbox, &toy, 5_000_000);
+        native.finish().unwrap();
+        let spent = native.spent();
+        assert!(
+            spent.counted == spent.all && !spent.all.is_zero() && spent.all <= native.cpu_time()
+        );
+    });
+}
+
 /// Bug 356. Runs this short would never earn their compiling.
 #[test]
 fn expected_rules_are_compiled_and_their_first_run_after_a_restart_is_native() {

@@ -102,7 +102,7 @@ impl Client {
                     Ok(ran) if ran.head == header.head => return Ok(None),
                     Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
                     Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
-                    Err(RunError::Fault(_)) => return Err(()),
+                    Err(RunError::Fault(_) | RunError::TooSlow { .. }) => return Err(()),
                 };
             Ok(Some(Undelivered::Refused(why)))
         })

@@ -96,8 +96,8 @@ impl Scheduler {
     /// overrun least does, so that endless ones hold up no other.
     fn order(&self, slot: &Slot, due_ms: u64) -> (u64, u64) {
         let terms = slot.task.terms;
-        let length_ms = (LENGTH_WEIGHT * terms.time_ms).min(MOST_LENGTH_MS);
-        let overrun = slot.counted_ms.saturating_sub(1) / terms.limit_ms();
+        let length_ms = (LENGTH_WEIGHT * terms.time.ms).min(MOST_LENGTH_MS);
+        let overrun = slot.counted_ms.saturating_sub(1) / terms.time.limit_ms();
         (overrun, due_ms + length_ms + self.delay_ms(slot))
     }
 }

@@ -6,7 +6,7 @@ use lattice_protocol::{Head, Limits, PartCount};
 use serde_json::json;
 use std::path::PathBuf;
 
-/// Run rules on a bundle as a validator would, here. Print the new head and the fuel, or why not
+/// Run rules on a bundle as a validator would, here. Print the new head, the fuel and the time, or why not
 #[derive(clap::Args)]
 pub struct Args {
     /// A .wasm or .wat file
@@ -31,10 +31,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A file that cannot be read, or a run that fails here, is no verdict.
     let (module, bundle) = (network::read(&args.rules)?, network::read(&args.bundle)?);
     match check(&args, &module, bundle) {
-        Ok((Ran { head, fuel }, limit)) => output.print(
-            &json!({"valid": true, "head": head, "fuel": fuel}),
-            format_args!("head  {head}\nfuel  {fuel} of {limit}"),
-        ),
+        Ok((Ran { head, fuel }, limit, cpu_ms)) => {
+            let time = cpu_ms
+                .map_or("unknown, since the rules cannot be compiled here".into(), |ms| {
+                    format!("{ms} ms")
+                });
+            output.print(
+                &json!({"valid": true, "head": head, "fuel": fuel, "cpu_ms": cpu_ms}),
+                format_args!("head  {head}\nfuel  {fuel} of {limit}\ntime  {time}"),
+            )
+        }
         Err(error) => {
             if output.json && !matches!(error.downcast_ref(), Some(RunError::Fault(_))) {
                 output.print(&json!({"valid": false, "reason": format!("{error:#}")}), "")?;
@@ -44,11 +50,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u64)> {
+fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u64, Option<u64>)> {
     let rules = args.limits.admitted(&args.rules, module, Limits::default())?;
     let limit = rules.limits.bundle_bytes;
     let fits = (1..=limit as usize).contains(&bundle.len());
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let parent = args.parent_head.unwrap_or(Head::ZERO);
-    Ok((Runner::default().run_parts(&rules, parent, bundle.into(), args.parts)?, rules.limits.fuel))
+    let runner = Runner::default();
+    let is_compiled = runner.compile(&rules);
+    let (ran, took) = runner.run_timed(&rules, parent, bundle.into(), args.parts)?;
+    Ok((ran, rules.limits.fuel, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
 }

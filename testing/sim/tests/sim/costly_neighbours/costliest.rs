@@ -95,11 +95,7 @@ fn longest_life_at(workers: u32, grant: Grant, cost_ms: u64, blow: Blow) -> u64 
         let attack = |world: &World, tick: u64| {
             for chain in chains.clone().filter(|_| tick.is_multiple_of(5)) {
                 let is_invalid = blow == Blow::InvalidBlocks && chain + 1 == chains.end;
-                let (state, name) = (state(world, 0), &world.producers[chain].chain.name);
-                let pending = state.pending().filter(|it| it.header.body.chain == *name).count();
-                if pending < CREDIT_MS as usize / grant.interval_ms as usize {
-                    smuggle(world, chain, is_invalid.then_some(Flaw::WrongHead), cost_ms);
-                }
+                smuggle(world, chain, is_invalid.then_some(Flaw::WrongHead), cost_ms);
                 // The honest backers are kept busy as well.
                 let producer = &world.producers[chain];
                 let junk = make(world, chain, producer.tip(), Some(Flaw::WrongHead), cost_ms);
