@@ -1,6 +1,6 @@
 # Bug 280: Jumps through large code take longer than their fuel counts as
 
-**Open.** The relay chain counts a block as 6 ns for each fuel at worst. Two megabytes of code that is mostly jumped over miss the cache at every jump, which costs 2 fuel.
+**Fixed** by [declared time and lapses](lapses.md): fuel now bounds only a trial. The relay chain counted a block as 6 ns for each fuel at worst. Two megabytes of code that is mostly jumped over miss the cache at every jump, which costs 2 fuel.
 
 Nanoseconds for each fuel in the interpreter, in two runs each, on a machine whose caches other programs were thrashing:
 
@@ -13,7 +13,6 @@ Nanoseconds for each fuel in the interpreter, in two runs each, on a machine who
 So d7b9d78 could pass the figure too, and [the meter](metered-modules.md) has made it about twice as bad. The example `fuel` has the first row.
 Compiled code is no better at this, and is [given up](compiled-runs.md). That attempt can add 2 ns for each fuel to a block, ever more seldom.
 
-**What it breaks.** Other chains keep their share of the workers. But the bound on a hostile chain's own blocks and disputes is too low by that factor.
+**What it broke.** Other chains kept their share of the workers. But the bound on a hostile chain's own blocks and disputes was too low by that factor.
 
-**Why it stays.** A dearer branch would make valid blocks invalid, and the next shape would beat it. Fuel cannot bound time, so the fix is a limit on declared time, with lapses.
-No test shows it, since it would need a clock.
+A dearer branch would have made valid blocks invalid, and the next shape would have beaten it.
