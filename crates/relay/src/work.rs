@@ -13,6 +13,9 @@ const SPARE_PERCENT: u64 = 9;
 const BUSY_PERCENT: u128 = 80;
 /// A producer hands each block to so many.
 const BACKERS: usize = 3;
+/// In a large network most validators begin a late block only after its grace, and then all must run
+/// it for twice its time. With this much for each worker, that ends within the minute.
+const LARGEST_BLOCKS_MS: u64 = 16_000;
 
 /// What some blocks take of a validator that checks them all.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +23,8 @@ pub(crate) struct Work {
     pub ms: u64,
     pub bytes: u64,
     pub blocks: u64,
+    /// Of credits: the time of one largest block of each chain.
+    pub largest_ms: u64,
 }
 
 impl Work {
@@ -29,6 +34,7 @@ impl Work {
             ms: u64::from(cpu_ms) + BLOCK_MS + (MIB_MS * bundle_bytes).div_ceil(1 << 20),
             bytes: BLOCK_BYTES + bundle_bytes * (100 + SPARE_PERCENT) / 100,
             blocks: 1,
+            largest_ms: 0,
         }
     }
 
@@ -46,7 +52,7 @@ impl Work {
     pub fn credit(allowance: &Allowance) -> Self {
         let blocks = CREDIT_MS.div_ceil(allowance.interval_ms.max(1).into());
         let largest = Self::block(allowance.reservation.cpu_ms, allowance.limits.bundle_bytes);
-        Self::mean(allowance).times(blocks).or_more(largest)
+        Self { largest_ms: largest.ms, ..Self::mean(allowance).times(blocks).or_more(largest) }
     }
 
     pub fn times(self, count: u64) -> Self {
@@ -54,7 +60,10 @@ impl Work {
     }
 
     pub fn is_within(self, most: Self) -> bool {
-        self.ms <= most.ms && self.bytes <= most.bytes && self.blocks <= most.blocks
+        self.ms <= most.ms
+            && self.bytes <= most.bytes
+            && self.blocks <= most.blocks
+            && self.largest_ms <= most.largest_ms
     }
 
     /// The higher of each pair.
@@ -64,7 +73,8 @@ impl Work {
 
     fn join(self, other: Self, each: impl Fn(u64, u64) -> u64) -> Self {
         let (ms, bytes) = (each(self.ms, other.ms), each(self.bytes, other.bytes));
-        Self { ms, bytes, blocks: each(self.blocks, other.blocks) }
+        let largest_ms = each(self.largest_ms, other.largest_ms);
+        Self { ms, bytes, blocks: each(self.blocks, other.blocks), largest_ms }
     }
 
     /// The least machines that work this off in 30 s, with a third silent and every block disputed.
@@ -75,8 +85,10 @@ impl Work {
         let time = BUSY_PERCENT * u128::from(CREDIT_MS) * honest as u128;
         let each_ms = |total: u64| (u128::from(total) * checks * 100).div_ceil(time);
         let count = |count: u128| count.try_into().unwrap_or(u32::MAX);
+        let is_large = checks < honest as u128;
+        let for_lapses = if is_large { self.largest_ms.div_ceil(LARGEST_BLOCKS_MS) } else { 0 };
         Machines {
-            workers: count(each_ms(self.ms)),
+            workers: count(each_ms(self.ms).max(for_lapses.into())),
             // A third of what a validator sends may go to liars.
             link_mbit: count((each_ms(self.bytes) * 8 * 3 / 2).div_ceil(1000)),
             blocks_per_s: count((u128::from(self.blocks) * 1000).div_ceil(CREDIT_MS.into())),

@@ -42,6 +42,8 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
     let mut doubted = BTreeMap::<_, u64>::new();
     // Those with a block that we have found invalid.
     let mut condemned = BTreeSet::new();
+    // And those with one that is late here, and has no verdict yet.
+    let mut late = BTreeSet::new();
     let mut all = lapses::trials(ctx, |serial| voter.is_adopting(serial));
     let called_late = ctx.state.past_grace().filter(|pending| !pending.late.is_empty());
     let contested = ctx.state.disputed().chain(called_late).map(|pending| pending.serial);
@@ -71,10 +73,14 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
         if verdict.is_none() && !voter.is_adopting(pending.serial) {
             let owed = rank(ctx, pending, drawn, is_first_doubt || queue.contains(&pending.serial));
             let ahead = || ahead_of_its_turn(ctx, pending).filter(|_| !condemned.contains(chain));
-            all.extend(match owed.or_else(ahead) {
+            let owed = match owed.or_else(ahead) {
                 Some(owed) if owed.called => Some(owed),
                 uncalled => lapses::inquiry(pending).or(uncalled),
-            });
+            };
+            // It will probably lapse with its ancestor, so other chains' first blocks go before it.
+            let after_ms = if late.contains(chain) { lapses::INQUIRY_DUE_MS } else { 0 };
+            all.extend(owed.map(|owed| Owed { rank: owed.rank + after_ms, ..owed }));
+            late.extend(ctx.found_late.contains(&pending.serial).then_some(chain));
         }
     }
     all

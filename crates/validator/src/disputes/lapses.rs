@@ -9,7 +9,7 @@ use lattice_relay::Pending;
 use std::{collections::BTreeSet, sync::Arc};
 
 /// One liar can call any old block late, so those checks come after all that are due in time.
-const INQUIRY_DUE_MS: u64 = 36_000;
+pub const INQUIRY_DUE_MS: u64 = 36_000;
 /// The same for the fetch of a trial's bundle.
 const TRIAL_DUE_MS: u64 = 60_000;
 

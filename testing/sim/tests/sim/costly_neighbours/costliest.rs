@@ -84,8 +84,14 @@ fn accuse_all(world: &World, liars: ValidatorIndex) {
     }
 }
 
-fn longest_life_at(workers: u32, grant: Grant, cost_ms: u64, blow: Blow) -> u64 {
-    let setup = filled(workers, grant, with_liars(10, &[BackInvalid, NoShow]));
+fn longest_life_at(
+    (validators, workers): (ValidatorIndex, u32),
+    grant: Grant,
+    cost_ms: u64,
+    blow: Blow,
+) -> u64 {
+    let setup = filled(workers, grant, with_liars(validators, &[BackInvalid, NoShow]));
+    let liars = crate::play::third(&setup);
     let (chains, mut life_ms) = (0..setup.chains.len(), 0);
     println!("{workers} workers, {} chains of {grant:?}, {cost_ms} ms, {blow:?}", chains.end);
     simulate(&setup, async |world| {
@@ -99,10 +105,10 @@ fn longest_life_at(workers: u32, grant: Grant, cost_ms: u64, blow: Blow) -> u64 
                 // The honest backers are kept busy as well.
                 let producer = &world.producers[chain];
                 let junk = make(world, chain, producer.tip(), Some(Flaw::WrongHead), cost_ms);
-                producer.hand_in_to(&junk, (3..10).collect());
+                producer.hand_in_to(&junk, (liars..validators).collect());
             }
             if blow == Blow::FalseDisputes && tick >= BLOW_TICK && tick.is_multiple_of(20) {
-                accuse_all(world, 3);
+                accuse_all(world, liars);
             }
             let tally = || world.checker().tally();
             is_struck.set(is_struck.get() || tally().disputes + tally().invalid_included > 0);
@@ -118,7 +124,7 @@ fn assert_all_end_in_time(workers: u32, grant: Grant) {
     let mut lives_ms = Vec::new();
     for cost_ms in grant.costs_ms() {
         let blows = [Blow::FalseDisputes, Blow::InvalidBlocks];
-        lives_ms.extend(blows.map(|blow| longest_life_at(workers, grant, cost_ms, blow)));
+        lives_ms.extend(blows.map(|blow| longest_life_at((10, workers), grant, cost_ms, blow)));
     }
     lives_ms.into_iter().for_each(assert_promised);
 }
@@ -151,6 +157,24 @@ fn the_default_genesis_ends_all_that_it_admits_at_the_default_limits() {
 #[ignore = "long"]
 fn fourteen_workers_end_all_that_they_admit_at_the_cap_on_memory() {
     assert_all_end_in_time(14, Grant::longest(caps()));
+}
+
+/// A verdict takes only half of the honest validators here, but a lapse takes them all.
+fn assert_all_lapse_in_time_among_many(interval_ms: u32) {
+    let grant = Grant { interval_ms, ..Grant::longest(Limits::default()) };
+    assert_promised(longest_life_at((43, 3), grant, VERY_LONG_MS, Blow::FalseDisputes));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_larger_network_lapses_all_that_it_admits_in_time_if_one_block_is_a_credit() {
+    assert_all_lapse_in_time_among_many(30_000);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_larger_network_lapses_all_that_it_admits_in_time_if_two_blocks_are() {
+    assert_all_lapse_in_time_among_many(15_000);
 }
 
 /// Few validators are drawn for a block here, so most must run it for its dispute. One after another,

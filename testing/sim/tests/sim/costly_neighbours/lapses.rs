@@ -4,7 +4,7 @@
 use super::*;
 use lattice_adversary::Behaviour::{self, OverCall};
 use lattice_protocol::{Late, RulingKind};
-use lattice_sim::{Machine, Setup};
+use lattice_sim::{Defect, Machine, Setup};
 use lattice_validator::{Declined, HandIn, Limit};
 
 const DECLARED_MS: f64 = 500.0;
@@ -190,6 +190,32 @@ fn liars_and_slow_machines_get_no_honest_chain_suspended() {
         world.expect("all are final", 60_000, |it| it.checker().is_settled()).await;
     })
     .unwrap();
+}
+
+fn uncompiled_life_ms(cpu_ms: u32, cost_ms: u64) -> (u64, Option<RulingKind>) {
+    let setup = Setup { defects: vec![(HOSTILE, Defect::Uncompiled)], ..setup(7, &[BackInvalid]) };
+    let mut end = (0, None);
+    simulate(&setup, async |world| {
+        world.run_heights(3).await;
+        allow_all(world, HOSTILE..HOSTILE + 1, Limits::default(), Some(cpu_ms)).await;
+        let block = plant(world, &[(None, cost_ms)]).await.remove(0);
+        let life_ms = longest_life_ms(world, 0, |_, _| {}).await;
+        end = (life_ms, world.checker().ending(block.id()).flatten());
+    })
+    .unwrap();
+    end
+}
+
+#[test]
+fn a_block_is_not_late_for_being_interpreted_but_an_endless_one_is() {
+    assert_eq!(uncompiled_life_ms(3000, 12 * 3000).1, Some(RulingKind::Final));
+    assert_eq!(uncompiled_life_ms(800, VERY_LONG_MS).1, Some(RulingKind::Lapsed));
+}
+
+#[test]
+#[should_panic(expected = "it took")] // Open bug 380.
+fn a_block_that_no_machine_can_compile_ends_in_time() {
+    assert_promised(uncompiled_life_ms(MAX_CPU_MS, 70_000).0);
 }
 
 /// The trial outlasts the time for which chunks are kept after a ruling.
