@@ -45,10 +45,10 @@ The figure is the longest that a block was pending. The work alone takes 46 s.
 | hand-ins do not gain on included blocks by waiting | 58 | 76 |
 | with the credit, which refuses the junk children | **47** | **49** |
 
-The rows add up, and the first two changes of the second row were not measured apart. We had guessed that plain order of due times would protect included blocks from hand-ins. It does not, since the junk came first.
+Each row keeps the changes above it, and the two of the second row were not measured apart. We had guessed that plain order of due times would protect included blocks from hand-ins. It does not, since the junk came first.
 
 - **The delay.** Eight chains that fill their credit and take twice their time made another wait 30 s in a model with one worker, where the work alone would take 48 s.
-- **Overtime** first gave its slices to the run that had overrun least. Interpreted runs then all advanced together, and none ended. They now go in order, and only late ones share. That alone did not get such a chain's blocks backed on slow machines,
+- **Overtime** first gave its slices to the run that had overrun least. Interpreted runs then all advance together, and in one test none was backed. They now go in order, and only late ones share. That alone did not get such a chain's blocks backed on slow machines,
   since its own new hand-ins kept the workers busy, so overtime also shares evenly with those.
 - **Eviction and the four pools went.** A run holds memory that others need for at most twice its time. One thing is left of them: a run is dropped when overtime is full.
 - **Equal shares went too.** They gave a chain that reserves a twentieth of the network the same as each of 300 others. So on machines slower than the genesis says, a cheap chain now waits with the rest, apart from the 8 s by which it can pass a long block.
