@@ -171,6 +171,21 @@ fn later_votes_join_the_certificate_once_they_pause_or_are_complete() {
 }
 
 #[test]
+fn pauses_do_not_use_up_the_complete_certificate() {
+    let mut h = Harness::new(66);
+    let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+    vote(&mut h, &mut distribution, &block, &Vec::from_iter(0..50));
+    certify(&mut h, &mut distribution);
+    for signer in [50, 51] {
+        vote(&mut h, &mut distribution, &block, &[signer]);
+        (0..2).for_each(|_| drop(sent_after(&mut h, &mut distribution, 50)));
+        assert_eq!(certify(&mut h, &mut distribution), usize::from(signer) + 1);
+    }
+    vote(&mut h, &mut distribution, &block, &Vec::from_iter(52..66));
+    assert_eq!(certify(&mut h, &mut distribution), 66);
+}
+
+#[test]
 fn a_known_forgers_vote_is_used_only_when_the_others_have_not_sufficed() {
     let mut h = Harness::new(VALIDATORS);
     let (mut distribution, block) = start(&mut h, [0, 1, 2]);
