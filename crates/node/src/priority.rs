@@ -1,14 +1,17 @@
-//! Whether checks give way to other threads.
+//! How this validator's threads share the cores.
 //!
 //! Checks must not starve the relay chain. But at a low priority, any busy program on the machine
 //! starves them in turn. So they give way only where they could take every core.
 
 use crate::{Config, Parts, config::cores};
 use lattice_net::Threads;
+use lattice_protocol::{ValidatorIndex, ValidatorSet};
+
+/// From this many validators for each core on, the cores are seldom idle when a message comes.
+const CROWD: usize = 2;
 
 pub(crate) fn threads(config: &Config, parts: &Parts) -> std::io::Result<Threads> {
-    let members = &parts.validator_set.genesis().validators;
-    let addresses = Vec::from_iter(members.iter().map(|member| member.address.as_str()));
+    let addresses = addresses(&parts.validator_set);
     let checkers = config.checker_count();
     match could_take_all(cores(), checkers, &addresses, parts.me.into()) {
         true => Threads::start_yielding(checkers),
@@ -16,10 +19,36 @@ pub(crate) fn threads(config: &Config, parts: &Parts) -> std::io::Result<Threads
     }
 }
 
-/// Validators at one host, as in a drill, count as sharing its cores.
+/// A thread that wakes usually takes the core of one that runs. In a crowd, each copy of a broadcast
+/// then interrupts its sender, and no receiver finds two messages at once. So there they wait their turn.
+/// It holds for the threads and workers that are started from now on. See `journal/cpu-fourth-round.md`.
+pub(crate) fn wait_in_a_crowd(validator_set: &ValidatorSet, me: ValidatorIndex) {
+    wait_among(&addresses(validator_set), me.into());
+}
+
+fn wait_among(addresses: &[&str], me: usize) {
+    if at_my_host(addresses, me) >= CROWD * cores() {
+        #[cfg(target_os = "linux")]
+        #[allow(unsafe_code)]
+        // SAFETY: the parameters are only numbers, and are only read. If it fails, nothing changes.
+        unsafe {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
+    }
+}
+
+fn addresses(validator_set: &ValidatorSet) -> Vec<&str> {
+    validator_set.genesis().validators.iter().map(|member| member.address.as_str()).collect()
+}
+
 fn could_take_all(cores: usize, checkers: usize, addresses: &[&str], me: usize) -> bool {
+    checkers * at_my_host(addresses, me) >= cores
+}
+
+/// Validators at one host, as in a drill, count as sharing its cores.
+fn at_my_host(addresses: &[&str], me: usize) -> usize {
     let host = |at: usize| addresses[at].rsplit_once(':').map(|(host, _)| host);
-    checkers * (0..addresses.len()).filter(|&other| host(other) == host(me)).count() >= cores
+    (0..addresses.len()).filter(|&other| host(other) == host(me)).count()
 }
 
 #[cfg(test)]
@@ -30,4 +59,22 @@ fn checks_give_way_only_where_they_could_take_every_core() {
     assert!(could_take_all(8, 8, &addresses, 0));
     assert!(!could_take_all(8, 3, &addresses, 1));
     assert!(could_take_all(8, 4, &addresses, 1));
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[test]
+fn only_a_crowd_waits_its_turn_and_so_do_its_later_threads() {
+    use std::thread::spawn;
+    let policy = || {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().parse::<i32>().unwrap()
+    };
+    let among = |validators| {
+        let start = move || {
+            wait_among(&vec!["[::1]:1"; validators], 0);
+            spawn(policy).join().unwrap()
+        };
+        spawn(start).join().unwrap()
+    };
+    assert_eq!([CROWD * cores() - 1, CROWD * cores()].map(among), [policy(), libc::SCHED_BATCH]);
 }
