@@ -95,6 +95,22 @@ fn a_turn_is_announced_again_when_the_view_is_late() {
     });
 }
 
+#[test]
+fn a_view_that_is_no_slower_than_the_last_two_is_not_late() {
+    run(leader, async |shared, _| {
+        let (mut announcer, mut schedule) = (Announcer::default(), shared.schedule.lock());
+        schedule.fit_to_lead = true;
+        let (slow_ms, first) = (shared.timing.late_ms() + 1, schedule.view());
+        let waits_ms = [(1, 0), (2, slow_ms), (3, 2 * slow_ms)].map(|(later, now_ms)| {
+            schedule.enter(first + later);
+            announcer.poll(&schedule, shared.timing, now_ms);
+            announcer.repeat_ms - now_ms
+        });
+        assert_eq!(waits_ms.map(|ms| ms > slow_ms), [false, false, true]);
+        assert!(waits_ms[2] <= schedule.deadline.ms());
+    });
+}
+
 fn handshake() -> (Net, Handshake, ChaCha8Rng) {
     let net = Net::new(4, 0);
     let voice = Voice::new(&net.validator_set, 0, &net.keys[0]).unwrap();
