@@ -208,7 +208,7 @@ fn admit(
         Sender::Anybody => api.hand_ins.take_without_pass(&header.body.chain)?,
     };
     // Beyond its chain's equal share, the connection is like any other from its address.
-    let share = connection.reservable() / api.validator.state().chains().count().max(1);
+    let share = connection.reservable() / api.validator.state().chain_count().max(1);
     let share = if sender == Sender::Producer { share - share / 4 } else { share / 4 };
     let is_in_share = api.hand_ins.under_way(&header.body.chain, sender) <= share;
     let reserved = Box::new(is_in_share.then(|| connection.reserve()));
