@@ -47,7 +47,7 @@ Milliseconds for a toy block with no work, in the same two passes:
 
 ## What it costs
 
-- Ethereum's rules take 1.6 to 3 s to compile, after 0.6 s of being interpreted. Each validator pays that again after a restart or an upgrade. Compiling rules as they are registered would hide it.
+- Ethereum's rules take 1.6 to 3 s to compile, after 0.6 s of being interpreted. Each validator paid that again after a restart or an upgrade, until [bug 356](bug-356-six-hundred-is-slower.md) had rules compiled as they are registered.
 - A drill's `cost_ms` is now time in compiled code, so the cap on fuel cuts a toy block at about 290 ms, where it was about 450.
 - Wasmtime adds about 40 crates to the build of `cli`.
 

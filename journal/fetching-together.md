@@ -25,4 +25,18 @@ So large chunks stay apart. A message of 26 kB costs mostly its bytes anyway. Ev
 **Availability votes are not batched.** They are 31 messages a check. A holder sends each to that block's three backers, and other chains have other backers.
 Two votes could share a message only by waiting for the same chain's next block, which is at least 250 ms on the critical path. This is argued, and was not built.
 
-**What could reach 150:** asking fewer peers for more, such as whole bundles from earlier checkers, or a draw that gives one validator several of a height's small blocks.
+## The cause was the window
+
+A later try separated the causes, among 150 validators with a quarter of the reference's bundles, links and window, so that chunks and their slow start were the same.
+
+| | messages for a check | mean, p99 ms |
+|---|---|---|
+| as it is | 102 | 2,774, 3,256 |
+| together up to 16 flights | 41 | 3,483, 4,180 |
+| the same, with four times the window and a queue of 500 ms | 37 | 2,848, 3,187 |
+
+A window that holds a third of a party asks the holders in three rounds, and each round starts cold. With room for the whole party, the wait is nearly as before, at what would be about 153 messages among 600.
+But on warm connections that room is a queue of half a second ahead of every vote and fast chain, and no wait gets shorter. So it is not the default.
+
+**What else could reach 150:** asking fewer peers for more, such as whole bundles from earlier checkers. Or backers could give some holders a whole flight of neighbouring chunks.
+By calculation that takes a bundle of 512 KiB to 106 messages, for 1.2 more copies sent before it is saved, and does nothing above 1.4 MB. Neither was built.
